@@ -1,1 +1,3 @@
+//! Configuration and input files.
 
+pub mod csv_input;
