@@ -1,1 +1,43 @@
+//! Canonical encodings, hashes, signatures, certificates and receipts. `docs/formats.md` specifies them.
+//!
+//! This crate performs no I/O and reads no clock.
 
+#[cfg(not(target_endian = "little"))]
+compile_error!("account records are hashed in memory order, which must be little-endian");
+
+pub mod account;
+pub mod block;
+pub mod certificate;
+mod codec;
+pub mod entry_tree;
+pub mod envelope;
+pub mod error;
+pub mod genesis;
+pub mod hash;
+pub mod header;
+pub mod operation;
+pub mod receipt;
+pub mod record;
+pub mod result_code;
+pub mod signature;
+pub mod signer;
+pub mod state;
+pub mod testing;
+pub mod transfer_id;
+pub mod wire;
+
+pub use account::{Account, AccountKind, Currency};
+pub use block::{Block, BlockBody, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+pub use certificate::{Certificate, FinalityProof, Phase, Vote};
+pub use entry_tree::{Entry, EntryTree};
+pub use envelope::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS};
+pub use error::{DecodeError, VerifyError};
+pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex, Role};
+pub use hash::{Domain, Hash};
+pub use header::{FORMAT_VERSION, Header};
+pub use operation::{Operation, OperationKind};
+pub use receipt::{AbsenceStatement, RangeReceipt};
+pub use result_code::ResultCode;
+pub use signature::{PublicKey, Signature, SignatureBatch, SigningKey};
+pub use signer::{MAX_SIGNERS, Permissions, Signer, SignerIndex};
+pub use transfer_id::TransferId;

@@ -1,0 +1,125 @@
+//! The account record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::DecodeError;
+
+/// An ISO 4217 code: three upper-case ASCII letters.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[repr(transparent)]
+pub struct Currency(pub [u8; 3]);
+
+impl Currency {
+    /// The code that ISO 4217 reserves for testing.
+    pub const TEST: Self = Self(*b"XTS");
+
+    pub fn is_valid(&self) -> bool {
+        self.0.iter().all(u8::is_ascii_uppercase)
+    }
+}
+
+impl std::fmt::Display for Currency {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.escape_ascii().fmt(formatter)
+    }
+}
+
+impl std::str::FromStr for Currency {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        <[u8; 3]>::try_from(text.as_bytes())
+            .ok()
+            .map(|letters| Self(letters.map(|letter| letter.to_ascii_uppercase())))
+            .filter(Self::is_valid)
+            .ok_or_else(|| DecodeError::new(format!("currency {text:?} is not a three-letter ISO 4217 code")))
+    }
+}
+
+crate::codec::impl_serde_as_text!(Currency);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountKind {
+    /// Never below zero.
+    Wallet = 0,
+    /// May be negative.
+    Issuer = 1,
+}
+
+impl AccountKind {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Wallet => "wallet",
+            Self::Issuer => "issuer",
+        }
+    }
+}
+
+/// The 32-byte record that the state tree hashes, in its memory layout. An unused slot is all zero.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[repr(C)]
+pub struct Account {
+    /// Minor units, within `-MAX_BALANCE..=MAX_BALANCE`.
+    pub balance: i128,
+    pub id: u64,
+    pub currency: Currency,
+    pub flags: u8,
+    /// Zero in format version 1.
+    pub reserved: [u8; 4],
+}
+
+impl Account {
+    pub const ISSUER: u8 = 1;
+    pub const FROZEN: u8 = 2;
+    pub const MAX_BALANCE: i128 = u64::MAX as i128;
+
+    pub fn new(id: u64, currency: Currency, kind: AccountKind, balance: i128) -> Self {
+        let flags = if kind == AccountKind::Issuer { Self::ISSUER } else { 0 };
+        Self { balance, id, currency, flags, reserved: [0; 4] }
+    }
+
+    #[inline]
+    pub fn is_issuer(&self) -> bool {
+        self.flags & Self::ISSUER != 0
+    }
+
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        self.flags & Self::FROZEN != 0
+    }
+
+    pub fn get_kind(&self) -> AccountKind {
+        if self.is_issuer() { AccountKind::Issuer } else { AccountKind::Wallet }
+    }
+}

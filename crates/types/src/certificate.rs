@@ -1,0 +1,126 @@
+//! Votes, stake-weighted certificates and proofs of finality.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// The first round. A quorum makes a lock certificate.
+    Attest,
+    /// The second round. A quorum makes a finality certificate.
+    Commit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub phase: Phase,
+    pub view: u64,
+    pub height: u64,
+    pub block_hash: Hash,
+}
+
+impl Vote {
+    pub fn compute_digest(&self, genesis: &Genesis) -> Hash {
+        genesis.compute_value_digest(&Domain::VOTE, self)
+    }
+
+    pub fn sign(&self, genesis: &Genesis, key: &SigningKey) -> Signature {
+        key.sign_digest(&self.compute_digest(genesis))
+    }
+}
+
+/// Signatures of a quorum over one vote. Decoding does not verify it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub vote: Vote,
+    /// In ascending order of verifier.
+    signatures: Vec<(NodeIndex, Signature)>,
+}
+
+impl Certificate {
+    pub fn new(vote: Vote, signatures: impl IntoIterator<Item = (NodeIndex, Signature)>) -> Self {
+        let mut signatures: Vec<_> = signatures.into_iter().collect();
+        signatures.sort_unstable_by_key(|(verifier, _)| *verifier);
+        Self { vote, signatures }
+    }
+
+    pub fn iter_signers(&self) -> impl Iterator<Item = NodeIndex> + '_ {
+        self.signatures.iter().map(|(verifier, _)| *verifier)
+    }
+
+    pub fn get_signatures(&self) -> &[(NodeIndex, Signature)] {
+        &self.signatures
+    }
+
+    /// Checks that distinct verifiers with more than two thirds of the stake signed, and every signature.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        let mut batch = SignatureBatch::default();
+        self.add_to_batch(genesis, &mut batch)?;
+        batch.verify()
+    }
+
+    /// Checks the signers and leaves the signatures to `batch`.
+    pub fn add_to_batch(&self, genesis: &Genesis, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
+        genesis.check_quorum(self.iter_signers())?;
+        let digest = self.vote.compute_digest(genesis);
+        for (verifier, signature) in &self.signatures {
+            batch.add(genesis.get_node(*verifier).public_key, digest, *signature);
+        }
+        Ok(())
+    }
+
+    /// Checks, without the signatures, that this is a finality certificate for `header`.
+    pub fn check_finalizes(&self, header: &Header) -> Result<(), VerifyError> {
+        if self.vote.phase != Phase::Commit {
+            return Err(VerifyError::NotFinal);
+        }
+        if self.vote.height != header.height || self.vote.block_hash != header.compute_hash() {
+            return Err(VerifyError::WrongBlock { height: header.height });
+        }
+        Ok(())
+    }
+}
+
+/// Proves that `header` is final: by its own certificate, or by a descendant's and the linking headers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalityProof {
+    pub header: Header,
+    /// Consecutive headers above `header`, ending with the certified one. Empty if `header` is certified.
+    pub descendants: Vec<Header>,
+    /// `None` only for the genesis header.
+    pub certificate: Option<Certificate>,
+}
+
+impl FinalityProof {
+    pub fn new_genesis(genesis: &Genesis) -> Self {
+        Self { header: *genesis.get_header(), descendants: Vec::new(), certificate: None }
+    }
+
+    pub fn get_certified_header(&self) -> &Header {
+        self.descendants.last().unwrap_or(&self.header)
+    }
+
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        self.check_links(genesis)?;
+        self.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(genesis))
+    }
+
+    /// Checks everything but `Certificate::verify`, for callers that cache verified certificates.
+    pub fn check_links(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        let expected = genesis.get_cluster_id();
+        if self.header.cluster_id != expected {
+            return Err(VerifyError::WrongCluster { expected, actual: self.header.cluster_id });
+        }
+        let mut parent = &self.header;
+        for header in &self.descendants {
+            header.check_parent(parent, &parent.compute_hash())?;
+            parent = header;
+        }
+        match &self.certificate {
+            Some(certificate) => certificate.check_finalizes(parent),
+            None if parent == genesis.get_header() => Ok(()),
+            None => Err(VerifyError::WrongBlock { height: parent.height }),
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The binary Merkle tree over a block's entries, with proofs for ranges of consecutive entries.
+//!
+//! An unpaired last node moves up a level unchanged. The header's `entry_count` fixes the shape.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zerocopy::IntoBytes;
+
+use crate::hash::VectorWidth;
+use crate::{Domain, Hash, Operation, ResultCode, SignerIndex};
+
+/// One log position: an operation, who signed it and what came of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub operation: Operation,
+    pub signer: SignerIndex,
+    pub result: ResultCode,
+}
+
+impl Entry {
+    /// Returns the borsh encoding followed by one zero byte: one BLAKE3 compression.
+    #[inline]
+    pub fn encode_leaf(&self) -> [u8; 64] {
+        let operation = &self.operation;
+        let mut leaf = [0; 64];
+        leaf[..16].copy_from_slice(operation.id.as_bytes());
+        leaf[16..24].copy_from_slice(&operation.debit.to_le_bytes());
+        leaf[24..32].copy_from_slice(&operation.credit.to_le_bytes());
+        leaf[32..40].copy_from_slice(&operation.amount.to_le_bytes());
+        leaf[40..56].copy_from_slice(&operation.reference);
+        leaf[56..58].copy_from_slice(&operation.code.to_le_bytes());
+        leaf[58] = operation.kind as u8;
+        leaf[59] = operation.linked.into();
+        leaf[60..62].copy_from_slice(&self.signer.to_le_bytes());
+        leaf[62] = self.result as u8;
+        leaf
+    }
+}
+
+/// Every level of the tree, leaves first.
+#[derive(Debug)]
+pub struct EntryTree {
+    levels: Vec<Vec<Hash>>,
+}
+
+impl EntryTree {
+    pub fn build(entries: impl Iterator<Item = Entry>) -> Self {
+        let mut levels = vec![hash_leaves(entries)];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            levels.push(hash_level(level));
+        }
+        Self { levels }
+    }
+
+    /// Returns the root, which is zero without entries.
+    pub fn get_root(&self) -> Hash {
+        self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()
+    }
+
+    /// Returns the siblings of the non-empty `range`: for each level the left one, then the right one.
+    pub fn prove_range(&self, mut range: Range<usize>) -> Vec<Hash> {
+        let mut proof = Vec::new();
+        for level in &self.levels {
+            if range.start % 2 == 1 {
+                proof.push(level[range.start - 1]);
+            }
+            if range.end % 2 == 1 {
+                proof.extend(level.get(range.end));
+            }
+            range = range.start / 2..range.end.div_ceil(2);
+        }
+        proof
+    }
+}
+
+/// Computes the root without keeping the tree.
+pub fn compute_entries_root(mut entries: impl Iterator<Item = Entry>) -> Hash {
+    // A power of two, so that each group is a subtree; small enough to stay in the L1 and L2 caches.
+    const SUBTREE_SIZE: usize = 1024;
+    let subtree_roots =
+        std::iter::from_fn(|| reduce_to_root(hash_leaves(entries.by_ref().take(SUBTREE_SIZE))));
+    reduce_to_root(subtree_roots.collect()).unwrap_or_default()
+}
+
+/// Returns the root that `proof` gives for `entries` at `first_index` in a block of `entry_count` entries,
+/// or `None` if the range or the proof's length does not fit that block.
+pub fn compute_root_from_range(
+    entries: impl Iterator<Item = Entry>,
+    first_index: u32,
+    entry_count: u32,
+    proof: &[Hash],
+) -> Option<Hash> {
+    fold_range(entries, first_index, entry_count, proof, |_, _| {})
+}
+
+/// Turns the proof of a range into the proof of its entry at `offset`.
+pub(crate) fn narrow_range_proof(
+    entries: impl Iterator<Item = Entry>,
+    first_index: u32,
+    entry_count: u32,
+    proof: &[Hash],
+    offset: usize,
+) -> Option<Vec<Hash>> {
+    let mut index = first_index as usize + offset;
+    let mut siblings = Vec::new();
+    fold_range(entries, first_index, entry_count, proof, |start, nodes| {
+        siblings.extend(nodes.get((index ^ 1) - start));
+        index /= 2;
+    })?;
+    Some(siblings)
+}
+
+/// Hashes a range up to the root. `visit_level` sees each level's known nodes and the index of the first.
+fn fold_range(
+    entries: impl Iterator<Item = Entry>,
+    first_index: u32,
+    entry_count: u32,
+    proof: &[Hash],
+    mut visit_level: impl FnMut(usize, &[Hash]),
+) -> Option<Hash> {
+    let mut level = hash_leaves(entries);
+    let (mut start, mut width) = (first_index as usize, entry_count as usize);
+    if level.is_empty() || start + level.len() > width {
+        return None;
+    }
+    let mut siblings = proof.iter().copied();
+    while width > 1 {
+        let end = start + level.len();
+        if start % 2 == 1 {
+            level.insert(0, siblings.next()?);
+        }
+        if end % 2 == 1 && end < width {
+            level.push(siblings.next()?);
+        }
+        visit_level(start & !1, &level);
+        level = hash_level(&level);
+        (start, width) = (start / 2, width.div_ceil(2));
+    }
+    siblings.next().is_none().then(|| level[0])
+}
+
+fn hash_leaves(entries: impl Iterator<Item = Entry>) -> Vec<Hash> {
+    let leaves: Vec<[u8; 64]> = entries.map(|entry| entry.encode_leaf()).collect();
+    let mut hashes = vec![Hash::ZERO; leaves.len()];
+    VectorWidth::detect().hash_contiguous::<64>(&Domain::ENTRY_LEAF, leaves.as_flattened(), &mut hashes);
+    hashes
+}
+
+fn hash_level(level: &[Hash]) -> Vec<Hash> {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut parents = Vec::with_capacity(pairs.len() + 2);
+    parents.resize(pairs.len(), Hash::ZERO);
+    VectorWidth::detect().hash_contiguous::<64>(&Domain::ENTRY_NODE, pairs.as_bytes(), &mut parents);
+    parents.extend(unpaired);
+    parents
+}
+
+fn reduce_to_root(mut level: Vec<Hash>) -> Option<Hash> {
+    while level.len() > 1 {
+        level = hash_level(&level);
+    }
+    level.pop()
+}

@@ -1,0 +1,122 @@
+//! One signature over one or more operations.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::codec::take_array;
+use crate::{DecodeError, Domain, Genesis, Hash, Operation, Signature, SignerIndex, SigningKey};
+
+pub const MAX_ENVELOPE_OPERATIONS: usize = 8192;
+const SIGNATURE_BYTES: usize = 64;
+/// The signer index, the operation count and the signature.
+pub const ENVELOPE_OVERHEAD_BYTES: usize = 4 + SIGNATURE_BYTES;
+pub const MAX_ENVELOPE_BYTES: usize =
+    ENVELOPE_OVERHEAD_BYTES + MAX_ENVELOPE_OPERATIONS * Operation::MAX_ENCODED_BYTES;
+
+/// A well-formed envelope, whose signature may not have been verified. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    bytes: Bytes,
+    signer: SignerIndex,
+    operations: Arc<Vec<Operation>>,
+}
+
+impl Envelope {
+    pub fn sign(
+        genesis: &Genesis,
+        signer: SignerIndex,
+        key: &SigningKey,
+        operations: Vec<Operation>,
+    ) -> Result<Self, DecodeError> {
+        check_operation_count(operations.len())?;
+        check_last_group(&operations)?;
+        let mut bytes =
+            Vec::with_capacity(ENVELOPE_OVERHEAD_BYTES + operations.len() * Operation::MAX_ENCODED_BYTES);
+        bytes.extend_from_slice(&signer.to_le_bytes());
+        bytes.extend_from_slice(&(operations.len() as u16).to_le_bytes());
+        for operation in &operations {
+            operation.check_fields()?;
+            operation.encode(&mut bytes);
+        }
+        let signature = key.sign_digest(&genesis.compute_signing_digest(&Domain::ENVELOPE, &bytes));
+        bytes.extend_from_slice(&signature.0);
+        Ok(Self { bytes: bytes.into(), signer, operations: Arc::new(operations) })
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let mut input = &bytes[..];
+        let mut operations = Vec::new();
+        let signer = take_envelope(&mut input, &mut operations)?;
+        if !input.is_empty() {
+            return Err(DecodeError::new(format!("{} bytes follow the envelope", input.len())));
+        }
+        Ok(Self { bytes, signer, operations: Arc::new(operations) })
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn get_signer(&self) -> SignerIndex {
+        self.signer
+    }
+
+    pub fn get_operations(&self) -> &[Operation] {
+        &self.operations
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        compute_envelope_hash(&self.bytes)
+    }
+
+    /// Returns the signed digest and the signature over it.
+    pub fn get_signed_digest(&self, genesis: &Genesis) -> (Hash, Signature) {
+        get_signed_digest(genesis, &self.bytes)
+    }
+}
+
+crate::codec::impl_borsh_as_bytes!(Envelope);
+
+pub(crate) fn compute_envelope_hash(envelope_bytes: &[u8]) -> Hash {
+    Domain::ENVELOPE_HASH.hash_bytes(envelope_bytes)
+}
+
+pub(crate) fn get_signed_digest(genesis: &Genesis, envelope_bytes: &[u8]) -> (Hash, Signature) {
+    let (payload, signature) =
+        envelope_bytes.split_last_chunk().expect("an envelope ends with its signature");
+    (genesis.compute_signing_digest(&Domain::ENVELOPE, payload), Signature(*signature))
+}
+
+/// Removes one envelope from the front of `input`, appending its operations to `operations`.
+pub(crate) fn take_envelope(
+    input: &mut &[u8],
+    operations: &mut Vec<Operation>,
+) -> Result<SignerIndex, DecodeError> {
+    let signer = SignerIndex::from_le_bytes(take_array(input)?);
+    let operation_count = usize::from(u16::from_le_bytes(take_array(input)?));
+    check_operation_count(operation_count)?;
+    operations.reserve(operation_count.min(input.len() / Operation::MIN_ENCODED_BYTES));
+    for _ in 0..operation_count {
+        operations.push(Operation::decode(input)?);
+    }
+    check_last_group(operations)?;
+    take_array::<SIGNATURE_BYTES>(input)?;
+    Ok(signer)
+}
+
+fn check_operation_count(count: usize) -> Result<(), DecodeError> {
+    if (1..=MAX_ENVELOPE_OPERATIONS).contains(&count) {
+        return Ok(());
+    }
+    Err(DecodeError::new(format!("an envelope holds 1 to {MAX_ENVELOPE_OPERATIONS} operations, not {count}")))
+}
+
+fn check_last_group(operations: &[Operation]) -> Result<(), DecodeError> {
+    match operations.last() {
+        Some(last) if last.linked => {
+            Err(DecodeError::new(format!("operation {} is linked but is the last", last.id)))
+        }
+        _ => Ok(()),
+    }
+}

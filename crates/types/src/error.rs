@@ -1,0 +1,44 @@
+//! Errors for untrusted input.
+
+use crate::{Hash, NodeIndex};
+
+/// Bytes or text that are not a canonical encoding.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DecodeError(pub String);
+
+impl DecodeError {
+    #[cold]
+    pub fn new(message: impl Into<String>) -> Self {
+        Self(message.into())
+    }
+}
+
+impl From<DecodeError> for std::io::Error {
+    fn from(error: DecodeError) -> Self {
+        Self::new(std::io::ErrorKind::InvalidData, error)
+    }
+}
+
+/// A well-formed value whose signatures or hashes do not hold.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error("a signature is invalid for this cluster")]
+    InvalidSignature,
+    #[error("node {0} is not a verifier")]
+    NotVerifier(NodeIndex),
+    #[error("certificate signers are repeated or not in ascending order")]
+    UnorderedSigners,
+    #[error("signers hold stake {stake} of {total_stake}, which is not more than two thirds")]
+    NoQuorum { stake: u64, total_stake: u64 },
+    #[error("a lock certificate does not prove finality")]
+    NotFinal,
+    #[error("header belongs to cluster {actual}, expected {expected}")]
+    WrongCluster { expected: Hash, actual: Hash },
+    #[error("header at height {height} does not follow from its parent: {field} is wrong")]
+    BrokenChain { height: u64, field: &'static str },
+    #[error("the certificate is not for the header at height {height}")]
+    WrongBlock { height: u64 },
+    #[error("the Merkle proof does not lead to the {root} of height {height}")]
+    InvalidProof { height: u64, root: &'static str },
+}

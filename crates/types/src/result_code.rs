@@ -1,0 +1,84 @@
+//! The result of executing one operation.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    TryFromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ResultCode {
+    Committed = 0,
+    /// The id has an earlier outcome.
+    Duplicate = 1,
+    /// The block's timestamp is outside the id's window.
+    OutOfWindow = 2,
+    ZeroAmount = 3,
+    SameAccount = 4,
+    UnknownAccount = 5,
+    CurrencyMismatch = 6,
+    AccountFrozen = 7,
+    InsufficientFunds = 8,
+    Overflow = 9,
+    LinkedFailed = 10,
+    Unauthorized = 11,
+    AccountExists = 12,
+    SignerExists = 13,
+    UnknownSigner = 14,
+    /// The account or signer table is full.
+    CapacityExceeded = 15,
+    /// Revoking the signer would leave no active signer that may administer.
+    LastAdministrator = 16,
+}
+
+impl ResultCode {
+    /// Returns whether this is the final answer for the id. An id has at most one outcome in the log.
+    #[inline]
+    pub fn is_outcome(self) -> bool {
+        !matches!(self, Self::Duplicate | Self::OutOfWindow)
+    }
+
+    /// Returns `committed`, `rejected`, `duplicate` or `out_of_window`.
+    pub fn get_status(self) -> &'static str {
+        if self.get_reason().is_some() { "rejected" } else { self.get_name() }
+    }
+
+    /// Returns the reason of a rejection.
+    pub fn get_reason(self) -> Option<&'static str> {
+        (self.is_outcome() && self != Self::Committed).then(|| self.get_name())
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Committed => "committed",
+            Self::Duplicate => "duplicate",
+            Self::OutOfWindow => "out_of_window",
+            Self::ZeroAmount => "zero_amount",
+            Self::SameAccount => "same_account",
+            Self::UnknownAccount => "unknown_account",
+            Self::CurrencyMismatch => "currency_mismatch",
+            Self::AccountFrozen => "account_frozen",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::Overflow => "overflow",
+            Self::LinkedFailed => "linked_failed",
+            Self::Unauthorized => "unauthorized",
+            Self::AccountExists => "account_exists",
+            Self::SignerExists => "signer_exists",
+            Self::UnknownSigner => "unknown_signer",
+            Self::CapacityExceeded => "capacity_exceeded",
+            Self::LastAdministrator => "last_administrator",
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Messages between clients and nodes. Each frame is the borsh encoding of one of them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::state::{BalanceProof, StateManifest};
+use crate::{
+    AbsenceStatement, Account, Entry, Envelope, FinalityProof, Hash, Header, NodeIndex, PublicKey,
+    RangeReceipt, ResultCode, Signer, SignerIndex, TransferId,
+};
+
+pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
+pub const MAX_REPLY_BYTES: usize = 32 << 20;
+pub const MAX_LOOKUP_IDS: usize = 1024;
+/// The longest that a node waits for `min_height`, or for a block in `Query::Blocks`.
+pub const MAX_WAIT_MS: u32 = 5_000;
+
+/// Returns the frame for `message`.
+pub fn encode_frame(message: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(message).expect("a vector accepts every write").into()
+}
+
+/// What an API token allows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scopes {
+    /// Read every account, entry and block.
+    pub read: bool,
+    pub submit: bool,
+    /// Read the status and the metrics. `read` implies it.
+    pub monitor: bool,
+}
+
+impl Scopes {
+    pub const ALL: Self = Self { read: true, submit: true, monitor: true };
+
+    pub fn allows_query(&self, query: &Query) -> bool {
+        self.read || (self.monitor && matches!(query, Query::Status))
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ClientRequest {
+    Submit { request_id: u64, envelope: Envelope },
+    Query { request_id: u64, min_height: u64, query: Query },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ServerMessage {
+    /// Whether this sequencer takes envelopes. Sent on connecting and at each change.
+    Accepting(bool),
+    /// Proves the block of the receipts that follow, up to the next `Finality`.
+    Finality(Box<FinalityProof>),
+    /// The results of a submitted envelope, which lies at `first_index` of that block.
+    Receipt {
+        request_id: u64,
+        first_index: u32,
+        results: Vec<ResultCode>,
+        proof: Vec<Hash>,
+    },
+    Refused {
+        request_id: u64,
+        refusal: Refusal,
+    },
+    Reply {
+        request_id: u64,
+        reply: Result<Box<QueryReply>, QueryError>,
+    },
+}
+
+/// Why one sequencer did not take an envelope. It proves nothing about other sequencers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this node is not the active sequencer")]
+    NotSequencer,
+    #[error("the sequencer is overloaded; retry in {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u32 },
+    #[error("every id of the envelope is in the log already; look them up")]
+    AlreadyLogged,
+    #[error("the token does not have the submit scope")]
+    Forbidden,
+    #[error("the envelope's signer is unknown")]
+    UnknownSigner,
+    #[error("the envelope's signer is revoked")]
+    RevokedSigner,
+    #[error("the envelope's signature is invalid: it was altered, forged or signed for another cluster")]
+    InvalidSignature,
+    #[error("the envelope is quarantined because verifiers disagree on its execution")]
+    Quarantined,
+}
+
+/// A read of final data. Every query but `Status` first waits for the request's `min_height`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Status,
+    Account {
+        id: u64,
+        with_proof: bool,
+    },
+    /// The outcomes of at most `MAX_LOOKUP_IDS` ids.
+    Lookup {
+        ids: Vec<TransferId>,
+    },
+    /// A final header with its proof.
+    Finality(BlockSelector),
+    /// Consecutive blocks from `from_height` (at least 1), about `max_bytes` in all and at least one.
+    /// Waits up to `wait_ms` for that height, and then replies with no blocks.
+    Blocks {
+        from_height: u64,
+        max_bytes: u32,
+        wait_ms: u32,
+    },
+    Signer {
+        public_key: PublicKey,
+    },
+    /// The state's manifest at a recent height, or at the latest. The node then retains that state while
+    /// its chunks are being read, within a memory limit.
+    StateManifest {
+        height: Option<u64>,
+    },
+    StateChunk {
+        height: u64,
+        index: u32,
+    },
+    /// Entries that name `account`, in ascending order from `from_position`, in blocks with timestamps in
+    /// `from_us..to_us`. Only observers answer.
+    AccountHistory {
+        account: u64,
+        from_us: u64,
+        to_us: u64,
+        from_position: u64,
+        limit: u32,
+    },
+    /// Recent equivocation evidence and divergence reports.
+    Reports,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BlockSelector {
+    Latest,
+    Height(u64),
+    /// The block that holds this log position.
+    Position(u64),
+    /// The last block whose timestamp is at most this. `NotFound` until a later block is final.
+    TimeUs(u64),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct QueryReply {
+    /// The final height at which the node answered. Zero in a status that is not ready.
+    pub height: u64,
+    pub answer: Answer,
+}
+
+/// The answer to the `Query` variant of the same name.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Status(Box<NodeStatus>),
+    /// `account` is `None` if there is no such account.
+    Account {
+        account: Option<Account>,
+        proof: Option<Box<BalanceProof>>,
+    },
+    Lookup(LookupAnswer),
+    Finality(Box<FinalityProof>),
+    /// `Block::decode` takes each of `blocks`. `finality` proves the last, and is `None` without blocks.
+    Blocks {
+        blocks: Vec<Bytes>,
+        finality: Option<Box<FinalityProof>>,
+    },
+    Signer(Option<(SignerIndex, Signer)>),
+    StateManifest {
+        manifest: StateManifest,
+        finality: Box<FinalityProof>,
+    },
+    /// Input for `StateChunk::decode`.
+    StateChunk(Bytes),
+    /// `next_position` continues the history, and is `None` on the last page.
+    AccountHistory {
+        entries: Vec<LoggedEntry>,
+        next_position: Option<u64>,
+    },
+    /// One JSON object each, oldest first.
+    Reports(Vec<String>),
+}
+
+/// An id in none of the fields has no outcome yet, as far as this node knows.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LookupAnswer {
+    /// Hold the outcomes of the requested ids, and no other entries.
+    pub receipts: Vec<RangeReceipt>,
+    /// From verifiers only.
+    pub absence: Option<AbsenceStatement>,
+    /// Ids whose part of the history this node lacks.
+    pub unavailable: Vec<TransferId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoggedEntry {
+    pub position: u64,
+    pub height: u64,
+    pub timestamp_us: u64,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum QueryError {
+    #[error("the node is catching up and is not ready")]
+    NotReady,
+    #[error("min_height {min_height} was not reached; the final height is {height}")]
+    HeightNotReached { min_height: u64, height: u64 },
+    /// The log does not hold it yet.
+    #[error("{0}")]
+    NotFound(String),
+    /// This node lacks the data; another may have it.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the token does not have the read scope")]
+    Forbidden,
+    #[error("too many queries are in progress")]
+    Overloaded,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub ready: bool,
+    pub voting: bool,
+    /// The final head, while `ready`.
+    pub head: Option<Header>,
+    pub view: u64,
+    pub sequencer: NodeIndex,
+    /// The lowest height from which the node holds every block.
+    pub history_start_height: u64,
+    pub catch_up: Option<CatchUpProgress>,
+    /// Why the node or the log is not making progress, if that is known.
+    pub problem: Option<String>,
+    /// The mean time from receiving a proposal to its finality, over about the last second.
+    pub finality_latency_us: u64,
+    /// By verifier index: the highest height at which this node saw that verifier's vote.
+    pub vote_heights: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CatchUpProgress {
+    /// `replay`, `state` or `backfill`.
+    pub phase: String,
+    pub completed: u64,
+    pub total: u64,
+    pub remaining_seconds: Option<u64>,
+}
