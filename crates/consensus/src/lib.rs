@@ -1,1 +1,29 @@
+//! The consensus protocol of `docs/protocol.md`, as a state machine without I/O, clocks or ledger rules.
+//!
+//! A driver passes each [`Input`] to [`Core::handle_input`] and performs the returned [`Action`]s in order.
+//! Verifiers, sequencers and observers all run the same [`Core`]. Whether a verifier may sign is decided
+//! in [`rules`] alone.
+#![allow(dead_code)]
 
+mod config;
+mod core;
+mod evidence;
+mod execution;
+#[cfg(feature = "fault-injection")]
+pub mod faults;
+mod handover;
+mod interface;
+mod message;
+mod report;
+pub mod rules;
+mod signed;
+
+pub use self::core::Core;
+pub use config::{CoreConfig, StateSyncThreshold};
+pub use evidence::{Evidence, EvidenceError};
+pub use execution::{ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace};
+pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature};
+pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
+pub use message::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, TrafficClass};
+pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
+pub use signed::{Dissent, HandshakeReply, Proposal};

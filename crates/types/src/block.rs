@@ -127,6 +127,7 @@ fn check_size(byte_count: usize, operation_count: usize) -> Result<(), DecodeErr
 }
 
 /// A block whose body and results match its header. Its signatures and execution may not have been checked.
+#[derive(Clone)]
 pub struct Block {
     bytes: Bytes,
     header: Header,

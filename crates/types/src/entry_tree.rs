@@ -40,6 +40,7 @@ impl Entry {
 
 /// Every level of the tree, leaves first.
 #[derive(Debug)]
+#[derive(Clone)]
 pub struct EntryTree {
     levels: Vec<Vec<Hash>>,
 }

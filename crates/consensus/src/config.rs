@@ -1,0 +1,104 @@
+//! Timers and limits. None of them affects safety.
+
+use attestlog_types::MAX_BLOCK_ENTRIES;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CoreConfig {
+    /// A sequencer cuts a block only while fewer of its blocks than this lack a lock.
+    pub max_unlocked_blocks: u64,
+    /// A sequencer cuts a block only while fewer blocks than this are unfinalized. At most 16 applies.
+    pub max_unfinalized_blocks: u64,
+    pub min_block_spacing_us: u64,
+    /// An idle sequencer cuts an empty block this long after the previous one.
+    pub max_block_spacing_us: u64,
+    pub max_block_operations: usize,
+
+    /// The length of a term, from the first finality of its view.
+    pub term_us: u64,
+    /// How long after `term_us` a verifier times out if the sequencer has not ended its term.
+    pub term_grace_us: u64,
+    /// A verifier's timeout ends the term early, so that a restarted verifier passes its fence, but not
+    /// before the term is this old. This bounds the rotation rate that a faulty verifier can cause.
+    pub min_term_us: u64,
+    pub progress_timeout_us: u64,
+    /// The cap of the exponential backoff of `progress_timeout_us`.
+    pub max_progress_timeout_us: u64,
+    pub heartbeat_interval_us: u64,
+    /// A sequencer that has sent nothing for this long is skipped.
+    pub silence_timeout_us: u64,
+    /// The period of retransmission for everything that the network may have dropped.
+    pub resend_interval_us: u64,
+    /// After a sequencer failure, how long the next one waits for reports beyond a quorum.
+    pub report_wait_us: u64,
+    /// How long a new sequencer tries to fetch a reported block before passing over it.
+    pub carry_over_timeout_us: u64,
+
+    /// How long a missing block may be in transit before it is requested. A quarter of this applies
+    /// once a descendant has arrived.
+    pub fetch_delay_us: u64,
+    pub replay_timeout_us: u64,
+    pub max_replay_requests: usize,
+    /// Replay pauses its requests while this many fetched entries await execution.
+    pub max_replay_buffer_entries: u64,
+    /// `None` disables state sync for a node that is only behind, as long as a peer has the blocks.
+    pub state_sync_threshold: Option<StateSyncThreshold>,
+    /// How long a sequencer leaves out an envelope whose execution diverged.
+    pub quarantine_us: u64,
+
+    #[cfg(feature = "fault-injection")]
+    pub faults: crate::faults::FaultConfig,
+}
+
+impl Default for CoreConfig {
+    fn default() -> Self {
+        Self {
+            max_unlocked_blocks: 2,
+            max_unfinalized_blocks: 8,
+            min_block_spacing_us: 4_000,
+            max_block_spacing_us: 200_000,
+            max_block_operations: MAX_BLOCK_ENTRIES,
+            term_us: 2_000_000,
+            term_grace_us: 500_000,
+            min_term_us: 200_000,
+            progress_timeout_us: 500_000,
+            max_progress_timeout_us: 2_000_000,
+            heartbeat_interval_us: 100_000,
+            silence_timeout_us: 450_000,
+            resend_interval_us: 100_000,
+            report_wait_us: 20_000,
+            carry_over_timeout_us: 200_000,
+            fetch_delay_us: 200_000,
+            replay_timeout_us: 1_000_000,
+            max_replay_requests: 8,
+            max_replay_buffer_entries: 1 << 20,
+            state_sync_threshold: Some(StateSyncThreshold::default()),
+            quarantine_us: 120_000_000,
+            #[cfg(feature = "fault-injection")]
+            faults: crate::faults::FaultConfig::default(),
+        }
+    }
+}
+
+/// Compares the cost of replay with that of a state download. The unit is the replay of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StateSyncThreshold {
+    /// The fixed cost of replaying one block.
+    pub cost_per_block: u64,
+    /// The cost of downloading one account.
+    pub cost_per_account: u64,
+    /// The fixed cost of a state sync, which includes fetching the blocks of the id window.
+    pub fixed_cost: u64,
+}
+
+impl Default for StateSyncThreshold {
+    fn default() -> Self {
+        Self { cost_per_block: 100, cost_per_account: 1, fixed_cost: 4_000_000 }
+    }
+}
+
+impl StateSyncThreshold {
+    pub(crate) fn is_exceeded(&self, block_count: u64, entry_count: u64, account_count: u64) -> bool {
+        let replay_cost = block_count.saturating_mul(self.cost_per_block).saturating_add(entry_count);
+        replay_cost > account_count.saturating_mul(self.cost_per_account).saturating_add(self.fixed_cost)
+    }
+}

@@ -1,0 +1,91 @@
+//! The contract between the core and the executor.
+
+use std::sync::Arc;
+
+use attestlog_types::{Block, Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+/// `Execute` and `Build` first roll the executor back to the named parent, and on success leave it at the
+/// new block. The parent is the final block or a block of an earlier request, which may have failed.
+#[derive(Clone, Debug)]
+pub enum ExecutionRequest {
+    /// Answered by `ExecutionResult::Executed`. After a mismatch on the tuned path, the executor retries on
+    /// the plain path, and keeps using that path if it matches.
+    Execute { block: Arc<Block>, check_signatures: bool },
+    /// Builds a block from the pool, empty if need be. Answered by `ExecutionResult::Built`.
+    Build {
+        parent_hash: Hash,
+        timestamp_us: u64,
+        /// The first envelope is taken even if it alone exceeds this.
+        max_operations: usize,
+        /// `Envelope::compute_hash` of the envelopes to drop from the pool. Usually empty.
+        quarantined_envelopes: Vec<Hash>,
+        /// Set once the plain path has contradicted a block that this node built.
+        use_plain_path: bool,
+    },
+    /// Executes `block` on the plain path over the state of its parent, which may be final, and changes
+    /// nothing. Answered by `ExecutionResult::Traced`.
+    Trace { block: Arc<Block> },
+}
+
+#[derive(Clone, Debug)]
+pub enum ExecutionResult {
+    Executed(ExecutionOutcome),
+    /// `None` if the parent is unavailable or the build failed.
+    Built(Option<Arc<Block>>),
+    /// `None` if the parent's state is unavailable or the block is invalid.
+    Traced(Option<ExecutionTrace>),
+}
+
+#[derive(Clone, Debug)]
+pub enum ExecutionOutcome {
+    Matched,
+    /// The tuned path differed from the header, and the plain path matched it.
+    MatchedOnPlainPath {
+        tuned_trace: ExecutionTrace,
+        plain_trace: ExecutionTrace,
+    },
+    /// Both paths differed from the header. Holds the plain path's trace.
+    Mismatched(ExecutionTrace),
+    /// The header does not follow from its parent, or an envelope's signer or signature is invalid.
+    Invalid {
+        reason: String,
+    },
+    /// The parent is not on the executor's chain, because an earlier request failed.
+    ParentUnavailable,
+}
+
+/// The header fields that execution determines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ExecutionRoots {
+    pub entries_root: Hash,
+    pub delta_hash: Hash,
+    pub state_root: Hash,
+}
+
+impl From<&Header> for ExecutionRoots {
+    fn from(header: &Header) -> Self {
+        Self {
+            entries_root: header.entries_root,
+            delta_hash: header.delta_hash,
+            state_root: header.state_root,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionTrace {
+    pub roots: ExecutionRoots,
+    /// For each entry, a digest of its result and of the account records that it left.
+    pub entry_digests: Vec<u64>,
+}
+
+impl ExecutionTrace {
+    /// Returns the index of the first entry whose digest in `other` is different or missing.
+    pub fn find_first_difference(&self, other: &Self) -> Option<usize> {
+        let is_different =
+            |index: &usize| other.entry_digests.get(*index) != Some(&self.entry_digests[*index]);
+        (0..self.entry_digests.len()).find(is_different)
+    }
+}

@@ -1,0 +1,123 @@
+//! Timeouts and the certificate that ends a view.
+
+use attestlog_types::{
+    Certificate, Domain, Genesis, Hash, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError, Vote,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Proposal;
+use crate::rules::{BlockId, Rank, ViewBlock};
+
+pub(crate) fn get_view_block(vote: &Vote) -> ViewBlock<Hash> {
+    ViewBlock { view: vote.view, block: BlockId { height: vote.height, hash: vote.block_hash } }
+}
+
+pub(crate) fn get_lock_rank(lock: Option<&Certificate>) -> Rank {
+    lock.map_or_else(Rank::default, |lock| get_view_block(&lock.vote).get_rank())
+}
+
+/// A verifier's signature over a view that it leaves and the rank of its lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeoutSignature {
+    pub verifier: NodeIndex,
+    pub lock_rank: Rank,
+    pub signature: Signature,
+}
+
+impl TimeoutSignature {
+    const DOMAIN: Domain = Domain::new("attestlog/1/timeout");
+
+    pub fn sign(
+        genesis: &Genesis,
+        verifier: NodeIndex,
+        key: &SigningKey,
+        view: u64,
+        lock_rank: Rank,
+    ) -> Self {
+        Self { verifier, lock_rank, signature: genesis.sign_value(key, &Self::DOMAIN, &(view, lock_rank)) }
+    }
+
+    /// `self.verifier` must name a node.
+    pub(crate) fn add_to_batch(&self, genesis: &Genesis, view: u64, batch: &mut SignatureBatch) {
+        let digest = genesis.compute_value_digest(&Self::DOMAIN, &(view, self.lock_rank));
+        batch.add(genesis.get_node(self.verifier).public_key, digest, self.signature);
+    }
+}
+
+/// Timeouts of one view, in ascending order of verifier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeoutSet {
+    pub view: u64,
+    pub signatures: Vec<TimeoutSignature>,
+}
+
+impl TimeoutSet {
+    /// Checks every signature, and returns the stake of the signers.
+    pub fn verify(&self, genesis: &Genesis) -> Result<u64, VerifyError> {
+        if !self.signatures.is_sorted_by(|first, second| first.verifier < second.verifier) {
+            return Err(VerifyError::UnorderedSigners);
+        }
+        let mut batch = SignatureBatch::default();
+        for signature in &self.signatures {
+            if !genesis.is_verifier(signature.verifier) {
+                return Err(VerifyError::NotVerifier(signature.verifier));
+            }
+            signature.add_to_batch(genesis, self.view, &mut batch);
+        }
+        batch.verify()?;
+        Ok(self.signatures.iter().map(|signature| genesis.get_stake(signature.verifier)).sum())
+    }
+}
+
+/// A quorum of timeouts, which opens view `timeouts.view + 1`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandoverCertificate {
+    pub timeouts: TimeoutSet,
+    /// The next view's base: a certificate of either phase that ranks at least as high as every lock that
+    /// the timeouts name. `None` stands for genesis.
+    pub lock: Option<Certificate>,
+}
+
+impl HandoverCertificate {
+    /// Checks everything but the signatures of `lock`, which the caller may have verified already.
+    pub fn has_valid_timeouts(&self, genesis: &Genesis) -> bool {
+        let lock_rank = get_lock_rank(self.lock.as_ref());
+        lock_rank.view <= self.timeouts.view
+            && self.timeouts.signatures.iter().all(|signature| signature.lock_rank <= lock_rank)
+            && self.timeouts.verify(genesis).is_ok_and(|stake| genesis.is_quorum(stake))
+    }
+
+    pub fn get_next_view(&self) -> u64 {
+        self.timeouts.view.saturating_add(1)
+    }
+
+    pub(crate) fn get_base(&self, genesis: &Genesis) -> ViewBlock<Hash> {
+        match &self.lock {
+            Some(lock) => get_view_block(&lock.vote),
+            None => {
+                ViewBlock { view: 0, block: BlockId { height: 0, hash: genesis.get_header().compute_hash() } }
+            }
+        }
+    }
+}
+
+/// A node's highest certificates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificates {
+    pub handover: Option<HandoverCertificate>,
+    /// The highest-ranking certificate of either phase.
+    pub lock: Option<Certificate>,
+    pub finality: Option<Certificate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timeout {
+    pub view: u64,
+    pub signature: TimeoutSignature,
+    /// Proves `signature.lock_rank`.
+    pub lock: Option<Certificate>,
+    /// The certificate that opened `view`. Omitted when `lock` is of `view`.
+    pub handover: Option<HandoverCertificate>,
+    /// The report: the unfinalized chain tips that the verifier attested, in any view.
+    pub tips: Vec<Proposal>,
+}

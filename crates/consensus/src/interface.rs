@@ -1,0 +1,201 @@
+//! What the driver passes to the core, and what it must do in return.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use attestlog_types::record::Record;
+use attestlog_types::{Block, Certificate, Genesis, Header, NodeIndex};
+
+use crate::{ExecutionRequest, ExecutionResult, Message, Report};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// Drives every timer. It must not decrease.
+    pub monotonic_us: u64,
+    /// Microseconds since the Unix epoch, for block timestamps only.
+    pub wall_us: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// `from` is the authenticated peer. Only a proposal may have been relayed.
+    Message {
+        from: NodeIndex,
+        message: Message,
+    },
+    PeerConnected(NodeIndex),
+    PeerDisconnected(NodeIndex),
+    /// The time of `Core::get_next_deadline_us` has come.
+    Tick,
+    /// Every record up to the `Persist` with this `sync_sequence` is durable. It covers lower sequences.
+    Persisted {
+        sequence: u64,
+    },
+    /// The result of the oldest unanswered `Action::Execute`.
+    Executed(ExecutionResult),
+    /// The size of the sequencer's pool. A `Built` result resets the count to zero, so send this after
+    /// each such result, and whenever the pool stops being empty.
+    PendingOperations(usize),
+    /// State sync has finished: the executor is at `header`, and the driver has appended the `Checkpoint`.
+    StateInstalled {
+        header: Header,
+        certificate: Certificate,
+    },
+    /// A scrub or a read found that the state contradicts its Merkle tree.
+    StateDamaged,
+    /// Clean shutdown: end the current term and decline later ones. `CoreStatus::leading` turns false
+    /// once the last block is handed over.
+    EndTerm,
+}
+
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum Action {
+    /// Delivery is best effort, and never to this node itself.
+    Send {
+        to: Recipients,
+        message: Message,
+    },
+    /// Sends a proposal with its block to every other node, directly or through relays.
+    Disseminate(Message),
+    /// Appends `records` in order. With a `sync_sequence`, the driver then syncs and passes
+    /// `Input::Persisted`; without one, the records need no sync.
+    Persist {
+        records: Vec<Record>,
+        sync_sequence: Option<u64>,
+    },
+    /// Requests run in order, and each has exactly one `Input::Executed`.
+    Execute(ExecutionRequest),
+    /// Publishes consecutive blocks, the last of which `certificate` finalizes. They have been executed,
+    /// are on the executor's current chain, and were in an earlier `Persist` with the `Finality` record.
+    Finalize {
+        blocks: Vec<Arc<Block>>,
+        certificate: Certificate,
+    },
+    /// The driver answers with `Message::FinalBlocks` from its log, holding up to `max_blocks` blocks and
+    /// about `MAX_FINAL_BLOCKS_BYTES`, or with `Message::BlocksUnavailable`.
+    ServeBlocks {
+        to: NodeIndex,
+        from_height: u64,
+        max_blocks: u32,
+    },
+    /// The driver replaces the state with a certified one at `min_height` or above, and passes
+    /// `Input::StateInstalled`. Until then the core requests no execution, but earlier requests still
+    /// need their results.
+    StartStateSync {
+        reason: StateSyncReason,
+        min_height: u64,
+    },
+    Report(Report),
+    /// The driver flushes the preceding sends and ends the process.
+    #[cfg(feature = "fault-injection")]
+    Crash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipients {
+    Node(NodeIndex),
+    Verifiers,
+    Sequencers,
+    All,
+}
+
+impl Recipients {
+    /// Returns the addressed nodes, which may include the sender.
+    pub fn get_nodes(self, genesis: &Genesis) -> Range<NodeIndex> {
+        match self {
+            Self::Node(node) => node..node + 1,
+            Self::Verifiers => genesis.get_verifiers(),
+            Self::Sequencers => genesis.get_sequencers(),
+            Self::All => genesis.get_nodes(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StateSyncReason {
+    /// Replay would cost more than a download, or no peer has the blocks.
+    Behind,
+    /// The local state is wrong, and must not be served.
+    Diverged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CoreStatus {
+    pub view: u64,
+    pub sequencer: NodeIndex,
+    /// The node may answer reads.
+    pub ready: bool,
+    /// A verifier that is caught up and past its restart fence.
+    pub voting: bool,
+    /// A sequencer that is cutting blocks, or that is next and knows that the current term is ending.
+    pub accepting: bool,
+    /// A sequencer that leads the current view and has not ended its term.
+    pub leading: bool,
+    pub amnesiac: bool,
+    /// The height of the last `Action::Finalize`.
+    pub final_height: u64,
+    /// The height of the highest finality certificate seen.
+    pub certified_height: u64,
+    /// Why `final_height` is not rising, if it is not.
+    pub stall_reason: Option<StallReason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StallReason {
+    /// The restart handshake lacks a quorum.
+    AwaitingHandshake {
+        replied_stake: u64,
+        total_stake: u64,
+    },
+    StateSync(StateSyncReason),
+    /// Blocks that are final elsewhere have not arrived.
+    AwaitingBlocks {
+        certified_height: u64,
+    },
+    /// Execution disagrees about a block. `dissenting_stake` counts the dissent known to this node.
+    Divergence {
+        height: u64,
+        dissenting_stake: u64,
+        total_stake: u64,
+    },
+    NoSequencer,
+    /// A sequencer is reachable, but no quorum of votes or timeouts forms.
+    NoQuorum {
+        view: u64,
+    },
+}
+
+impl fmt::Display for StallReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AwaitingHandshake { replied_stake, total_stake } => write!(
+                formatter,
+                "the restart handshake has replies from stake {replied_stake} of {total_stake}, and needs more \
+                 than two thirds; amnesiac verifiers do not reply"
+            ),
+            Self::StateSync(StateSyncReason::Behind) => {
+                write!(formatter, "downloading the state, because this node is too far behind to replay")
+            }
+            Self::StateSync(StateSyncReason::Diverged) => {
+                write!(formatter, "downloading the state, because the local state diverged")
+            }
+            Self::AwaitingBlocks { certified_height } => {
+                write!(formatter, "fetching final blocks up to height {certified_height}")
+            }
+            Self::Divergence { height, dissenting_stake, total_stake } => write!(
+                formatter,
+                "execution diverges at height {height}: known dissent holds stake {dissenting_stake} of \
+                 {total_stake}"
+            ),
+            Self::NoSequencer => write!(formatter, "no sequencer is reachable"),
+            Self::NoQuorum { view } => {
+                write!(
+                    formatter,
+                    "verifiers with more than two thirds of the stake are not voting in view {view}"
+                )
+            }
+        }
+    }
+}

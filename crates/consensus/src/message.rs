@@ -1,0 +1,141 @@
+//! Messages between nodes.
+
+use std::sync::Arc;
+
+use attestlog_types::{
+    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    Certificates, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal, Timeout, TimeoutSet,
+};
+
+/// The most blocks in one `Message::FinalBlocks`.
+pub const MAX_FINAL_BLOCKS: u32 = 256;
+/// A `Message::FinalBlocks` takes no further block once it holds this many block bytes.
+pub const MAX_FINAL_BLOCKS_BYTES: usize = 4 << 20;
+/// The most chain tips in a verifier's report.
+pub const MAX_REPORTED_TIPS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// A retransmission omits `block`, and a node that lacks it fetches it.
+    Proposal {
+        proposal: Proposal,
+        block: Option<Arc<Block>>,
+    },
+    /// The sender's `Attest` or `Commit`.
+    Vote {
+        vote: Vote,
+        signature: Signature,
+    },
+    /// A lock certificate or a finality certificate.
+    Certificate(Certificate),
+
+    /// The sequencer of `view` has stopped cutting, so its successor can accept envelopes.
+    TermEnding {
+        view: u64,
+    },
+    /// The sequencer of `view` ends or declines its term. `lock` is that of its last block, so that a
+    /// verifier commits and times out with one sync.
+    EndTerm {
+        view: u64,
+        lock: Option<Certificate>,
+    },
+    Timeout(Box<Timeout>),
+    /// The timeouts of a blocking set, relayed by a sequencer.
+    BlockingTimeouts(TimeoutSet),
+    Handover(HandoverCertificate),
+    /// The sequencer of `view` asks for a report that it missed.
+    TipsRequest {
+        view: u64,
+    },
+    /// A report, sent in `view`.
+    Tips {
+        view: u64,
+        tips: Vec<Proposal>,
+    },
+
+    /// Sequencers send this periodically, and a node that finds itself behind replies with its own.
+    Heartbeat {
+        view: u64,
+        certified_height: u64,
+    },
+    /// The answer to a stale message.
+    Certificates(Box<Certificates>),
+    HandshakeRequest {
+        nonce: [u8; 32],
+    },
+    HandshakeReply(Box<HandshakeReply>),
+
+    BlockRequest {
+        height: u64,
+        block_hash: Hash,
+    },
+    Block(Arc<Block>),
+    FinalBlocksRequest {
+        from_height: u64,
+        max_blocks: u32,
+    },
+    /// Consecutive final blocks from the requested height. `proof.header` is the last block's header.
+    FinalBlocks {
+        blocks: Vec<Arc<Block>>,
+        proof: Box<FinalityProof>,
+    },
+    /// The sender's log, which ends at `final_height`, does not hold `from_height`.
+    BlocksUnavailable {
+        from_height: u64,
+        final_height: u64,
+    },
+
+    Dissent(Box<Dissent>),
+    Evidence(Box<Evidence>),
+}
+
+/// Which connection a message should use, so that votes never queue behind blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    Control,
+    /// Holds one block, or digests of one. A small message of this class may use the control connection.
+    Bulk,
+    Sync,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        borsh::to_vec(self).expect("a vector accepts every write").into()
+    }
+
+    /// Decoding hashes every block, so it belongs on another thread than the core.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let message: Self = borsh::from_slice(bytes)
+            .map_err(|error| DecodeError::new(format!("consensus message: {error}")))?;
+        message.check_limits()?;
+        Ok(message)
+    }
+
+    pub fn get_traffic_class(&self) -> TrafficClass {
+        match self {
+            Self::Proposal { block: Some(_), .. } | Self::Block(_) | Self::Dissent(_) => TrafficClass::Bulk,
+            Self::FinalBlocks { .. } => TrafficClass::Sync,
+            _ => TrafficClass::Control,
+        }
+    }
+
+    /// Checks the lists that the core retains. Signature lists are bounded by their verification.
+    pub(crate) fn check_limits(&self) -> Result<(), DecodeError> {
+        let (field, length, limit) = match self {
+            Self::Timeout(timeout) => ("tips", timeout.tips.len(), MAX_REPORTED_TIPS),
+            Self::Tips { tips, .. } => ("tips", tips.len(), MAX_REPORTED_TIPS),
+            Self::FinalBlocks { blocks, .. } => ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize),
+            Self::Dissent(dissent) => ("entry_digests", dissent.trace.entry_digests.len(), MAX_BLOCK_ENTRIES),
+            _ => return Ok(()),
+        };
+        if length > limit {
+            return Err(DecodeError::new(format!("{field} has {length} elements, and the limit is {limit}")));
+        }
+        Ok(())
+    }
+}

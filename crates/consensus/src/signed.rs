@@ -1,0 +1,94 @@
+//! The signed statements other than votes and timeouts.
+
+use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Signature, SigningKey, VerifyError};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::rules::{BlockId, ViewBlock};
+use crate::{Certificates, ExecutionTrace};
+
+/// The statement of a view's sequencer that it proposes a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub view: u64,
+    pub height: u64,
+    pub block_hash: Hash,
+    pub signature: Signature,
+}
+
+impl Proposal {
+    const DOMAIN: Domain = Domain::new("attestlog/1/proposal");
+
+    pub fn sign(genesis: &Genesis, key: &SigningKey, view: u64, height: u64, block_hash: Hash) -> Self {
+        let signature = genesis.sign_value(key, &Self::DOMAIN, &(view, height, block_hash));
+        Self { view, height, block_hash, signature }
+    }
+
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        let statement = (self.view, self.height, self.block_hash);
+        genesis.verify_value(
+            genesis.get_view_sequencer(self.view),
+            &Self::DOMAIN,
+            &statement,
+            &self.signature,
+        )
+    }
+
+    pub(crate) fn get_block(&self) -> BlockId<Hash> {
+        BlockId { height: self.height, hash: self.block_hash }
+    }
+
+    pub(crate) fn get_view_block(&self) -> ViewBlock<Hash> {
+        ViewBlock { view: self.view, block: self.get_block() }
+    }
+}
+
+/// A verifier's statement that its execution of a block differs from the header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dissent {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub trace: ExecutionTrace,
+    pub signature: Signature,
+}
+
+impl Dissent {
+    const DOMAIN: Domain = Domain::new("attestlog/1/dissent");
+
+    pub fn sign(
+        genesis: &Genesis,
+        key: &SigningKey,
+        height: u64,
+        block_hash: Hash,
+        trace: ExecutionTrace,
+    ) -> Self {
+        let signature = genesis.sign_value(key, &Self::DOMAIN, &(height, block_hash, &trace));
+        Self { height, block_hash, trace, signature }
+    }
+
+    pub fn verify(&self, genesis: &Genesis, verifier: NodeIndex) -> Result<(), VerifyError> {
+        let statement = (self.height, self.block_hash, &self.trace);
+        genesis.verify_value(verifier, &Self::DOMAIN, &statement, &self.signature)
+    }
+}
+
+/// A verifier's highest certificates, bound to the nonce of a restarting node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandshakeReply {
+    pub nonce: [u8; 32],
+    pub certificates: Certificates,
+    pub signature: Signature,
+}
+
+impl HandshakeReply {
+    const DOMAIN: Domain = Domain::new("attestlog/1/handshake");
+
+    pub fn sign(genesis: &Genesis, key: &SigningKey, nonce: [u8; 32], certificates: Certificates) -> Self {
+        let signature = genesis.sign_value(key, &Self::DOMAIN, &(nonce, &certificates));
+        Self { nonce, certificates, signature }
+    }
+
+    /// Checks the reply's own signature, and not the certificates.
+    pub fn verify(&self, genesis: &Genesis, verifier: NodeIndex) -> Result<(), VerifyError> {
+        genesis.verify_value(verifier, &Self::DOMAIN, &(self.nonce, &self.certificates), &self.signature)
+    }
+}
