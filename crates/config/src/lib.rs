@@ -1,3 +1,19 @@
-//! Configuration and input files.
+//! The cluster directory (genesis, addresses, keys, tokens and settings) and input files.
+//! `docs/configuration.md` describes each file.
 
+pub mod accounts_file;
+mod addresses;
 pub mod csv_input;
+mod directory;
+pub mod files;
+pub mod genesis_files;
+mod settings;
+mod tokens;
+
+pub use addresses::{Addresses, ListenAddresses, NodeAddresses};
+pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
+pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
+pub use settings::{
+    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, get_worker_thread_count,
+};
+pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore, format_token};

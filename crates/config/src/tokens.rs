@@ -1,0 +1,155 @@
+//! `tokens.toml`: the hashes and scopes of API tokens.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use attestlog_types::Hash;
+use attestlog_types::wire::Scopes;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+/// A running process refuses a token at most this long after its removal from `tokens.toml`.
+pub const TOKEN_RELOAD_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Submit,
+    Monitor,
+}
+
+impl Scope {
+    pub const ALL: [Self; 3] = [Self::Read, Self::Submit, Self::Monitor];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Submit => "submit",
+            Self::Monitor => "monitor",
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let scope = Self::ALL.into_iter().find(|scope| text.trim().eq_ignore_ascii_case(scope.get_name()));
+        scope.with_context(|| format!("scope {text:?} is not read, submit or monitor"))
+    }
+}
+
+/// The contents of `tokens.toml`, by token name.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TokenFile {
+    pub tokens: BTreeMap<String, TokenRecord>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRecord {
+    /// The token's BLAKE3 hash. A token holds 256 random bits, so a slow hash would add nothing.
+    pub hash: Hash,
+    pub scopes: BTreeSet<Scope>,
+}
+
+impl TokenRecord {
+    pub fn new(token: &str, scopes: impl IntoIterator<Item = Scope>) -> Self {
+        Self { hash: hash_token(token), scopes: scopes.into_iter().collect() }
+    }
+
+    fn get_scopes(&self) -> Scopes {
+        let [read, submit, monitor] = Scope::ALL.map(|scope| self.scopes.contains(&scope));
+        Scopes { read, submit, monitor: monitor || read }
+    }
+}
+
+/// Returns the token for a random `secret`. The prefix lets secret scanners recognize it.
+pub fn format_token(secret: &[u8; 32]) -> String {
+    format!("attestlog_{}", hex::encode(secret))
+}
+
+fn hash_token(token: &str) -> Hash {
+    Hash(blake3::hash(token.as_bytes()).into())
+}
+
+/// Authorizes bearer tokens, and follows changes to `tokens.toml` without a restart.
+pub struct TokenStore {
+    path: PathBuf,
+    state: RwLock<LoadedTokens>,
+}
+
+struct LoadedTokens {
+    scopes_by_hash: HashMap<[u8; 32], Scopes>,
+    file_version: Option<FileVersion>,
+    checked_at: Instant,
+}
+
+/// The inode, length and change time of a file.
+type FileVersion = (u64, u64, i64, i64);
+
+impl TokenStore {
+    pub fn open(path: &Path) -> Result<Self> {
+        let (checked_at, file_version) = (Instant::now(), read_file_version(path)?);
+        let scopes_by_hash = index_tokens(&files::read_toml(path)?);
+        Ok(Self {
+            path: path.to_owned(),
+            state: RwLock::new(LoadedTokens { scopes_by_hash, file_version, checked_at }),
+        })
+    }
+
+    /// Returns the scopes of a valid `token`. This normally costs one hash and no system call, so
+    /// call it for every request, also on a long-lived connection.
+    pub fn authorize(&self, token: &str) -> Option<Scopes> {
+        let hash = hash_token(token).0;
+        {
+            let state = self.state.read();
+            let scopes = state.scopes_by_hash.get(&hash);
+            if scopes.is_some() && state.checked_at.elapsed() < TOKEN_RELOAD_INTERVAL {
+                return scopes.copied();
+            }
+        }
+        // An unknown token also checks the file, so that a new token works at once.
+        if let Err(error) = self.reload_if_changed() {
+            tracing::error!("keeping the previous tokens: {error:#}");
+        }
+        self.state.read().scopes_by_hash.get(&hash).copied()
+    }
+
+    fn reload_if_changed(&self) -> Result<()> {
+        let mut state = self.state.write();
+        state.checked_at = Instant::now();
+        let file_version = read_file_version(&self.path)?;
+        if file_version == state.file_version {
+            return Ok(());
+        }
+        // A failed read is retried, but an invalid version of the file is reported only once.
+        let text = if file_version.is_some() { files::read_text(&self.path)? } else { String::new() };
+        state.file_version = file_version;
+        let file = toml::from_str(&text).with_context(|| format!("{} is invalid", self.path.display()))?;
+        state.scopes_by_hash = index_tokens(&file);
+        tracing::info!(token_count = state.scopes_by_hash.len(), "reloaded the API tokens");
+        Ok(())
+    }
+}
+
+fn index_tokens(file: &TokenFile) -> HashMap<[u8; 32], Scopes> {
+    file.tokens.values().map(|record| (record.hash.0, record.get_scopes())).collect()
+}
+
+fn read_file_version(path: &Path) -> Result<Option<FileVersion>> {
+    match path.metadata() {
+        Ok(metadata) => Ok(Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}

@@ -1,0 +1,100 @@
+//! The accounts file and `genesis-accounts.bin`.
+
+use std::fs;
+
+use anyhow::Result;
+use attestlog_config::accounts_file::AccountsFile;
+use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
+use attestlog_config::read_genesis_accounts;
+use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, generate_accounts};
+use attestlog_types::{
+    Account, AccountKind, Currency, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Role, SigningKey,
+};
+
+fn parse_accounts(rows: &str) -> Result<Vec<Account>> {
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(file.path(), format!("id,currency,balance,kind\n{rows}"))?;
+    AccountsFile::open(file.path())?.collect()
+}
+
+fn create_genesis(manifest: &StateManifest) -> Genesis {
+    let nodes = [(Role::Verifier, 1u8), (Role::Sequencer, 0)].map(|(role, stake)| GenesisNode {
+        name: format!("node-{stake}"),
+        role,
+        stake: stake.into(),
+        public_key: SigningKey::from_seed([stake; 32]).get_public_key(),
+    });
+    let document = GenesisDocument {
+        version: FORMAT_VERSION,
+        timestamp_us: 0,
+        id_window_before_ms: GenesisDocument::DEFAULT_ID_WINDOW_BEFORE_MS,
+        id_window_after_ms: GenesisDocument::DEFAULT_ID_WINDOW_AFTER_MS,
+        max_clock_skew_ms: GenesisDocument::DEFAULT_MAX_CLOCK_SKEW_MS,
+        block_interval_ms: None,
+        account_count: manifest.account_count,
+        generated_accounts: false,
+        state_root: manifest.compute_state_root(),
+        nodes: nodes.into(),
+        signers: Vec::new(),
+    };
+    Genesis::new(document).unwrap()
+}
+
+#[test]
+fn parses_wallets_and_issuers() {
+    let expected = [
+        Account::new(u64::MAX, Currency(*b"KES"), AccountKind::Wallet, 5),
+        Account::new(0, Currency(*b"KES"), AccountKind::Issuer, -5),
+    ];
+    assert_eq!(parse_accounts("18446744073709551615,kes,5,Wallet\n0,KES,-5,ISSUER\n").unwrap(), expected);
+}
+
+#[test]
+fn refuses_invalid_accounts() {
+    for (rows, expected) in [
+        (
+            "7,XTS,1,wallet\n8,XTS,1,wallet\n07,XTS,1,wallet",
+            "line 4, column id: value 7 repeats the account id on line 2",
+        ),
+        ("7,XTS,-1,wallet", "line 2, column balance: value \"-1\" is negative"),
+        ("7,XTS,-18446744073709551616,issuer", "exceeds the maximum"),
+        ("7,$,1,wallet", "line 2, column currency"),
+        ("7,XTS,1,merchant", "line 2, column kind"),
+        ("", "no accounts"),
+    ] {
+        let message = format!("{:#}", parse_accounts(rows).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn genesis_accounts_round_trip() {
+    let directory = tempfile::tempdir().unwrap();
+    let genesis_path = directory.path().join("genesis.json");
+    for count in [1, CHUNK_ACCOUNTS as u64, CHUNK_ACCOUNTS as u64 + 1] {
+        let manifest =
+            write_genesis_accounts(&genesis_path, generate_accounts(count).map(Ok), Vec::new()).unwrap();
+        assert_eq!(manifest, compute_generated_manifest(count, Vec::new()).unwrap());
+        let accounts = read_genesis_accounts(&genesis_path, &create_genesis(&manifest)).unwrap();
+        assert!(accounts.map(Result::unwrap).eq(generate_accounts(count)), "{count} accounts");
+    }
+}
+
+#[test]
+fn detects_every_changed_byte_and_truncation_of_genesis_accounts() {
+    let directory = tempfile::tempdir().unwrap();
+    let (genesis_path, path) =
+        (directory.path().join("genesis.json"), directory.path().join("genesis-accounts.bin"));
+    let manifest = write_genesis_accounts(&genesis_path, generate_accounts(3).map(Ok), Vec::new()).unwrap();
+    let (genesis, original) = (create_genesis(&manifest), fs::read(&path).unwrap());
+    for index in 0..original.len() {
+        let mut changed = original.clone();
+        changed[index] ^= 1;
+        for bytes in [&changed[..], &original[..index]] {
+            fs::write(&path, bytes).unwrap();
+            let accounts =
+                read_genesis_accounts(&genesis_path, &genesis).and_then(Iterator::collect::<Result<Vec<_>>>);
+            assert!(accounts.is_err(), "byte {index} of {}", bytes.len());
+        }
+    }
+}
