@@ -1,1 +1,44 @@
+//! Deterministic execution of blocks, speculative state, the state commitment and the duplicate window.
+//!
+//! `docs/ledger.md` specifies the rules. The crate reads no clock and uses no I/O, randomness, floating point or
+//! unordered iteration; `clippy.toml` and the lints below enforce that.
 
+#![deny(clippy::disallowed_types, clippy::disallowed_methods, clippy::float_arithmetic)]
+
+mod account_index;
+mod accounts;
+mod builder;
+mod config;
+mod delta;
+mod error;
+mod executor;
+#[cfg(feature = "fault-injection")]
+mod fault;
+mod history;
+mod id_bucket;
+mod id_window;
+mod keyed_hash;
+mod ledger;
+mod memory;
+mod reads;
+mod rules;
+mod signatures;
+mod signer_table;
+mod sort;
+mod trace;
+mod tree;
+mod undo;
+
+pub use builder::{StateBuilder, compute_manifest};
+pub use config::{ExecutionPath, LedgerConfig, Stage, StageObserver};
+pub use error::{ExecutionError, ReadError, StateError};
+#[cfg(feature = "fault-injection")]
+pub use fault::ExecutionFault;
+pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
+pub use ledger::Ledger;
+pub use signatures::verify_block_signatures;
+pub use signer_table::SignerTable;
+pub use trace::ExecutionTrace;
+
+/// The number of account slots. Opening another account is rejected with `capacity_exceeded`.
+pub const MAX_ACCOUNTS: usize = 1 << 30;

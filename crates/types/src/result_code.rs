@@ -41,6 +41,8 @@ pub enum ResultCode {
     CapacityExceeded = 15,
     /// Revoking the signer would leave no active signer that may administer.
     LastAdministrator = 16,
+    /// The account to unfreeze is not frozen.
+    NotFrozen = 17,
 }
 
 impl ResultCode {
@@ -79,6 +81,7 @@ impl ResultCode {
             Self::UnknownSigner => "unknown_signer",
             Self::CapacityExceeded => "capacity_exceeded",
             Self::LastAdministrator => "last_administrator",
+            Self::NotFrozen => "not_frozen",
         }
     }
 }

@@ -1,0 +1,55 @@
+//! `delta_hash`: the hash of a block's sorted write set. `docs/ledger.md` specifies the bytes.
+
+use attestlog_types::{Account, Domain, Hash};
+use zerocopy::IntoBytes;
+
+use crate::{ExecutionPath, SignerTable};
+
+const CHANGE_BYTES: usize = size_of::<u32>() + size_of::<Account>();
+/// A multiple of 16 BLAKE3 chunks, so that every update fills all vector lanes.
+const TUNED_BUFFER_BYTES: usize = 4096 * CHANGE_BYTES;
+
+pub(crate) struct DeltaHasher<'a> {
+    hasher: blake3::Hasher,
+    buffer: &'a mut Vec<u8>,
+    flush_length: usize,
+    account_change_count: u32,
+}
+
+impl<'a> DeltaHasher<'a> {
+    pub fn new(buffer: &'a mut Vec<u8>, path: ExecutionPath) -> Self {
+        buffer.clear();
+        let flush_length = if path == ExecutionPath::Tuned { TUNED_BUFFER_BYTES } else { CHANGE_BYTES };
+        Self { hasher: Domain::DELTA.create_hasher(), buffer, flush_length, account_change_count: 0 }
+    }
+
+    /// Adds a changed record. Slots must be added in ascending order.
+    #[inline(always)]
+    pub fn add_account(&mut self, slot: u32, account: &Account) {
+        self.buffer.extend_from_slice(&slot.to_le_bytes());
+        self.buffer.extend_from_slice(account.as_bytes());
+        self.account_change_count += 1;
+        if self.buffer.len() >= self.flush_length {
+            self.hasher.update(self.buffer);
+            self.buffer.clear();
+        }
+    }
+
+    /// Adds the signers that differ between the two tables, and the two counts.
+    pub fn finish(mut self, old_signers: &SignerTable, new_signers: &SignerTable) -> Hash {
+        let mut signer_change_count = 0u32;
+        if !std::ptr::eq(old_signers, new_signers) {
+            for (signer, index) in new_signers.as_slice().iter().zip(0..=u16::MAX) {
+                if old_signers.get_signer(index) != Some(signer) {
+                    self.buffer.extend_from_slice(&index.to_le_bytes());
+                    self.buffer.extend_from_slice(&signer.public_key.0);
+                    self.buffer.extend_from_slice(&[signer.permissions.0, signer.revoked.into()]);
+                    signer_change_count += 1;
+                }
+            }
+        }
+        self.buffer.extend_from_slice(&self.account_change_count.to_le_bytes());
+        self.buffer.extend_from_slice(&signer_change_count.to_le_bytes());
+        Hash(self.hasher.update(self.buffer).finalize().into())
+    }
+}

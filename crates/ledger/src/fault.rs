@@ -1,0 +1,52 @@
+//! Injected nondeterminism and memory damage. Compiled only with the feature `fault-injection`.
+
+use std::sync::Arc;
+
+use attestlog_types::{Account, Operation};
+
+use crate::rules::AccountStore;
+use crate::{ExecutionPath, Ledger};
+
+/// Replaces the amount that selected transfers move.
+#[derive(Clone)]
+pub struct ExecutionFault {
+    /// Returns the amount to move. It may read a clock or iterate over an unordered map.
+    pub compute_amount: Arc<dyn Fn(&Operation) -> u64 + Send + Sync>,
+    /// When false, only the tuned path is affected.
+    pub affects_plain_path: bool,
+    /// When set, only transfers with this reference are affected.
+    pub reference: Option<[u8; 16]>,
+    /// When set, only transfers with this code are affected.
+    pub code: Option<u16>,
+}
+
+impl ExecutionFault {
+    /// Creates a fault that affects every transfer on the tuned path.
+    pub fn new(compute_amount: impl Fn(&Operation) -> u64 + Send + Sync + 'static) -> Self {
+        Self {
+            compute_amount: Arc::new(compute_amount),
+            affects_plain_path: false,
+            reference: None,
+            code: None,
+        }
+    }
+
+    pub(crate) fn perturb_amount(&self, transfer: &Operation, path: ExecutionPath) -> u64 {
+        let is_affected = (self.affects_plain_path || path == ExecutionPath::Tuned)
+            && self.reference.is_none_or(|reference| reference == transfer.reference)
+            && self.code.is_none_or(|code| code == transfer.code);
+        if is_affected { (self.compute_amount)(transfer) } else { transfer.amount }
+    }
+}
+
+impl Ledger {
+    /// Replaces `LedgerConfig::fault`.
+    pub fn set_fault(&mut self, fault: Option<ExecutionFault>) {
+        self.config.fault = fault;
+    }
+
+    /// Edits the record of account `id` without updating the tree, as a memory error would. Returns whether it exists.
+    pub fn corrupt_account(&mut self, id: u64, corrupt: impl FnOnce(&mut Account)) -> bool {
+        self.accounts.find_slot(id).map(|slot| corrupt(&mut self.accounts.records[slot as usize])).is_some()
+    }
+}

@@ -1,0 +1,210 @@
+//! The retained states: a chain of undo logs up to the tip, and pinned heights below it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use attestlog_types::state::CHUNK_ACCOUNTS;
+use attestlog_types::{Account, Hash, Header};
+use parking_lot::RwLock;
+
+use crate::SignerTable;
+use crate::undo::{BlockUndo, OldValues};
+
+/// Proofs and traces are available for retained heights down to this many below the final height.
+pub const PROVABLE_FINAL_HEIGHTS: u64 = 16;
+const MAX_SPARE_UNDO_COUNT: usize = 8;
+
+/// Everything about the state at one height except its records and tree.
+#[derive(Clone)]
+pub(crate) struct Version {
+    pub header: Header,
+    pub hash: Hash,
+    pub account_count: usize,
+    pub signers: Arc<SignerTable>,
+}
+
+/// Keeps the state at one height readable, whatever `release_history` frees, until the last clone is dropped.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct HeightPin(Arc<Header>);
+
+impl HeightPin {
+    pub fn get_header(&self) -> &Header {
+        &self.0
+    }
+}
+
+/// A copy-on-write snapshot. It holds at most one old record for each account, however many blocks follow.
+pub(crate) struct PinnedState {
+    pub version: Version,
+    pub chunk_roots: Vec<Hash>,
+    /// By chunk, the records at the pinned height that released blocks overwrote.
+    pub old_records: Vec<OldValues<Account>>,
+    /// One bit for each slot, set if it is in `old_records`.
+    saved_bits: Vec<u64>,
+    handle: Weak<Header>,
+}
+
+impl PinnedState {
+    fn save_records(&mut self, old_records: &OldValues<Account>) {
+        for (slot, record) in
+            old_records.iter().filter(|(slot, _)| (*slot as usize) < self.version.account_count)
+        {
+            let (word, bit) = (&mut self.saved_bits[slot as usize / 64], 1 << (slot % 64));
+            if *word & bit == 0 {
+                *word |= bit;
+                self.old_records[slot as usize / CHUNK_ACCOUNTS].push(slot, *record);
+            }
+        }
+    }
+
+    fn get_allocated_bytes(&self) -> usize {
+        size_of_val(&self.saved_bits[..])
+            + self.old_records.iter().map(OldValues::get_allocated_bytes).sum::<usize>()
+    }
+}
+
+pub(crate) struct History {
+    /// Consecutive heights, ending at the tip. Never empty.
+    versions: VecDeque<Version>,
+    /// `undos[i]` takes `versions[i + 1]` back to `versions[i]`.
+    undos: VecDeque<BlockUndo>,
+    final_height: u64,
+    /// Undo logs that lead below this height have no tree levels below the chunk roots.
+    min_provable_height: u64,
+    spare_undos: Vec<BlockUndo>,
+    pub pins: RwLock<Vec<PinnedState>>,
+}
+
+impl History {
+    pub fn new(version: Version) -> Self {
+        Self {
+            final_height: version.header.height,
+            min_provable_height: version.header.height,
+            versions: VecDeque::from([version]),
+            undos: VecDeque::new(),
+            spare_undos: Vec::new(),
+            pins: RwLock::default(),
+        }
+    }
+
+    pub fn get_tip(&self) -> &Version {
+        self.versions.back().expect("the tip is always retained")
+    }
+
+    pub fn get_oldest(&self) -> &Version {
+        &self.versions[0]
+    }
+
+    pub fn get_final_height(&self) -> u64 {
+        self.final_height
+    }
+
+    pub fn is_provable(&self, height: u64) -> bool {
+        height >= self.min_provable_height
+    }
+
+    /// Ignores pinned heights.
+    pub fn get_version(&self, height: u64) -> Option<&Version> {
+        self.versions.get(usize::try_from(height.checked_sub(self.get_oldest().header.height)?).ok()?)
+    }
+
+    /// Finds the block `hash` at or above the final height.
+    pub fn find_open_version(&self, hash: &Hash) -> Option<&Version> {
+        let versions = self.versions.iter().rev();
+        versions
+            .take_while(|version| version.header.height >= self.final_height)
+            .find(|version| version.hash == *hash)
+    }
+
+    /// Returns the undo logs that take the tip towards `height`, newest first.
+    pub fn iter_undos_to(&self, height: u64) -> impl Iterator<Item = &BlockUndo> {
+        self.undos.iter().rev().take((self.get_tip().header.height - height) as usize)
+    }
+
+    /// Returns an undo log with unspecified contents, whose buffers have been used before if possible.
+    pub fn allocate_undo(&mut self) -> BlockUndo {
+        self.spare_undos.pop().unwrap_or_default()
+    }
+
+    pub fn recycle_undo(&mut self, undo: BlockUndo) {
+        if self.spare_undos.len() < MAX_SPARE_UNDO_COUNT {
+            self.spare_undos.push(undo);
+        }
+    }
+
+    pub fn push_version(&mut self, version: Version, undo: BlockUndo) {
+        self.versions.push_back(version);
+        self.undos.push_back(undo);
+    }
+
+    /// Removes the tip, which must not be final, and returns its undo log.
+    pub fn pop_version(&mut self) -> BlockUndo {
+        let height = self.get_tip().header.height;
+        assert!(height > self.final_height, "cannot roll back the final height {height}");
+        self.versions.pop_back();
+        self.undos.pop_back().expect("a version above the final height has an undo log")
+    }
+
+    /// Replaces the only version, the final tip, with its final child, which overwrote `old_records`.
+    pub fn replace_tip(&mut self, version: Version, old_records: &OldValues<Account>) {
+        assert!(self.undos.is_empty(), "{} undo logs would lose their base", self.undos.len());
+        self.pins.get_mut().iter_mut().for_each(|pin| pin.save_records(old_records));
+        (self.final_height, self.min_provable_height) = (version.header.height, version.header.height);
+        self.versions[0] = version;
+    }
+
+    pub fn finalize(&mut self, height: u64) {
+        self.final_height = self.final_height.max(height);
+        while self.min_provable_height + PROVABLE_FINAL_HEIGHTS < self.final_height {
+            let index = (self.min_provable_height - self.get_oldest().header.height) as usize;
+            let compact_undo = self.undos[index].create_compact_copy();
+            let undo = std::mem::replace(&mut self.undos[index], compact_undo);
+            self.recycle_undo(undo);
+            self.min_provable_height += 1;
+        }
+    }
+
+    pub fn release_below(&mut self, height: u64) {
+        self.pins.get_mut().retain(|pin| pin.handle.strong_count() > 0);
+        while self.get_oldest().header.height < height.min(self.final_height) {
+            let released_height = self.get_oldest().header.height;
+            self.versions.pop_front();
+            let undo = self.undos.pop_front().expect("a version below the final height has a child");
+            for pin in
+                self.pins.get_mut().iter_mut().filter(|pin| pin.version.header.height <= released_height)
+            {
+                pin.save_records(&undo.records);
+            }
+            if self.is_provable(released_height) {
+                self.min_provable_height = released_height + 1;
+                self.recycle_undo(undo);
+            }
+        }
+    }
+
+    /// Pins `version`, which is final and either retained or already pinned.
+    pub fn pin_version(&self, version: Version, chunk_roots: Vec<Hash>) -> HeightPin {
+        let mut pins = self.pins.write();
+        if let Some(pin) = pins.iter_mut().find(|pin| pin.version.hash == version.hash) {
+            let handle = pin.handle.upgrade().unwrap_or_else(|| Arc::new(version.header));
+            pin.handle = Arc::downgrade(&handle);
+            return HeightPin(handle);
+        }
+        let handle = Arc::new(version.header);
+        pins.push(PinnedState {
+            old_records: vec![OldValues::default(); chunk_roots.len()],
+            saved_bits: vec![0; version.account_count.div_ceil(64)],
+            handle: Arc::downgrade(&handle),
+            chunk_roots,
+            version,
+        });
+        HeightPin(handle)
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        let undo_bytes: usize = self.undos.iter().map(BlockUndo::get_allocated_bytes).sum();
+        let pin_bytes: usize = self.pins.read().iter().map(PinnedState::get_allocated_bytes).sum();
+        undo_bytes + pin_bytes + self.undos.len() * (size_of::<BlockUndo>() + size_of::<Version>())
+    }
+}

@@ -1,0 +1,127 @@
+//! The ids that have an outcome and could still enter a block, in buckets by each id's own time.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use attestlog_types::{Block, Operation, ResultCode, TransferId};
+
+use crate::ExecutionPath;
+use crate::id_bucket::{BUCKET_TIME_BITS, BucketKey, IdBucket, PagePool};
+use crate::keyed_hash::KeyedHasher;
+
+/// A new bucket is sized like the fullest of this many preceding ones, so under steady load it never grows.
+const SIZING_BUCKET_COUNT: u64 = 3;
+
+fn get_bucket_number(id: &TransferId) -> u64 {
+    id.get_time_ms() >> BUCKET_TIME_BITS
+}
+
+fn compute_key(id: &TransferId, hasher: &KeyedHasher) -> BucketKey {
+    BucketKey::from_uuid(u128::from_be_bytes(*id.as_bytes()), hasher)
+}
+
+pub(crate) struct IdWindow {
+    hasher: KeyedHasher,
+    buckets: BTreeMap<u64, IdBucket>,
+    pool: PagePool,
+}
+
+impl IdWindow {
+    pub fn new(hasher: KeyedHasher) -> Self {
+        Self { hasher, buckets: BTreeMap::new(), pool: PagePool::default() }
+    }
+
+    pub fn find_position(&self, id: &TransferId) -> Option<u64> {
+        self.buckets.get(&get_bucket_number(id))?.find_position(compute_key(id, &self.hasher))
+    }
+
+    /// Appends `OutOfWindow`, `Duplicate` or, for an id that is now remembered, `Committed` to `results`.
+    ///
+    /// This can precede the rules, because an id is remembered whatever its outcome.
+    pub fn admit_ids(
+        &mut self,
+        operations: &[Operation],
+        first_position: u64,
+        admitted_times: &RangeInclusive<u64>,
+        path: ExecutionPath,
+        results: &mut Vec<ResultCode>,
+    ) {
+        let hasher = self.hasher;
+        let classify = |operation: &Operation| {
+            admitted_times.contains(&operation.id.get_time_ms()).then(|| get_bucket_number(&operation.id))
+        };
+        let mut position = first_position;
+        for run in operations.chunk_by(|left, right| classify(left) == classify(right)) {
+            match classify(&run[0]) {
+                None => results.extend(std::iter::repeat_n(ResultCode::OutOfWindow, run.len())),
+                Some(bucket_number) => {
+                    let bucket = self.reserve_bucket(bucket_number, run.len());
+                    if path == ExecutionPath::Tuned {
+                        run.iter()
+                            .for_each(|operation| bucket.prefetch_key(compute_key(&operation.id, &hasher)));
+                    }
+                    results.extend(run.iter().zip(position..).map(|(operation, position)| {
+                        let is_new = bucket.insert(compute_key(&operation.id, &hasher), position);
+                        if is_new { ResultCode::Committed } else { ResultCode::Duplicate }
+                    }));
+                }
+            }
+            position += run.len() as u64;
+        }
+    }
+
+    /// Remembers the ids in `block` that have an outcome.
+    pub fn restore_ids(&mut self, block: &Block) {
+        const BATCH_SIZE: usize = 64;
+        let operations = block.get_body().get_operations();
+        let (mut index, mut ignored_results) = (0, Vec::with_capacity(BATCH_SIZE));
+        let batches = block.get_results().chunks(BATCH_SIZE);
+        for run in
+            batches.flat_map(|batch| batch.chunk_by(|left, right| left.is_outcome() == right.is_outcome()))
+        {
+            if run[0].is_outcome() {
+                let (operations, times) = (&operations[index..index + run.len()], 0..=u64::MAX);
+                let position = block.get_header().first_position + index as u64;
+                self.admit_ids(operations, position, &times, ExecutionPath::Tuned, &mut ignored_results);
+                ignored_results.clear();
+            }
+            index += run.len();
+        }
+    }
+
+    /// Forgets the ids at `position` and above. Rollback is rare, so it rebuilds buckets and needs no undo log.
+    pub fn truncate(&mut self, position: u64) {
+        for bucket in self.buckets.values_mut().filter(|bucket| bucket.get_max_position() >= position) {
+            bucket.rebuild(bucket.len(), position, &self.hasher, &mut self.pool);
+        }
+    }
+
+    /// Frees the buckets whose ids all have a time below `time_ms`.
+    pub fn release_before(&mut self, time_ms: u64) {
+        let first_retained = time_ms >> BUCKET_TIME_BITS;
+        while let Some(entry) = self.buckets.first_entry().filter(|entry| *entry.key() < first_retained) {
+            self.pool.recycle_bucket(entry.remove());
+        }
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.buckets.values().map(IdBucket::get_allocated_bytes).sum()
+    }
+
+    /// Returns the bucket, with capacity for `additional` more ids.
+    fn reserve_bucket(&mut self, number: u64, additional: usize) -> &mut IdBucket {
+        if !self.buckets.get(&number).is_some_and(|bucket| bucket.can_insert(additional)) {
+            self.grow_bucket(number, additional);
+        }
+        self.buckets.get_mut(&number).expect("grow_bucket creates the bucket")
+    }
+
+    #[cold]
+    fn grow_bucket(&mut self, number: u64, additional: usize) {
+        let preceding = self.buckets.range(number.saturating_sub(SIZING_BUCKET_COUNT)..number);
+        let predicted_len = preceding.map(|(_, bucket)| bucket.len()).max().unwrap_or(0);
+        let bucket = self.buckets.entry(number).or_insert_with(|| IdBucket::new(0, &mut self.pool));
+        let expected_len = predicted_len.max((bucket.len() + additional) * 3 / 2);
+        bucket.rebuild(expected_len, u64::MAX, &self.hasher, &mut self.pool);
+    }
+}

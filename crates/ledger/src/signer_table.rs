@@ -1,0 +1,104 @@
+//! The append-only table of keys that may sign envelopes.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use attestlog_types::state::compute_signers_hash;
+use attestlog_types::{BlockBody, Hash, Permissions, PublicKey, Signer, SignerIndex};
+
+use crate::ExecutionError;
+
+pub(crate) fn is_active_administrator(signer: &Signer) -> bool {
+    !signer.revoked && signer.permissions.contains(Permissions::ADMINISTER)
+}
+
+/// The signers of one state. States share a table until a block changes it.
+#[derive(Clone, Debug, Default)]
+pub struct SignerTable {
+    signers: Vec<Signer>,
+    indexes: BTreeMap<PublicKey, SignerIndex>,
+    administrator_count: usize,
+    hash: OnceLock<Hash>,
+}
+
+impl SignerTable {
+    /// `signers` holds at most `MAX_SIGNERS` elements.
+    pub fn new(signers: &[Signer]) -> Self {
+        let mut table = Self::default();
+        signers.iter().for_each(|signer| table.push_signer(*signer));
+        table
+    }
+
+    pub fn as_slice(&self) -> &[Signer] {
+        &self.signers
+    }
+
+    pub fn get_signer(&self, index: SignerIndex) -> Option<&Signer> {
+        self.signers.get(usize::from(index))
+    }
+
+    /// Returns the signer unless it is unknown or revoked.
+    pub fn get_active_signer(&self, index: SignerIndex) -> Option<&Signer> {
+        self.get_signer(index).filter(|signer| !signer.revoked)
+    }
+
+    /// Finds revoked signers too.
+    pub fn find_signer(&self, key: &PublicKey) -> Option<SignerIndex> {
+        self.indexes.get(key).copied()
+    }
+
+    /// Returns the active signer of the envelope at `envelope_index`.
+    pub(crate) fn get_envelope_signer(
+        &self,
+        body: &BlockBody,
+        envelope_index: usize,
+    ) -> Result<&Signer, ExecutionError> {
+        let signer = body.get_envelopes()[envelope_index].signer;
+        self.get_active_signer(signer).ok_or(ExecutionError::InactiveSigner { envelope_index, signer })
+    }
+
+    /// Sets `permissions` to those of each operation's signer. Fails if a signer is not active.
+    pub(crate) fn list_permissions(
+        &self,
+        body: &BlockBody,
+        permissions: &mut Vec<Permissions>,
+    ) -> Result<(), ExecutionError> {
+        permissions.clear();
+        for (envelope_index, span) in body.get_envelopes().iter().enumerate() {
+            permissions
+                .resize(span.operations.end, self.get_envelope_signer(body, envelope_index)?.permissions);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_hash(&self) -> Hash {
+        *self.hash.get_or_init(|| compute_signers_hash(&self.signers))
+    }
+
+    pub(crate) fn get_administrator_count(&self) -> usize {
+        self.administrator_count
+    }
+
+    pub(crate) fn push_signer(&mut self, signer: Signer) {
+        self.indexes.insert(signer.public_key, self.signers.len() as SignerIndex);
+        self.administrator_count += usize::from(is_active_administrator(&signer));
+        self.signers.push(signer);
+        self.hash.take();
+    }
+
+    pub(crate) fn pop_signer(&mut self) {
+        if let Some(signer) = self.signers.pop() {
+            self.indexes.remove(&signer.public_key);
+            self.administrator_count -= usize::from(is_active_administrator(&signer));
+            self.hash.take();
+        }
+    }
+
+    pub(crate) fn set_revoked(&mut self, index: SignerIndex, revoked: bool) {
+        let signer = &mut self.signers[usize::from(index)];
+        self.administrator_count -= usize::from(is_active_administrator(signer));
+        signer.revoked = revoked;
+        self.administrator_count += usize::from(is_active_administrator(signer));
+        self.hash.take();
+    }
+}
