@@ -1,1 +1,37 @@
+//! The durable log: a journal for recent records, compressed segments for final blocks, and
+//! snapshots. `docs/storage.md` specifies the files.
+//!
+//! Every call is synchronous. The crate starts no thread and reads no clock, so the simulator can
+//! run it on an in-memory [`FileSystem`].
 
+mod archive;
+mod backup;
+mod cache;
+mod catalog;
+mod chain;
+mod config;
+mod container;
+mod error;
+mod file_system;
+mod journal;
+mod log;
+mod maintenance;
+mod manifest;
+mod reader;
+mod segment;
+mod snapshot;
+mod store;
+
+pub use archive::{open_archive, open_archive_on};
+pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use catalog::HeldRange;
+pub use config::{RetentionConfig, StorageConfig};
+pub use error::{Result, StorageError};
+#[cfg(any(test, feature = "fault-injection"))]
+pub use file_system::{CrashMode, Fault, MemoryFileSystem};
+pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem};
+pub use journal::JournalWriter;
+pub use maintenance::Maintenance;
+pub use reader::{LogReader, SealedUntil};
+pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
+pub use store::{Store, initialize_store, open_store};

@@ -1,0 +1,53 @@
+//! Opens a log without locking or changing it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use attestlog_types::Genesis;
+
+use crate::catalog::SEGMENT_DIRECTORY;
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, FileSystem, RealFileSystem};
+use crate::journal::{JOURNAL_DIRECTORY, ScanMode, replay_journal};
+use crate::log::{Log, LogState, list_stable_segments};
+use crate::manifest::Manifest;
+use crate::reader::LogReader;
+
+/// Enough for the frames that 32 threads read at once.
+const CACHE_BYTES: usize = 384 << 20;
+const MAX_SCAN_ATTEMPTS: usize = 10;
+
+/// Opens an archive directory, a backup, or the data directory of a node that may be running. The
+/// final height stays what it was at the call. Damage to the journal fails the call.
+pub fn open_archive(path: &Path, genesis: Arc<Genesis>) -> Result<LogReader> {
+    open_archive_on(Arc::new(RealFileSystem), path, genesis)
+}
+
+/// Like [`open_archive`], on any file system.
+pub fn open_archive_on(
+    file_system: Arc<dyn FileSystem>,
+    path: &Path,
+    genesis: Arc<Genesis>,
+) -> Result<LogReader> {
+    let directory = Directory::new(file_system, path);
+    let mut previous_failure = None;
+    let mut attempt_count = 0;
+    loop {
+        let manifest = Manifest::read(&directory, genesis.get_cluster_id())?;
+        let manifest = manifest.ok_or_else(|| StorageError::NoLog { path: path.to_owned() })?;
+        let replay =
+            replay_journal(&directory.join(JOURNAL_DIRECTORY), &genesis, &manifest, ScanMode::Shared)?;
+        let Some(damage) = replay.new_damage.or(replay.unused_space_damage) else {
+            let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
+            let state = LogState::new(replay.chain, &segments, &manifest);
+            return Ok(LogReader { log: Arc::new(Log::new(genesis, directory, None, state, CACHE_BYTES)) });
+        };
+        // A scan that races with the node's writes sees false damage, but not the same twice.
+        attempt_count += 1;
+        let failure = Some((manifest, damage.clone()));
+        if failure == previous_failure || attempt_count == MAX_SCAN_ATTEMPTS {
+            return Err(damage.into());
+        }
+        previous_failure = failure;
+    }
+}

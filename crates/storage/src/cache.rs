@@ -1,0 +1,68 @@
+//! A least-recently-used cache with a limit in bytes.
+
+use std::collections::BTreeMap;
+
+/// Ordered maps keep eviction deterministic, which the simulator needs.
+pub(crate) struct Cache<K, V> {
+    entries: BTreeMap<K, CacheEntry<V>>,
+    keys_by_last_use: BTreeMap<u64, K>,
+    use_count: u64,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+struct CacheEntry<V> {
+    value: V,
+    size_bytes: usize,
+    last_use: u64,
+}
+
+impl<K: Ord + Clone, V: Clone> Cache<K, V> {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let (entries, keys_by_last_use) = Default::default();
+        Self { entries, keys_by_last_use, use_count: 0, size_bytes: 0, capacity_bytes }
+    }
+
+    pub fn get(&mut self, key: &K) -> Option<V> {
+        let entry = self.entries.get_mut(key)?;
+        self.use_count += 1;
+        self.keys_by_last_use.remove(&std::mem::replace(&mut entry.last_use, self.use_count));
+        self.keys_by_last_use.insert(self.use_count, key.clone());
+        Some(entry.value.clone())
+    }
+
+    pub fn insert(&mut self, key: K, value: V, size_bytes: usize) {
+        self.remove(&key);
+        self.use_count += 1;
+        self.size_bytes += size_bytes;
+        self.keys_by_last_use.insert(self.use_count, key.clone());
+        self.entries.insert(key, CacheEntry { value, size_bytes, last_use: self.use_count });
+        while self.size_bytes > self.capacity_bytes
+            && let Some((_, oldest_key)) = self.keys_by_last_use.pop_first()
+        {
+            self.remove(&oldest_key);
+        }
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        if let Some(entry) = self.entries.remove(key) {
+            self.keys_by_last_use.remove(&entry.last_use);
+            self.size_bytes -= entry.size_bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evicts_the_least_recently_used_entry() {
+        let mut cache = Cache::new(20);
+        cache.insert(1, 'a', 10);
+        cache.insert(2, 'b', 10);
+        assert_eq!(cache.get(&1), Some('a'));
+        cache.insert(3, 'c', 10);
+        assert_eq!([1, 2, 3].map(|key| cache.get(&key)), [Some('a'), None, Some('c')]);
+    }
+}

@@ -1,0 +1,72 @@
+//! Settings of a store. None of them changes the format, so each may differ between starts.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// Keys the id index and staggers sealing between nodes. Random by default; clients must not learn it.
+    pub seed: [u64; 2],
+    /// The pre-zeroed length of a journal file. A file grows beyond it while no spare one is ready.
+    pub journal_file_bytes: u64,
+    /// The uncompressed size at which a frame of blocks is closed. A random read decompresses one frame.
+    pub frame_bytes: usize,
+    /// The approximate size at which a segment is closed.
+    pub segment_bytes: u64,
+    /// The mean span of block timestamps after which a smaller segment is closed, which frees the journal.
+    pub seal_interval: Duration,
+    /// The total size of the read caches.
+    pub cache_bytes: usize,
+    /// The limit on each of pre-zeroing, merging and copying to the archive directory.
+    pub background_bytes_per_second: u64,
+    pub scrub_bytes_per_second: u64,
+    /// The pause before each pass of the scrubber over the segments.
+    pub scrub_interval: Duration,
+    /// How many snapshots to keep; at least 1.
+    pub snapshot_count: usize,
+    /// `None` keeps the whole log.
+    pub retention: Option<RetentionConfig>,
+}
+
+#[derive(Clone, Debug)]
+pub struct RetentionConfig {
+    /// Segments whose blocks are all older than this, relative to the final block, are pruned.
+    pub max_age: Duration,
+    /// Receives each segment before it is pruned. Without one, pruned segments are deleted.
+    pub archive_directory: Option<PathBuf>,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            seed: rand::random(),
+            journal_file_bytes: 16 << 20,
+            frame_bytes: 256 << 10,
+            segment_bytes: 64 << 20,
+            seal_interval: Duration::from_secs(10),
+            cache_bytes: 128 << 20,
+            background_bytes_per_second: 6 << 20,
+            scrub_bytes_per_second: 1 << 20,
+            scrub_interval: Duration::from_secs(60),
+            snapshot_count: 2,
+            retention: None,
+        }
+    }
+}
+
+impl StorageConfig {
+    /// Returns deterministic settings under which a few dozen small blocks roll, seal and merge files.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn new_small(seed: u64) -> Self {
+        Self {
+            seed: [seed, !seed],
+            journal_file_bytes: 32 << 10,
+            frame_bytes: 2 << 10,
+            segment_bytes: 16 << 10,
+            seal_interval: Duration::from_secs(1),
+            cache_bytes: 2 << 20,
+            scrub_interval: Duration::from_secs(1),
+            ..Self::default()
+        }
+    }
+}

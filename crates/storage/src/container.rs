@@ -1,0 +1,149 @@
+//! The format that segments, snapshots and the manifest share: sections, a footer that locates
+//! them, and a fixed trailer. A checksum covers every byte.
+
+use std::path::Path;
+
+use attestlog_types::Hash;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{Result, StorageError};
+use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SequentialWriter};
+
+/// The version of every on-disk format.
+pub(crate) const STORAGE_VERSION: u32 = 1;
+const TRAILER_BYTES: usize = 52;
+const CHECKSUM_BYTES: usize = 4;
+
+/// The content of a footer. `MAGIC` tells the kinds of file apart.
+pub(crate) trait Footer: BorshSerialize + BorshDeserialize {
+    const MAGIC: [u8; 8];
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Section {
+    pub offset: u64,
+    pub length: u32,
+    checksum: u32,
+}
+
+/// Followed by the checksum of the footer and the trailer.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Trailer {
+    footer_length: u32,
+    magic: [u8; 8],
+    version: u32,
+    cluster_id: Hash,
+}
+
+pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a vector cannot fail")
+}
+
+/// Refuses a file that another version of the program or another cluster wrote.
+pub(crate) fn check_origin(path: &Path, version: u32, cluster_id: Hash, expected_id: Hash) -> Result<()> {
+    let path = path.to_owned();
+    if version != STORAGE_VERSION {
+        return Err(StorageError::UnsupportedVersion { path, actual: version, expected: STORAGE_VERSION });
+    }
+    if cluster_id != expected_id {
+        return Err(StorageError::WrongCluster { path, actual: cluster_id, expected: expected_id });
+    }
+    Ok(())
+}
+
+pub(crate) struct ContainerWriter {
+    file: SequentialWriter,
+    cluster_id: Hash,
+}
+
+impl ContainerWriter {
+    pub fn create(directory: &Directory, temporary_stem: &str, cluster_id: Hash) -> Result<Self> {
+        Ok(Self { file: SequentialWriter::create(directory, temporary_stem)?, cluster_id })
+    }
+
+    pub fn append_section(&mut self, bytes: &[u8]) -> Result<Section> {
+        let offset = self.file.get_length();
+        self.file.append(bytes)?;
+        Ok(Section { offset, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) })
+    }
+
+    /// Appends `footer` and makes the file durable under `name`.
+    pub fn commit<F: Footer>(mut self, name: &str, footer: &F) -> Result<()> {
+        let mut bytes = encode_value(footer);
+        bytes.extend(encode_value(&Trailer {
+            footer_length: bytes.len() as u32,
+            magic: F::MAGIC,
+            version: STORAGE_VERSION,
+            cluster_id: self.cluster_id,
+        }));
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        self.file.append(&bytes)?;
+        self.file.commit(name)
+    }
+}
+
+pub(crate) struct ContainerReader {
+    file: NamedFile,
+    mode: OpenMode,
+}
+
+impl ContainerReader {
+    pub fn open<F: Footer>(
+        directory: &Directory,
+        name: &str,
+        mode: OpenMode,
+        cluster_id: Hash,
+    ) -> Result<(Self, F)> {
+        let reader = Self { file: directory.open_file(name, mode)?, mode };
+        let trailer_offset = (reader.file.get_length()?.checked_sub(TRAILER_BYTES as u64))
+            .ok_or_else(|| reader.create_damage_error("the file is shorter than its trailer"))?;
+        let trailer_bytes = reader.read_exact(trailer_offset, TRAILER_BYTES)?;
+        let (fields, checksum) = trailer_bytes.split_at(TRAILER_BYTES - CHECKSUM_BYTES);
+        let trailer: Trailer = reader.decode_value(fields)?;
+        let footer_offset = (trailer_offset.checked_sub(trailer.footer_length.into()))
+            .filter(|_| trailer.magic == F::MAGIC)
+            .ok_or_else(|| reader.create_damage_error("the trailer is invalid"))?;
+        let footer_length = trailer.footer_length as usize;
+        let bytes = reader.read_exact(footer_offset, footer_length + fields.len())?;
+        if crc32fast::hash(&bytes).to_le_bytes() != checksum {
+            return Err(reader.create_damage_error("the footer does not match its checksum"));
+        }
+        check_origin(&reader.file.path, trailer.version, trailer.cluster_id, cluster_id)?;
+        let footer = reader.decode_value(&bytes[..footer_length])?;
+        Ok((reader, footer))
+    }
+
+    pub fn read_section(&self, section: Section) -> Result<Vec<u8>> {
+        let Section { offset, length, checksum } = section;
+        let bytes = self.read_exact(offset, length as usize)?;
+        if crc32fast::hash(&bytes) != checksum {
+            let reason = format!("the {length} bytes at offset {offset} do not match their checksum");
+            return Err(self.create_damage_error(reason));
+        }
+        Ok(bytes)
+    }
+
+    fn read_exact(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let bytes = if self.mode == OpenMode::Read {
+            self.file.read_vec(offset, length)?
+        } else {
+            let start = offset as usize % PAGE_BYTES;
+            let mut buffer = AlignedBuffer::default();
+            let pages = buffer.get_slice((start + length).next_multiple_of(PAGE_BYTES));
+            let read_length = self.file.read_at(pages, offset - start as u64)?;
+            pages.get(start..read_length.min(start + length)).unwrap_or_default().to_vec()
+        };
+        if bytes.len() < length {
+            return Err(self.create_damage_error(format!("the file ends within the data at offset {offset}")));
+        }
+        Ok(bytes)
+    }
+
+    fn decode_value<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T> {
+        borsh::from_slice(bytes).map_err(|error| self.create_damage_error(error))
+    }
+
+    pub fn create_damage_error(&self, reason: impl ToString) -> StorageError {
+        StorageError::new_damaged_file(&self.file.path, reason)
+    }
+}

@@ -1,0 +1,15 @@
+//! The journal: recent blocks, votes and certificates, in recycled files.
+
+mod files;
+mod location;
+mod record;
+mod replay;
+mod scan;
+mod sector;
+mod writer;
+
+pub(crate) use files::{JOURNAL_DIRECTORY, JournalFiles};
+pub(crate) use location::Location;
+pub(crate) use replay::{Replay, replay_journal};
+pub(crate) use scan::ScanMode;
+pub use writer::JournalWriter;

@@ -1,0 +1,175 @@
+//! Background work on a store, in bounded steps that a thread of the caller runs.
+
+mod import;
+mod merge;
+mod prune;
+mod repair;
+mod scrub;
+mod seal;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::{Block, Certificate};
+use parking_lot::Mutex;
+
+use crate::config::StorageConfig;
+use crate::error::Result;
+use crate::journal::JournalFiles;
+use crate::log::Log;
+use crate::manifest::Manifest;
+use crate::reader::LogReader;
+use crate::segment::SegmentWriter;
+use crate::snapshot::SnapshotStore;
+
+/// How often an idle maintenance looks for work.
+const IDLE_PAUSE: Duration = Duration::from_millis(50);
+/// Leaves the disk and the core to others between two steps of a sealing backlog.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
+
+/// Pre-zeroes, seals, merges, scrubs, repairs and prunes. Clones share one lock, which the journal
+/// writer and the readers never take.
+#[derive(Clone)]
+pub struct Maintenance {
+    reader: LogReader,
+    tasks: Arc<Mutex<Tasks>>,
+}
+
+/// What every task works on.
+struct Context {
+    reader: LogReader,
+    log: Arc<Log>,
+    config: Arc<StorageConfig>,
+    journal_files: Arc<JournalFiles>,
+    snapshots: SnapshotStore,
+    /// As on the disk.
+    manifest: Manifest,
+}
+
+impl Context {
+    fn create_segment_writer(&self, temporary_stem: &'static str) -> SegmentWriter {
+        SegmentWriter::new(self.log.segment_directory.clone(), temporary_stem, self.config.clone())
+    }
+
+    fn write_manifest(&mut self, manifest: Manifest) -> Result<()> {
+        manifest.write(&self.log.directory, self.log.genesis.get_cluster_id())?;
+        self.manifest = manifest;
+        Ok(())
+    }
+}
+
+/// Returns how long `byte_count` bytes take at `bytes_per_second`.
+fn compute_delay(byte_count: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_micros(byte_count.saturating_mul(1_000_000) / bytes_per_second.max(1))
+}
+
+/// The time until a task runs next. Only the pauses that `run_step` returns count as time, so rates
+/// stay below their limits without a clock.
+#[derive(Default)]
+struct Timer {
+    remaining: Duration,
+}
+
+impl Timer {
+    /// `step` returns the delay until its next run.
+    fn run_if_due(&mut self, step: impl FnOnce() -> Result<Duration>) -> Result<()> {
+        if self.remaining.is_zero() {
+            self.remaining = step()?;
+        }
+        Ok(())
+    }
+}
+
+struct Tasks {
+    context: Context,
+    sealer: seal::Sealer,
+    merger: merge::Merger,
+    scrubber: scrub::Scrubber,
+    pruner: prune::Pruner,
+    zero_timer: Timer,
+    merge_timer: Timer,
+    scrub_timer: Timer,
+    prune_timer: Timer,
+}
+
+impl Maintenance {
+    pub(crate) fn new(
+        reader: LogReader,
+        journal_files: Arc<JournalFiles>,
+        snapshots: SnapshotStore,
+        manifest: Manifest,
+        config: StorageConfig,
+    ) -> Self {
+        let (log, config) = (reader.log.clone(), Arc::new(config));
+        let context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
+        let tasks = Tasks {
+            sealer: seal::Sealer::new(&context),
+            merger: merge::Merger::default(),
+            scrubber: scrub::Scrubber::default(),
+            pruner: prune::Pruner::default(),
+            zero_timer: Timer::default(),
+            merge_timer: Timer::default(),
+            scrub_timer: Timer { remaining: context.config.scrub_interval },
+            prune_timer: Timer::default(),
+            context,
+        };
+        Self { reader, tasks: Arc::new(Mutex::new(tasks)) }
+    }
+
+    /// Does a bounded amount of work, and returns how long to sleep before the next call.
+    ///
+    /// An error means that the disk is full or failing. It loses nothing, and the call may be
+    /// repeated. Damage is not an error: see [`Self::list_damaged_ranges`].
+    pub fn run_step(&self) -> Result<Duration> {
+        let tasks = &mut *self.tasks.lock();
+        let context = &mut tasks.context;
+        tasks.zero_timer.run_if_due(|| match context.journal_files.prepare_spare_step()? {
+            0 => Ok(IDLE_PAUSE),
+            byte_count => Ok(compute_delay(byte_count, context.config.background_bytes_per_second)),
+        })?;
+        let has_backlog = tasks.sealer.run_step(context)?;
+        repair::salvage_damaged_segments(context)?;
+        tasks.prune_timer.run_if_due(|| tasks.pruner.run_step(context))?;
+        if !has_backlog {
+            tasks.merge_timer.run_if_due(|| tasks.merger.run_step(context))?;
+            tasks.scrub_timer.run_if_due(|| tasks.scrubber.run_step(context))?;
+        }
+        let timers =
+            [&mut tasks.zero_timer, &mut tasks.merge_timer, &mut tasks.scrub_timer, &mut tasks.prune_timer];
+        let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);
+        let pause = if has_backlog { BACKLOG_PAUSE } else { next_due.max(BACKLOG_PAUSE) };
+        timers.into_iter().for_each(|timer| timer.remaining = timer.remaining.saturating_sub(pause));
+        Ok(pause)
+    }
+
+    /// Seals every synced final block now, without pacing.
+    pub fn seal_all(&self) -> Result<()> {
+        let tasks = &mut *self.tasks.lock();
+        while tasks.sealer.run_step(&mut tasks.context)? {}
+        tasks.sealer.finish_segment(&mut tasks.context)
+    }
+
+    /// Durably stores final `blocks` that are missing or damaged, and ignores the others.
+    ///
+    /// `blocks` are consecutive and ascending. The last one needs a certificate in `certificates`, or
+    /// a header at its height or the next in the log. Every link and every kept signature is checked.
+    /// Ranges may come in any order, also above the final height ahead of a checkpoint. Each call
+    /// writes a file, so pass megabytes rather than single blocks.
+    pub fn import_history(&self, blocks: &[Arc<Block>], certificates: &[Certificate]) -> Result<()> {
+        import::verify_history(&self.reader, blocks, certificates)?;
+        let tasks = &mut *self.tasks.lock();
+        repair::salvage_damaged_segments(&tasks.context)?;
+        import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates)
+    }
+
+    /// See [`LogReader::list_damaged_ranges`].
+    pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.reader.list_damaged_ranges()
+    }
+
+    /// See [`LogReader::list_missing_ranges`].
+    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.reader.list_missing_ranges()
+    }
+}

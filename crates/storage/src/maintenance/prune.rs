@@ -1,0 +1,121 @@
+//! Retention: removes the oldest segments, after copying them to the archive directory if there is one.
+
+use std::time::Duration;
+
+use attestlog_types::TransferId;
+
+use super::{Context, compute_delay};
+use crate::catalog::{SEGMENT_DIRECTORY, Segment};
+use crate::config::RetentionConfig;
+use crate::error::Result;
+use crate::file_system::Directory;
+use crate::manifest::{CertifiedHeader, Condition, Manifest};
+use crate::segment::SectionCursor;
+
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Pruner {
+    copy: Option<(Segment, SectionCursor)>,
+}
+
+impl Pruner {
+    /// Copies one section or removes one segment, and returns the delay until the next step.
+    pub fn run_step(&mut self, context: &mut Context) -> Result<Duration> {
+        let Some(retention) = context.config.retention.clone() else { return Ok(Duration::MAX) };
+        let (segment, cursor) = match self.copy.take() {
+            Some((segment, cursor)) => (segment, Some(cursor)),
+            None => match select_segment(context, &retention)? {
+                Some(segment) => (segment, None),
+                None => return Ok(SEARCH_INTERVAL),
+            },
+        };
+        if !context.log.state.read().catalog.contains(&segment) {
+            return Ok(Duration::ZERO);
+        }
+        if let Some(path) = &retention.archive_directory {
+            let archive = context.log.directory.with_path(path);
+            match context.log.try_segment(segment, || copy_section(context, &archive, segment, cursor)) {
+                Ok(Some(Some((byte_count, cursor)))) => {
+                    self.copy = Some((segment, cursor));
+                    return Ok(compute_delay(byte_count, context.config.background_bytes_per_second));
+                }
+                Ok(Some(None)) => extend_archive(context, &archive, segment)?,
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => return Ok(SEARCH_INTERVAL),
+            }
+        }
+        remove_segment(context, segment)?;
+        Ok(Duration::ZERO)
+    }
+}
+
+/// Returns the oldest segment if it has expired and no snapshot needs it.
+fn select_segment(context: &Context, retention: &RetentionConfig) -> Result<Option<Segment>> {
+    let state = context.log.state.read();
+    let Some(&segment) = state.catalog.get_segments().first() else { return Ok(None) };
+    let (tip, durable_height) = (state.chain.get_tip().header, state.durable_height);
+    let age = Duration::from_micros(tip.timestamp_us.saturating_sub(segment.range.last_timestamp_us));
+    // An archive must have no holes, so it waits for the backfill.
+    let leaves_hole =
+        retention.archive_directory.is_some() && segment.range.first_height > state.pruned_height + 1;
+    let is_sealed = segment.range.last_height <= state.chain.get_sealed().header.height;
+    drop(state);
+    if age <= retention.max_age || leaves_hole || !is_sealed {
+        return Ok(None);
+    }
+    // Recovery falls back to the oldest snapshot. It needs the blocks above it and its id window.
+    let oldest_height =
+        context.snapshots.list_heights()?.first().copied().filter(|height| *height <= durable_height);
+    let Some(snapshot) =
+        oldest_height.map(|height| context.snapshots.open_latest(height)).transpose()?.flatten()
+    else {
+        return Ok(None);
+    };
+    let genesis = &context.log.genesis;
+    let oldest_id_ms = *genesis.get_admitted_id_times(snapshot.get_header().timestamp_us).start();
+    let window_start_us = *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start();
+    Ok((segment.range.last_timestamp_us < window_start_us).then_some(segment))
+}
+
+/// Returns the section's length and the cursor, or `None` once the copy is durable.
+fn copy_section(
+    context: &Context,
+    archive: &Directory,
+    segment: Segment,
+    cursor: Option<SectionCursor>,
+) -> Result<Option<(u64, SectionCursor)>> {
+    let open = || {
+        let cluster_id = context.log.genesis.get_cluster_id();
+        // Refuses the archive of another cluster before anything is written to it.
+        Manifest::read(archive, cluster_id)
+            .or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })?;
+        let destination = archive.join(SEGMENT_DIRECTORY);
+        destination.create()?;
+        SectionCursor::open(&context.log.segment_directory, segment.range, cluster_id, Some(&destination))
+    };
+    let mut cursor = cursor.map_or_else(open, Ok)?;
+    Ok(cursor.advance()?.map(|byte_count| (byte_count, cursor)))
+}
+
+/// Moves the archive's final height to the end of `segment`, if a certificate is there to end it.
+fn extend_archive(context: &Context, archive: &Directory, segment: Segment) -> Result<()> {
+    let height = segment.range.last_height;
+    let Some(certificate) = context.reader.read_certificate(height)? else { return Ok(()) };
+    let cluster_id = context.log.genesis.get_cluster_id();
+    let archived = Manifest::read(archive, cluster_id).ok().flatten().and_then(|manifest| manifest.sealed);
+    if archived.is_some_and(|archived| archived.header.height >= height) {
+        return Ok(());
+    }
+    let sealed = Some(CertifiedHeader { header: context.reader.read_header(height)?, certificate });
+    Manifest { sealed, ..Manifest::new(Condition::Restored) }.write(archive, cluster_id)
+}
+
+/// The manifest comes first, or a crash would make the backfill fetch the segment again.
+fn remove_segment(context: &mut Context, segment: Segment) -> Result<()> {
+    let pruned_height = context.manifest.pruned_height.max(segment.range.last_height);
+    context.write_manifest(Manifest { pruned_height, ..context.manifest.clone() })?;
+    context.log.state.write().pruned_height = pruned_height;
+    context.log.replace_segments(&[segment], &[]);
+    context.log.segment_directory.remove_file(&segment.range.format_file_name())
+}

@@ -1,0 +1,47 @@
+//! Rewrites a damaged segment without its damaged frames. That leaves an ordinary gap to backfill,
+//! and rebuilds a damaged id index without any peer.
+
+use super::Context;
+use super::merge::copy_frame;
+use crate::catalog::Segment;
+use crate::error::Result;
+use crate::segment::SegmentWriter;
+
+const QUARANTINE_SUFFIX: &str = ".damaged";
+
+pub(super) fn salvage_damaged_segments(context: &Context) -> Result<()> {
+    let segments = context.log.state.read().damaged_segments.clone();
+    segments.into_iter().try_for_each(|segment| salvage_segment(context, segment))
+}
+
+/// A crash leaves the original, which supersedes its pieces, or the pieces alone.
+fn salvage_segment(context: &Context, segment: Segment) -> Result<()> {
+    let mut writer = context.create_segment_writer("repair");
+    copy_intact_frames(context, segment, &mut writer)?;
+    writer.finish_segment()?;
+    let pieces = writer.take_finished_ranges();
+    context.log.replace_segments(&[segment], &pieces);
+    if pieces == [segment.range] {
+        return Ok(());
+    }
+    // The file is kept, in case that no peer has the lost blocks any more.
+    let (directory, name) = (&context.log.segment_directory, segment.range.format_file_name());
+    match directory.rename_file(&name, &format!("{name}{QUARANTINE_SUFFIX}")) {
+        Err(error) if error.is_file_missing() => Ok(()),
+        result => result.and_then(|()| directory.sync()),
+    }
+}
+
+fn copy_intact_frames(context: &Context, segment: Segment, writer: &mut SegmentWriter) -> Result<()> {
+    let file = match context.log.open_segment(segment) {
+        Err(error) if error.is_damage() || error.is_file_missing() => return Ok(()),
+        result => result?,
+    };
+    for frame_index in 0..file.get_frame_count() {
+        match copy_frame(&file, frame_index, writer) {
+            Err(error) if error.is_damage() => context.log.state.write().mark_damage(&error),
+            result => drop(result?),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,325 @@
+//! Reads of the final log.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use attestlog_types::{Block, Certificate, FinalityProof, Header, TransferId};
+use bytes::Bytes;
+
+use crate::catalog::{HeldRange, Segment};
+use crate::error::{Result, StorageError};
+use crate::file_system::Directory;
+use crate::log::Log;
+use crate::segment::SectionCursor;
+use crate::snapshot::verify_snapshots;
+
+/// Reads final blocks from the journal and the segments. It never waits for a sync.
+///
+/// A read of a height that is not held fails with [`StorageError::NotHeld`]. A read of damaged data
+/// fails with [`StorageError::Damaged`] and marks the heights for repair.
+#[derive(Clone)]
+pub struct LogReader {
+    pub(crate) log: Arc<Log>,
+}
+
+/// The block up to which the held log is in segments, and so in the id index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SealedUntil {
+    pub height: u64,
+    pub timestamp_us: u64,
+}
+
+impl LogReader {
+    pub fn get_final_height(&self) -> u64 {
+        self.get_final_header().height
+    }
+
+    pub fn get_final_header(&self) -> Header {
+        self.log.state.read().chain.get_tip().header
+    }
+
+    /// Returns the ranges of final blocks that are held, in ascending order. Height 0 has no block.
+    pub fn get_ranges(&self) -> Vec<HeldRange> {
+        self.log.state.read().compute_ranges()
+    }
+
+    pub fn get_sealed_until(&self) -> SealedUntil {
+        let header = self.log.state.read().chain.get_sealed().header;
+        SealedUntil { height: header.height, timestamp_us: header.timestamp_us }
+    }
+
+    /// Returns the heights to backfill: final, not held, and not pruned by retention.
+    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let state = self.log.state.read();
+        let gaps = state.compute_gaps(&self.log.genesis).into_iter();
+        let clipped =
+            gaps.map(|(heights, _)| (state.pruned_height + 1).max(*heights.start())..=*heights.end());
+        clipped.filter(|heights| !heights.is_empty()).collect()
+    }
+
+    /// Returns the heights that reads or the scrubber found damaged, and that are not repaired yet.
+    pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.log
+            .state
+            .read()
+            .damage
+            .iter()
+            .map(|(first_height, mark)| *first_height..=mark.last_height)
+            .collect()
+    }
+
+    /// Returns the block, checked against its header.
+    pub fn read_block(&self, height: u64) -> Result<Arc<Block>> {
+        match self.read_unsealed_block(height)? {
+            Some(block) => Ok(block),
+            None => self.read_sealed(height, |segment| self.log.read_sealed_block(segment, height)),
+        }
+    }
+
+    /// Returns `Block::as_bytes`. For a sealed block this verifies checksums but no hashes.
+    pub fn read_block_bytes(&self, height: u64) -> Result<Bytes> {
+        match self.read_unsealed_block(height)? {
+            Some(block) => Ok(block.as_bytes().clone()),
+            None => self.read_sealed(height, |segment| self.log.read_sealed_bytes(segment, height)),
+        }
+    }
+
+    /// Also works for height 0, and for a checkpoint whose block is not backfilled yet.
+    pub fn read_header(&self, height: u64) -> Result<Header> {
+        Ok(self.read_header_and_certificate(height)?.0)
+    }
+
+    /// Returns the block's own certificate, if it is kept. Sealing keeps about one a second.
+    pub fn read_certificate(&self, height: u64) -> Result<Option<Certificate>> {
+        Ok(self.read_header_and_certificate(height)?.1)
+    }
+
+    /// Returns every kept certificate of `heights`, in ascending order.
+    pub fn read_certificates(&self, heights: RangeInclusive<u64>) -> Result<Vec<Certificate>> {
+        heights.filter_map(|height| self.read_certificate(height).transpose()).collect()
+    }
+
+    /// Returns the header with the nearest certificate at or above it.
+    pub fn read_finality_proof(&self, height: u64) -> Result<FinalityProof> {
+        let (header, mut certificate) = self.read_header_and_certificate(height)?;
+        let mut descendants = Vec::new();
+        while certificate.is_none() && height > 0 {
+            let descendant;
+            (descendant, certificate) =
+                self.read_header_and_certificate(height + 1 + descendants.len() as u64)?;
+            descendants.push(descendant);
+        }
+        Ok(FinalityProof { header, descendants, certificate })
+    }
+
+    /// Returns the height of the block that holds `position`, or `None` if the final log ends before it.
+    pub fn find_height_by_position(&self, position: u64) -> Result<Option<u64>> {
+        let tip = self.get_final_header();
+        if position >= tip.get_end_position() {
+            return Ok(None);
+        }
+        match self.find_first_header(|range| range.end_position > position)? {
+            Some(header) if header.first_position <= position => Ok(Some(header.height)),
+            header => {
+                Err(self.log.state.read().explain_absence(header.map_or(tip.height, |next| next.height - 1)))
+            }
+        }
+    }
+
+    /// Returns the height of the first held block whose timestamp is at least `timestamp_us`.
+    pub fn find_height_by_time(&self, timestamp_us: u64) -> Result<Option<u64>> {
+        let header = self.find_first_header(|range| range.last_timestamp_us >= timestamp_us)?;
+        Ok(header.map(|header| header.height).filter(|height| *height <= self.get_final_height()))
+    }
+
+    /// Returns the position of the outcome of `id`, confirmed against the entry.
+    ///
+    /// The search covers the sealed blocks, and the unsealed ones that are too old to be in the
+    /// ledger's id window. `None` proves absence from them: if `id` is not found and a block that
+    /// could hold it is missing, the result is [`StorageError::NotHeld`].
+    pub fn find_id(&self, id: &TransferId) -> Result<Option<u64>> {
+        let window_us = self.log.genesis.get_id_window_us(id);
+        'search: loop {
+            let plan = self.plan_id_search(&window_us);
+            for height in plan.unsealed_heights {
+                let block = self.read_block(height)?;
+                let mut entries = block.get_body().get_operations().iter().zip(block.get_results());
+                if let Some(index) =
+                    entries.position(|(operation, result)| operation.id == *id && result.is_outcome())
+                {
+                    return Ok(Some(block.get_header().first_position + index as u64));
+                }
+            }
+            for segment in plan.segments {
+                match self.log.try_segment(segment, || self.find_id_in_segment(segment, id))? {
+                    None => continue 'search,
+                    Some(None) => {}
+                    Some(position) => return Ok(position),
+                }
+            }
+            return plan.gap_error.map_or(Ok(None), Err);
+        }
+    }
+
+    /// Verifies the checksums of every segment and snapshot. They also cover the id indexes, which
+    /// reading the blocks does not touch.
+    pub fn verify_checksums(&self) -> Result<()> {
+        self.verify_segments(None)?;
+        verify_snapshots(&self.log)
+    }
+
+    /// Verifies each segment that begins at or below the final height, and copies it to
+    /// `copy_directory` if there is one.
+    pub(crate) fn verify_segments(&self, copy_directory: Option<&Directory>) -> Result<()> {
+        let (log, final_height) = (&self.log, self.get_final_height());
+        let mut covered_height = 0;
+        while let Some(segment) = self.find_first_segment(|range| range.last_height > covered_height)
+            && segment.range.first_height <= final_height
+        {
+            let cluster_id = log.genesis.get_cluster_id();
+            let open =
+                || SectionCursor::open(&log.segment_directory, segment.range, cluster_id, copy_directory);
+            if log.try_segment(segment, || open()?.run_to_end())?.is_some() {
+                covered_height = segment.range.last_height;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_first_segment(&self, predicate: impl Fn(&HeldRange) -> bool) -> Option<Segment> {
+        self.log.state.read().catalog.get_segments_from(predicate).first().copied()
+    }
+
+    /// Returns `None` if the journal does not hold the block.
+    fn read_unsealed_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
+        let state = self.log.state.read();
+        let found =
+            state.chain.find_final(height).and_then(|entry| Some((entry.hash, entry.source.clone()?)));
+        drop(state);
+        let Some((hash, source)) = found else { return Ok(None) };
+        let error = match self.log.read_journal_block(hash, &source) {
+            Err(error) if error.is_damage() => error.with_heights(height, height),
+            result => return result.map(Some),
+        };
+        let mut state = self.log.state.write();
+        state.chain.set_source(height, hash, None);
+        if state.catalog.find_segment(height).is_some() {
+            // The block was sealed, and the journal file may have been recycled during the read.
+            return Ok(None);
+        }
+        state.mark_damage(&error);
+        Err(error)
+    }
+
+    fn read_sealed<T>(&self, height: u64, read: impl Fn(Segment) -> Result<T>) -> Result<T> {
+        loop {
+            let state = self.log.state.read();
+            let segment = state.catalog.find_segment(height).ok_or_else(|| state.explain_absence(height))?;
+            drop(state);
+            if let Some(value) = self.log.try_segment(segment, || read(segment))? {
+                return Ok(value);
+            }
+        }
+    }
+
+    fn read_header_and_certificate(&self, height: u64) -> Result<(Header, Option<Certificate>)> {
+        if height == 0 {
+            return Ok((*self.log.genesis.get_header(), None));
+        }
+        let state = self.log.state.read();
+        let sealed = Some(state.chain.get_sealed()).filter(|entry| entry.header.height == height);
+        if let Some(entry) = state.chain.find_final(height).or(sealed) {
+            return Ok((entry.header, entry.certificate.clone()));
+        }
+        if let Some(checkpoint) =
+            state.checkpoints.iter().find(|checkpoint| checkpoint.header.height == height)
+        {
+            return Ok((checkpoint.header, Some(checkpoint.certificate.clone())));
+        }
+        drop(state);
+        self.read_sealed(height, |segment| {
+            let (_, frame) = self.log.read_frame_headers(segment, |range| range.last_height >= height)?;
+            Ok((frame.headers[frame.get_index(height)], frame.find_certificate(height).cloned()))
+        })
+    }
+
+    /// Returns the first held header that satisfies `predicate`, which tests the end of a range.
+    fn find_first_header(&self, predicate: impl Fn(&HeldRange) -> bool + Copy) -> Result<Option<Header>> {
+        loop {
+            let state = self.log.state.read();
+            let entries =
+                state.chain.iter_final_from(move |header| predicate(&HeldRange::from_header(header)));
+            let unsealed = entries.filter(|entry| entry.source.is_some()).map(|entry| entry.header).next();
+            let segment = state.catalog.get_segments_from(predicate).first().copied();
+            drop(state);
+            let is_earlier =
+                |segment: &Segment| unsealed.is_none_or(|header| segment.range.first_height < header.height);
+            let Some(segment) = segment.filter(is_earlier) else { return Ok(unsealed) };
+            if let Some(header) =
+                self.log.try_segment(segment, || self.find_sealed_header(segment, predicate))?
+            {
+                return Ok(header);
+            }
+        }
+    }
+
+    fn find_sealed_header(
+        &self,
+        segment: Segment,
+        predicate: impl Fn(&HeldRange) -> bool + Copy,
+    ) -> Result<Option<Header>> {
+        let headers = &self.log.read_frame_headers(segment, predicate)?.1.headers;
+        Ok(headers
+            .get(headers.partition_point(|header| !predicate(&HeldRange::from_header(header))))
+            .copied())
+    }
+
+    /// Takes the files to search and the gaps from one state, so that a concurrent repair or
+    /// backfill cannot make an id look absent.
+    fn plan_id_search(&self, window_us: &RangeInclusive<u64>) -> IdSearchPlan {
+        let (start_us, end_us) = (*window_us.start(), *window_us.end());
+        let state = self.log.state.read();
+        // Newer blocks are in the ledger's id window. Older ones are unsealed only briefly: after a
+        // stall, a checkpoint or a burst.
+        let ledger_start_us = state.chain.get_tip().header.timestamp_us.saturating_sub(end_us - start_us);
+        let entries = state.chain.iter_final_from(|header| header.timestamp_us >= start_us);
+        let entries = entries.take_while(|entry| entry.header.timestamp_us <= end_us.min(ledger_start_us));
+        let segments = state.catalog.get_segments_from(|range| range.last_timestamp_us >= start_us).iter();
+        let mut gaps = state.compute_gaps(&self.log.genesis).into_iter();
+        let gap = gaps.find(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);
+        IdSearchPlan {
+            unsealed_heights: entries
+                .filter(|entry| entry.source.is_some())
+                .map(|entry| entry.header.height)
+                .collect(),
+            segments: segments
+                .take_while(|segment| segment.range.first_timestamp_us <= end_us)
+                .copied()
+                .collect(),
+            gap_error: gap.map(|(heights, _)| state.explain_absence(*heights.end())),
+        }
+    }
+
+    fn find_id_in_segment(&self, segment: Segment, id: &TransferId) -> Result<Option<u64>> {
+        for position in self.log.open_segment(segment)?.find_candidates(id)? {
+            let Some(header) = self.find_sealed_header(segment, |range| range.end_position > position)?
+            else {
+                continue;
+            };
+            let block = self.log.read_sealed_block(segment, header.height)?;
+            let index = position.saturating_sub(header.first_position) as usize;
+            if block.get_body().get_operations().get(index).is_some_and(|operation| operation.id == *id)
+                && block.get_results()[index].is_outcome()
+            {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct IdSearchPlan {
+    unsealed_heights: Vec<u64>,
+    segments: Vec<Segment>,
+    gap_error: Option<StorageError>,
+}

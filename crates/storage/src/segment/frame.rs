@@ -1,0 +1,113 @@
+//! A frame is the unit of compression. Its headers and certificates form a section of their own,
+//! so that a finality proof decompresses no bodies.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
+
+use attestlog_types::{Block, Certificate, Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::container::encode_value;
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// Bounds the memory that a forged frame can claim.
+const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+    let result = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes));
+    result.expect("zstd sizes its output for the worst case")
+}
+
+pub(super) fn decompress_bytes(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let length = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
+    let length = (length.filter(|length| *length <= MAX_DECOMPRESSED_BYTES as u64))
+        .ok_or_else(|| io::Error::other("the compressed data has no valid length"))?;
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(bytes, length as usize))
+}
+
+/// The fields of a header that do not follow from its parent.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HeaderDelta {
+    elapsed_us: u64,
+    entry_count: u32,
+    body_hash: Hash,
+    entries_root: Hash,
+    delta_hash: Hash,
+    state_root: Hash,
+}
+
+impl HeaderDelta {
+    fn new(parent: &Header, header: &Header) -> Self {
+        let Header { entry_count, body_hash, entries_root, delta_hash, state_root, .. } = *header;
+        let elapsed_us = header.timestamp_us.wrapping_sub(parent.timestamp_us);
+        Self { elapsed_us, entry_count, body_hash, entries_root, delta_hash, state_root }
+    }
+
+    fn apply(self, parent: &Header) -> Header {
+        let Self { elapsed_us, entry_count, body_hash, entries_root, delta_hash, state_root } = self;
+        Header {
+            height: parent.height.wrapping_add(1),
+            parent_hash: parent.compute_hash(),
+            timestamp_us: parent.timestamp_us.wrapping_add(elapsed_us),
+            first_position: parent.get_end_position(),
+            entry_count,
+            body_hash,
+            entries_root,
+            delta_hash,
+            state_root,
+            ..*parent
+        }
+    }
+}
+
+pub(crate) struct FrameHeaders {
+    /// Consecutive, and at least one.
+    pub headers: Vec<Header>,
+    certificates: Vec<Certificate>,
+}
+
+impl FrameHeaders {
+    /// `blocks` is not empty, and each block follows from the one before it.
+    pub(super) fn encode(blocks: &[Arc<Block>], certificates: &[Certificate]) -> Vec<u8> {
+        let deltas: Vec<_> = blocks
+            .windows(2)
+            .map(|pair| HeaderDelta::new(pair[0].get_header(), pair[1].get_header()))
+            .collect();
+        compress_bytes(&encode_value(&(blocks[0].get_header(), deltas, certificates)))
+    }
+
+    pub(super) fn decode(section: &[u8]) -> io::Result<Self> {
+        let (mut header, deltas, certificates): (Header, Vec<HeaderDelta>, _) =
+            borsh::from_slice(&decompress_bytes(section)?)?;
+        let mut headers = Vec::with_capacity(deltas.len() + 1);
+        headers.push(header);
+        for delta in deltas {
+            header = delta.apply(&header);
+            headers.push(header);
+        }
+        Ok(Self { headers, certificates })
+    }
+
+    /// Returns the index of `height`, which the frame holds.
+    pub fn get_index(&self, height: u64) -> usize {
+        (height - self.headers[0].height) as usize
+    }
+
+    pub fn find_certificate(&self, height: u64) -> Option<&Certificate> {
+        self.certificates.iter().find(|certificate| certificate.vote.height == height)
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let signatures =
+            self.certificates.iter().map(|certificate| size_of_val(certificate.get_signatures()));
+        size_of_val(&self.headers[..]) + signatures.sum::<usize>()
+    }
+}

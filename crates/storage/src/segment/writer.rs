@@ -1,0 +1,163 @@
+//! Writes ascending final blocks to segment files.
+
+use std::sync::Arc;
+
+use attestlog_types::{Block, Certificate, Header, MAX_BLOCK_ENTRIES};
+
+use super::FrameHeaders;
+use super::bodies::encode_bodies;
+use super::file::{Frame, SegmentFooter};
+use super::id_index::{IdIndexBuilder, MAX_ENTRY_COUNT};
+use crate::catalog::HeldRange;
+use crate::config::StorageConfig;
+use crate::container::ContainerWriter;
+use crate::error::{Result, StorageError};
+use crate::file_system::Directory;
+
+/// A certificate is kept once either distance from the last kept one is reached. The first bounds
+/// the disk space, and the second the linking headers of a proof.
+const CERTIFICATE_INTERVAL_US: u64 = 1_000_000;
+const CERTIFICATE_INTERVAL_BLOCKS: u64 = 256;
+
+/// Starts a new segment at each gap in the heights. Dropping it discards the open segment.
+pub(crate) struct SegmentWriter {
+    directory: Directory,
+    temporary_stem: &'static str,
+    config: Arc<StorageConfig>,
+    open_segment: Option<SegmentBuilder>,
+    finished_ranges: Vec<HeldRange>,
+}
+
+impl SegmentWriter {
+    pub fn new(directory: Directory, temporary_stem: &'static str, config: Arc<StorageConfig>) -> Self {
+        Self { directory, temporary_stem, config, open_segment: None, finished_ranges: Vec::new() }
+    }
+
+    /// Returns the range of the blocks that are not in a finished segment yet.
+    pub fn get_open_range(&self) -> Option<HeldRange> {
+        self.open_segment.as_ref().map(|segment| segment.range)
+    }
+
+    pub fn add_block(&mut self, block: Arc<Block>, certificate: Option<Certificate>) -> Result<()> {
+        if self.get_open_range().is_some_and(|range| {
+            let entry_count = range.end_position - range.first_position;
+            range.last_height + 1 != block.get_height()
+                || entry_count + MAX_BLOCK_ENTRIES as u64 > MAX_ENTRY_COUNT
+        }) {
+            self.finish_segment()?;
+        }
+        let mut segment = match self.open_segment.take() {
+            Some(segment) => segment,
+            None => self.create_segment(block.get_header())?,
+        };
+        segment.add_block(block, certificate, self.config.frame_bytes)?;
+        self.open_segment = Some(segment);
+        Ok(())
+    }
+
+    /// Makes the open segment durable, if there is one.
+    pub fn finish_segment(&mut self) -> Result<()> {
+        if let Some(segment) = self.open_segment.take() {
+            self.finished_ranges.push(segment.commit()?);
+        }
+        Ok(())
+    }
+
+    /// Returns the segments that were finished since the last call.
+    pub fn take_finished_ranges(&mut self) -> Vec<HeldRange> {
+        std::mem::take(&mut self.finished_ranges)
+    }
+
+    fn create_segment(&self, first: &Header) -> Result<SegmentBuilder> {
+        Ok(SegmentBuilder {
+            file: ContainerWriter::create(&self.directory, self.temporary_stem, first.cluster_id)?,
+            range: HeldRange::from_header(first),
+            frames: Vec::new(),
+            id_index: IdIndexBuilder::new(self.config.seed),
+            blocks: Vec::new(),
+            block_bytes: 0,
+            certificates: Vec::new(),
+            skipped_certificate: None,
+            last_certified: *first,
+        })
+    }
+}
+
+struct SegmentBuilder {
+    file: ContainerWriter,
+    range: HeldRange,
+    frames: Vec<Frame>,
+    id_index: IdIndexBuilder,
+    /// The open frame. It is closed only when another block arrives, so it holds the last block.
+    blocks: Vec<Arc<Block>>,
+    block_bytes: usize,
+    certificates: Vec<Certificate>,
+    /// The latest certificate, if it was not kept. It is kept after all if the segment ends first.
+    skipped_certificate: Option<Certificate>,
+    last_certified: Header,
+}
+
+impl SegmentBuilder {
+    fn add_block(
+        &mut self,
+        block: Arc<Block>,
+        certificate: Option<Certificate>,
+        frame_bytes: usize,
+    ) -> Result<()> {
+        let header = block.get_header();
+        if let Some(parent) = self.blocks.last() {
+            let check = header.check_parent(parent.get_header(), &parent.get_hash());
+            check.map_err(|error| StorageError::InvalidArgument(format!("cannot seal a block: {error}")))?;
+            if self.block_bytes >= frame_bytes {
+                self.write_frame()?;
+            }
+        }
+        let first_offset = header.first_position - self.range.first_position;
+        let entries = block.get_body().get_operations().iter().zip(block.get_results());
+        for ((operation, result), offset) in entries.zip(first_offset..) {
+            if result.is_outcome() {
+                self.id_index.add_id(operation.id.as_bytes(), offset);
+            }
+        }
+        if let Some(certificate) = certificate {
+            self.add_certificate(header, certificate);
+        }
+        self.range.extend_to(&HeldRange::from_header(header));
+        self.block_bytes += block.as_bytes().len();
+        self.blocks.push(block);
+        Ok(())
+    }
+
+    fn add_certificate(&mut self, header: &Header, certificate: Certificate) {
+        if header.timestamp_us - self.last_certified.timestamp_us >= CERTIFICATE_INTERVAL_US
+            || header.height - self.last_certified.height >= CERTIFICATE_INTERVAL_BLOCKS
+        {
+            self.certificates.push(certificate);
+            (self.last_certified, self.skipped_certificate) = (*header, None);
+        } else {
+            self.skipped_certificate = Some(certificate);
+        }
+    }
+
+    fn write_frame(&mut self) -> Result<()> {
+        let blocks = std::mem::take(&mut self.blocks);
+        let mut range = HeldRange::from_header(blocks[0].get_header());
+        range.extend_to(&self.range);
+        let headers = self.file.append_section(&FrameHeaders::encode(&blocks, &self.certificates))?;
+        let bodies = self.file.append_section(&encode_bodies(&blocks))?;
+        self.frames.push(Frame { range, headers, bodies });
+        self.certificates.clear();
+        self.block_bytes = 0;
+        Ok(())
+    }
+
+    fn commit(mut self) -> Result<HeldRange> {
+        let first_open_height = self.blocks[0].get_height();
+        self.certificates
+            .extend(self.skipped_certificate.take().filter(|last| last.vote.height >= first_open_height));
+        self.write_frame()?;
+        let id_index = self.id_index.write_pages(&mut self.file)?;
+        self.file.commit(&self.range.format_file_name(), &SegmentFooter { frames: self.frames, id_index })?;
+        Ok(self.range)
+    }
+}

@@ -1,0 +1,226 @@
+//! Snapshots of the ledger's state: one file each, with one section for each chunk.
+
+use std::sync::Arc;
+
+use attestlog_types::state::{StateChunk, StateManifest};
+use attestlog_types::{Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::container::{ContainerReader, ContainerWriter, Footer, Section};
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, OpenMode};
+use crate::log::Log;
+
+pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
+const SNAPSHOT_SUFFIX: &str = ".snapshot";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SnapshotFooter {
+    header: Header,
+    manifest: StateManifest,
+    /// By chunk index.
+    chunks: Vec<Section>,
+}
+
+impl Footer for SnapshotFooter {
+    const MAGIC: [u8; 8] = *b"ATLGSNAP";
+}
+
+fn format_file_name(height: u64) -> String {
+    format!("{height:012}{SNAPSHOT_SUFFIX}")
+}
+
+/// The snapshots of a store. Clones share them.
+#[derive(Clone)]
+pub struct SnapshotStore {
+    log: Arc<Log>,
+    directory: Directory,
+    kept_count: usize,
+    /// Makes the names of temporary files unique.
+    begun_count: Arc<Mutex<u64>>,
+}
+
+impl SnapshotStore {
+    pub(crate) fn new(log: Arc<Log>, kept_count: usize) -> Self {
+        let directory = log.directory.join(SNAPSHOT_DIRECTORY);
+        Self { log, directory, kept_count: kept_count.max(1), begun_count: Arc::default() }
+    }
+
+    /// Begins a snapshot of the state after the final block `header`.
+    pub fn begin(&self, header: Header, manifest: StateManifest) -> Result<SnapshotWriter> {
+        if !manifest.matches_state_root(&header.state_root) {
+            let message = format!("the manifest does not match the state root of height {}", header.height);
+            return Err(StorageError::InvalidArgument(message));
+        }
+        let mut begun_count = self.begun_count.lock();
+        *begun_count += 1;
+        let file = ContainerWriter::create(&self.directory, &begun_count.to_string(), self.get_cluster_id())?;
+        let chunks = vec![None; manifest.chunk_roots.len()];
+        Ok(SnapshotWriter { store: self.clone(), file: Some(file), header, manifest, chunks })
+    }
+
+    /// Returns the heights of the snapshots, in ascending order.
+    pub fn list_heights(&self) -> Result<Vec<u64>> {
+        let names = self.directory.list_files()?;
+        let mut heights: Vec<u64> =
+            names.iter().filter_map(|name| name.strip_suffix(SNAPSHOT_SUFFIX)?.parse().ok()).collect();
+        heights.sort_unstable();
+        Ok(heights)
+    }
+
+    /// Returns the snapshot at `height`, if it exists. It stays readable after it is removed.
+    pub fn open(&self, height: u64) -> Result<Option<Snapshot>> {
+        let name = format_file_name(height);
+        let (reader, footer): (_, SnapshotFooter) = match ContainerReader::open(
+            &self.directory,
+            &name,
+            OpenMode::ReadDirect,
+            self.get_cluster_id(),
+        ) {
+            Err(error) if error.is_file_missing() => return Ok(None),
+            result => result?,
+        };
+        if footer.header.height != height || footer.chunks.len() != footer.manifest.chunk_roots.len() {
+            return Err(reader.create_damage_error("the content does not match the file name"));
+        }
+        Ok(Some(Snapshot { reader, footer }))
+    }
+
+    /// Returns the newest snapshot at or below `max_height` whose footer is intact. A crash can leave
+    /// a snapshot above the recovered final height, so recovery passes that height.
+    pub fn open_latest(&self, max_height: u64) -> Result<Option<Snapshot>> {
+        for height in self.list_heights()?.into_iter().rev().filter(|height| *height <= max_height) {
+            match self.open(height) {
+                Err(error) if error.is_damage() => tracing::error!("skipping a snapshot: {error}"),
+                Ok(None) => {}
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Removes a snapshot, for example one with a damaged chunk.
+    pub fn remove(&self, height: u64) -> Result<()> {
+        self.directory.remove_file(&format_file_name(height))
+    }
+
+    /// Keeps the newest `kept_count`, and the newest one that recovery could use after a crash now.
+    fn remove_old_snapshots(&self) -> Result<()> {
+        let durable_height = self.log.state.read().durable_height;
+        let heights = self.list_heights()?;
+        let usable_height = heights.iter().rfind(|height| **height <= durable_height);
+        let old_heights = heights.iter().rev().skip(self.kept_count);
+        old_heights
+            .filter(|height| Some(*height) != usable_height)
+            .try_for_each(|height| self.remove(*height))
+    }
+
+    fn get_cluster_id(&self) -> Hash {
+        self.log.genesis.get_cluster_id()
+    }
+}
+
+/// Writes each chunk through to the disk, so the caller sets the pace by pausing between chunks.
+/// Dropping the writer discards the snapshot.
+pub struct SnapshotWriter {
+    store: SnapshotStore,
+    /// `None` after a failed write.
+    file: Option<ContainerWriter>,
+    header: Header,
+    manifest: StateManifest,
+    chunks: Vec<Option<Section>>,
+}
+
+impl SnapshotWriter {
+    /// Checks `chunk` against the manifest and writes it. Chunks may come in any order, and repeat.
+    pub fn add_chunk(&mut self, chunk: &StateChunk) -> Result<()> {
+        if !self.manifest.matches_chunk(chunk) {
+            let message =
+                format!("chunk {} does not match the state of height {}", chunk.index, self.header.height);
+            return Err(StorageError::InvalidArgument(message));
+        }
+        if self.chunks[chunk.index as usize].is_none() {
+            let mut file = self.take_file()?;
+            self.chunks[chunk.index as usize] = Some(file.append_section(&chunk.encode())?);
+            self.file = Some(file);
+        }
+        Ok(())
+    }
+
+    /// Makes the snapshot durable and visible in one step, then removes old ones.
+    pub fn commit(mut self) -> Result<()> {
+        let file = self.take_file()?;
+        let Self { store, header, manifest, chunks, .. } = self;
+        if let Some(index) = chunks.iter().position(Option::is_none) {
+            let message = format!("the snapshot of height {} lacks chunk {index}", header.height);
+            return Err(StorageError::InvalidArgument(message));
+        }
+        let footer = SnapshotFooter { header, manifest, chunks: chunks.into_iter().flatten().collect() };
+        file.commit(&format_file_name(header.height), &footer)?;
+        store.remove_old_snapshots()
+    }
+
+    fn take_file(&mut self) -> Result<ContainerWriter> {
+        let height = self.header.height;
+        let create_error = || format!("an earlier write of the snapshot of height {height} failed");
+        self.file.take().ok_or_else(|| StorageError::InvalidArgument(create_error()))
+    }
+}
+
+/// An open snapshot. Any number of threads may read chunks at once.
+pub struct Snapshot {
+    reader: ContainerReader,
+    footer: SnapshotFooter,
+}
+
+impl Snapshot {
+    pub fn get_header(&self) -> &Header {
+        &self.footer.header
+    }
+
+    pub fn get_manifest(&self) -> &StateManifest {
+        &self.footer.manifest
+    }
+
+    pub fn get_chunk_count(&self) -> u32 {
+        self.footer.chunks.len() as u32
+    }
+
+    /// Returns `StateChunk::encode` of the chunk, verified by its checksum.
+    pub fn read_chunk_bytes(&self, index: u32) -> Result<Bytes> {
+        let section = self.footer.chunks.get(index as usize).ok_or_else(|| {
+            StorageError::InvalidArgument(format!(
+                "chunk index {index} is not below {}",
+                self.get_chunk_count()
+            ))
+        })?;
+        Ok(self.reader.read_section(*section)?.into())
+    }
+
+    pub fn read_chunk(&self, index: u32) -> Result<StateChunk> {
+        StateChunk::decode(&self.read_chunk_bytes(index)?)
+            .map_err(|error| self.reader.create_damage_error(error))
+    }
+
+    pub(crate) fn copy_to(mut self, directory: &Directory) -> Result<()> {
+        let mut file = ContainerWriter::create(directory, "copy", self.footer.header.cluster_id)?;
+        for section in &mut self.footer.chunks {
+            *section = file.append_section(&self.reader.read_section(*section)?)?;
+        }
+        file.commit(&format_file_name(self.footer.header.height), &self.footer)
+    }
+}
+
+pub(crate) fn verify_snapshots(log: &Arc<Log>) -> Result<()> {
+    let store = SnapshotStore::new(log.clone(), usize::MAX);
+    for height in store.list_heights()? {
+        let verify = || {
+            let Some(snapshot) = store.open(height)? else { return Ok(()) };
+            (0..snapshot.get_chunk_count()).try_for_each(|index| snapshot.read_chunk_bytes(index).map(drop))
+        };
+        verify().map_err(|error| error.with_heights(height, height))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Creates a data directory, and recovers one at start-up.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use attestlog_types::Genesis;
+use attestlog_types::record::RecoveredState;
+
+use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, list_segments};
+use crate::config::StorageConfig;
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, DirectoryLock, FileSystem, OpenMode};
+use crate::journal::{JOURNAL_DIRECTORY, JournalFiles, JournalWriter, ScanMode, replay_journal};
+use crate::log::{Log, LogState};
+use crate::maintenance::Maintenance;
+use crate::manifest::{CertifiedHeader, Condition, MANIFEST_NAME, Manifest};
+use crate::reader::LogReader;
+use crate::segment::SegmentFile;
+use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
+
+const SUBDIRECTORIES: [&str; 3] = [JOURNAL_DIRECTORY, SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY];
+
+/// The parts of an open data directory. It stays locked until all of them are dropped.
+pub struct Store {
+    pub writer: JournalWriter,
+    pub reader: LogReader,
+    pub maintenance: Maintenance,
+    pub snapshots: SnapshotStore,
+    pub recovered: RecoveredState,
+}
+
+/// Marks `path` as a node's first disk, from which the node may vote at once. Only the creation of
+/// a cluster may call this: on a node that has voted before, it would allow a conflicting vote.
+pub fn initialize_store(file_system: Arc<dyn FileSystem>, path: &Path, genesis: &Genesis) -> Result<()> {
+    let directory = Directory::new(file_system, path);
+    let _lock = lock_empty_directory(&directory)?;
+    Manifest::new(Condition::Intact).write(&directory, genesis.get_cluster_id())
+}
+
+/// Locks and recovers the data directory at `path`, and creates it if it does not exist.
+pub fn open_store(
+    file_system: Arc<dyn FileSystem>,
+    path: &Path,
+    genesis: Arc<Genesis>,
+    config: StorageConfig,
+) -> Result<Store> {
+    let directory = Directory::new(file_system, path);
+    directory.create()?;
+    let lock = directory.lock()?;
+    let (mut manifest, is_manifest_lost) = load_manifest(&directory, &genesis)?;
+    let journal_directory = directory.join(JOURNAL_DIRECTORY);
+    let mut replay = replay_journal(&journal_directory, &genesis, &manifest, ScanMode::Exclusive)?;
+    if let Some(damage) = replay.new_damage.clone() {
+        tracing::error!("{}", StorageError::from(damage));
+    }
+    if is_manifest_lost {
+        replay.carried.condition = Condition::Damaged;
+    }
+    let segments = clean_directory(&directory)?;
+    let files =
+        Arc::new(JournalFiles::new(journal_directory.clone(), config.journal_file_bytes, &mut replay)?);
+
+    let journal_end = replay.get_journal_end();
+    let state = LogState::new(replay.chain, &segments, &manifest);
+    let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
+    let writer = JournalWriter::start(log.clone(), files.clone(), journal_end)?;
+    // The journal now records the disk's condition, so the evidence of damage may go.
+    replay.corrupt_file_names.iter().try_for_each(|name| journal_directory.remove_file(name))?;
+    manifest.durable_sequence = files.find_needed_sequences(0).1;
+    manifest.write(&log.directory, log.genesis.get_cluster_id())?;
+
+    let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
+    let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
+    let reader = LogReader { log };
+    let maintenance = Maintenance::new(reader.clone(), files, snapshots.clone(), manifest, config);
+    Ok(Store { writer, reader, maintenance, snapshots, recovered })
+}
+
+fn holds_log_files(directory: &Directory) -> Result<bool> {
+    for name in SUBDIRECTORIES {
+        if !directory.join(name).list_files()?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(directory.list_files()?.iter().any(|name| name == MANIFEST_NAME))
+}
+
+pub(crate) fn lock_empty_directory(directory: &Directory) -> Result<DirectoryLock> {
+    directory.create()?;
+    let lock = directory.lock()?;
+    if holds_log_files(directory)? {
+        return Err(StorageError::NotEmpty { path: directory.path.clone() });
+    }
+    Ok(lock)
+}
+
+/// Returns the manifest, and whether it was lost and had to be rebuilt.
+fn load_manifest(directory: &Directory, genesis: &Genesis) -> Result<(Manifest, bool)> {
+    match Manifest::read(directory, genesis.get_cluster_id()) {
+        Ok(Some(manifest)) => return Ok((manifest, false)),
+        Ok(None) if !holds_log_files(directory)? => {
+            let manifest = Manifest::new(Condition::Empty);
+            manifest.write(directory, genesis.get_cluster_id())?;
+            return Ok((manifest, false));
+        }
+        Ok(None) => tracing::error!("{} has log files but no manifest", directory.path.display()),
+        Err(error) if error.is_damage() => tracing::error!("{error}"),
+        Err(error) => return Err(error),
+    }
+    let sealed = find_last_certified_header(&directory.join(SEGMENT_DIRECTORY), genesis)?;
+    Ok((Manifest { sealed, ..Manifest::new(Condition::Damaged) }, true))
+}
+
+/// Returns the end of the last segment that is readable and ends with a certificate.
+fn find_last_certified_header(directory: &Directory, genesis: &Genesis) -> Result<Option<CertifiedHeader>> {
+    for range in list_segments(directory)?.current.into_iter().rev() {
+        let file = SegmentFile::open(directory, range, OpenMode::Read, genesis.get_cluster_id());
+        let frame = match file.and_then(|file| file.read_headers(file.get_frame_count() - 1)) {
+            Err(error) if error.is_damage() => continue,
+            result => result?,
+        };
+        if let Some(certificate) = frame.find_certificate(range.last_height) {
+            let header = frame.headers[frame.get_index(range.last_height)];
+            return Ok(Some(CertifiedHeader { header, certificate: certificate.clone() }));
+        }
+    }
+    Ok(None)
+}
+
+/// Removes what interrupted work left behind, and returns the segments.
+fn clean_directory(directory: &Directory) -> Result<Vec<HeldRange>> {
+    // A killed process leaves renames that are visible but not durable. Nothing may be removed or
+    // recycled on the strength of one.
+    directory.sync()?;
+    for name in SUBDIRECTORIES {
+        let subdirectory = directory.join(name);
+        subdirectory.create()?;
+        subdirectory.sync()?;
+        subdirectory.remove_temporary_files()?;
+    }
+    let segment_directory = directory.join(SEGMENT_DIRECTORY);
+    let listing = list_segments(&segment_directory)?;
+    listing
+        .superseded
+        .iter()
+        .try_for_each(|range| segment_directory.remove_file(&range.format_file_name()))?;
+    Ok(listing.current)
+}
+
+fn collect_recovered_state(
+    log: &Log,
+    condition: Condition,
+    safety: std::collections::BTreeMap<u8, bytes::Bytes>,
+) -> Result<RecoveredState> {
+    let chain = &log.state.read().chain;
+    let entries = chain.list_unfinalized().into_iter();
+    let blocks = entries.filter_map(|entry| Some(log.read_journal_block(entry.hash, entry.source.as_ref()?)));
+    Ok(RecoveredState {
+        disk: condition.into(),
+        safety,
+        final_header: chain.get_tip().header,
+        final_certificate: chain.get_tip().certificate.clone(),
+        unfinalized_blocks: blocks.collect::<Result<_>>()?,
+    })
+}
