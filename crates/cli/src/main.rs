@@ -1,1 +1,91 @@
-fn main() {}
+//! The `attestlog` binary.
+
+mod cluster;
+mod demo;
+mod node;
+mod output;
+mod runtime;
+mod setup;
+mod token;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use runtime::LogFormat;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const VERSION: &str = if cfg!(feature = "fault-injection") {
+    concat!(env!("CARGO_PKG_VERSION"), " (fault-injection)")
+} else {
+    env!("CARGO_PKG_VERSION")
+};
+
+/// A Byzantine-fault-tolerant payment log.
+#[derive(Parser)]
+#[command(name = "attestlog", version = VERSION)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The format of log lines on standard error. RUST_LOG selects their level.
+    #[arg(long, global = true, env = "ATTESTLOG_LOG_FORMAT", default_value = "text", display_order = 1000)]
+    log_format: LogFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a small cluster, send load, kill the active sequencer, audit the log and stop.
+    Demo(demo::DemoArguments),
+    /// Run a cluster of background processes on this machine.
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Write the genesis, keys and configuration for a list of hosts.
+    Init(setup::InitArguments),
+    /// Create a private key and print its public key.
+    Keygen(setup::KeygenArguments),
+    /// Prepare the data directory of a node whose key came from `keygen`.
+    InitNode(setup::InitNodeArguments),
+    /// Run one sequencer, verifier or observer in the foreground.
+    Node(node::NodeArguments),
+    /// Manage API tokens.
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Demo(arguments) => demo::run_demo(&arguments),
+        Command::Cluster(command) => cluster::run_cluster_command(command),
+        Command::Init(arguments) => setup::run_init(&arguments),
+        Command::Keygen(arguments) => setup::run_keygen(&arguments),
+        Command::InitNode(arguments) => setup::run_init_node(&arguments),
+        Command::Node(arguments) => node::run_node(&arguments),
+        Command::Token(command) => token::run_token_command(command),
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, log_format } = Arguments::parse();
+    runtime::abort_on_panic();
+    runtime::initialize_logging(log_format);
+    runtime::raise_open_file_limit();
+    let Err(error) = run_command(command) else { return ExitCode::SUCCESS };
+    match log_format {
+        LogFormat::Text => eprintln!("error: {error:#}"),
+        LogFormat::Json => tracing::error!("{error:#}"),
+    }
+    ExitCode::FAILURE
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

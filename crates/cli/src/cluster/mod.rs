@@ -1,0 +1,127 @@
+//! `attestlog cluster`: every node and the gateway as background processes on this machine.
+
+mod local;
+mod ports;
+mod probe;
+mod process;
+mod status;
+mod topology;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use attestlog_config::{ClusterDirectory, GATEWAY_NAME};
+use clap::{Args, Subcommand};
+
+use crate::output::print_line;
+use crate::setup::GenesisArguments;
+pub use local::{Condition, LocalCluster};
+pub use process::{Lifetime, POLL_INTERVAL};
+pub use topology::{TopologyArguments, create_local_cluster};
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Create the cluster if it is new, start whatever is not running, and wait until all is ready.
+    Up(UpArguments),
+    /// Show the URL and pid of each process.
+    Status {
+        /// The cluster directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Print one JSON object, which includes the API token.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start one process and wait until it listens.
+    Start {
+        /// A node's name, or "gateway".
+        name: String,
+        #[command(flatten)]
+        options: StartOptions,
+    },
+    /// Stop one process.
+    Stop {
+        /// A node's name, or "gateway".
+        name: String,
+        #[command(flatten)]
+        options: StopOptions,
+    },
+    /// Stop every process. The data stays.
+    Down(StopOptions),
+}
+
+#[derive(Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    options: StartOptions,
+    #[command(flatten)]
+    topology: TopologyArguments,
+    #[command(flatten)]
+    genesis: GenesisArguments,
+    /// Print the JSON object of `cluster status`.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct StartOptions {
+    /// The cluster directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How long to wait before failing. Started processes keep running.
+    #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+#[derive(Args)]
+pub struct StopOptions {
+    /// The cluster directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How long to wait between SIGTERM and SIGKILL.
+    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    grace_period: Duration,
+}
+
+pub fn run_cluster_command(command: ClusterCommand) -> Result<()> {
+    let open_cluster = |path| LocalCluster::open(ClusterDirectory::open(path)?);
+    match command {
+        ClusterCommand::Up(arguments) => run_up(&arguments),
+        ClusterCommand::Status { dir, json } => status::print_status(&open_cluster(dir)?, json),
+        ClusterCommand::Start { name, options } => {
+            let cluster = open_cluster(options.dir)?;
+            cluster.start_members(&[cluster.get_member(&name)?], Condition::Listening, options.timeout)
+        }
+        ClusterCommand::Stop { name, options } => {
+            let cluster = open_cluster(options.dir)?;
+            cluster.stop_members(&[cluster.get_member(&name)?], options.grace_period)
+        }
+        ClusterCommand::Down(options) => {
+            let cluster = open_cluster(options.dir)?;
+            cluster.stop_members(&cluster.list_members(), options.grace_period)
+        }
+    }
+}
+
+fn run_up(arguments: &UpArguments) -> Result<()> {
+    let UpArguments { options, topology, genesis, json } = arguments;
+    let directory = ClusterDirectory::new(&options.dir)?;
+    let path = directory.get_path().display().to_string();
+    let is_new = create_local_cluster(&directory, topology, genesis)?;
+    if !is_new && (*topology != TopologyArguments::default() || *genesis != GenesisArguments::default()) {
+        tracing::warn!("{path} already holds a cluster, which keeps its settings");
+    }
+    let cluster = LocalCluster::open(directory)?;
+    if let Err(error) = cluster.start_members(&cluster.list_members(), Condition::Ready, options.timeout) {
+        anyhow::bail!(
+            "{error:#}\n`attestlog cluster down --dir {path}` stops the processes that are running"
+        );
+    }
+    if *json {
+        return status::print_status(&cluster, true);
+    }
+    let gateway_url = cluster.load_url(cluster.get_member(GATEWAY_NAME)?)?;
+    print_line(format!("{} nodes and the gateway are ready at {gateway_url}", cluster.members.len() - 1))?;
+    print_line(format!("The API token is in {}", cluster.directory.get_token_path().display()))
+}

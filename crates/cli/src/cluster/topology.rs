@@ -1,0 +1,100 @@
+//! Lays out a new cluster on this machine.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Result, ensure};
+use attestlog_config::{ClusterDirectory, get_worker_thread_count};
+use attestlog_types::Role;
+use attestlog_types::genesis::MAX_NODES;
+use clap::Args;
+
+use super::ports::choose_base_port;
+use crate::setup::{
+    ClusterPlan, GatewayPlan, GenesisArguments, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster,
+};
+
+const HOST: &str = "127.0.0.1";
+const DEFAULT_SEQUENCER_COUNT: u16 = 4;
+const DEFAULT_VERIFIER_COUNT: u16 = 31;
+
+#[derive(Args, Default, PartialEq)]
+pub struct TopologyArguments {
+    /// The number of sequencers [default: 4].
+    #[arg(long, value_name = "COUNT")]
+    pub sequencers: Option<u16>,
+    /// The number of verifiers [default: the length of --stakes, or 31].
+    #[arg(long, value_name = "COUNT")]
+    pub verifiers: Option<u16>,
+    /// The number of observers [default: 0].
+    #[arg(long, value_name = "COUNT")]
+    pub observers: Option<u16>,
+    /// One stake for each verifier, separated by commas [default: 1 each].
+    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u64).range(1..))]
+    pub stakes: Vec<u64>,
+    /// The gateway's port. Each node takes three of the following ports [default: a free range].
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
+}
+
+impl TopologyArguments {
+    fn list_stakes(&self) -> Result<Vec<u64>> {
+        if self.stakes.is_empty() {
+            return Ok(vec![1; self.verifiers.unwrap_or(DEFAULT_VERIFIER_COUNT).into()]);
+        }
+        let stake_count = self.stakes.len();
+        let verifier_count = self.verifiers.map_or(stake_count, usize::from);
+        ensure!(
+            verifier_count == stake_count,
+            "--stakes lists {stake_count} stakes, but --verifiers is {verifier_count}"
+        );
+        Ok(self.stakes.clone())
+    }
+}
+
+/// Writes a new cluster to `directory`. Returns false, and changes nothing, if it holds one already.
+pub fn create_local_cluster(
+    directory: &ClusterDirectory,
+    topology: &TopologyArguments,
+    genesis: &GenesisArguments,
+) -> Result<bool> {
+    let _lock = directory.lock()?;
+    if directory.has_genesis()? {
+        return Ok(false);
+    }
+    write_cluster(directory, &build_plan(topology)?, genesis)?;
+    Ok(true)
+}
+
+fn build_plan(topology: &TopologyArguments) -> Result<ClusterPlan> {
+    let stakes_by_role = [
+        (Role::Verifier, topology.list_stakes()?),
+        (Role::Sequencer, vec![0; topology.sequencers.unwrap_or(DEFAULT_SEQUENCER_COUNT).into()]),
+        (Role::Observer, vec![0; topology.observers.unwrap_or(0).into()]),
+    ];
+    let node_count: usize = stakes_by_role.iter().map(|(_, stakes)| stakes.len()).sum();
+    ensure!(node_count <= MAX_NODES, "the cluster would have {node_count} nodes; the limit is {MAX_NODES}");
+    let base_port = choose_base_port(topology.base_port, 1 + node_count * usize::from(PORTS_PER_NODE))?;
+    let (replica_threads, front_threads) = divide_cores(get_worker_thread_count(None), node_count + 1);
+
+    let mut nodes = Vec::new();
+    for (role, stakes) in stakes_by_role {
+        let worker_threads =
+            NonZeroUsize::new(if role == Role::Sequencer { front_threads } else { replica_threads });
+        for (index, stake) in stakes.into_iter().enumerate() {
+            let name = format!("{}-{index}", get_role_name(role));
+            let first_port = base_port + 1 + PORTS_PER_NODE * nodes.len() as u16;
+            nodes.push(NodePlan { worker_threads, ..NodePlan::new(&name, role, stake, HOST, first_port) });
+        }
+    }
+    let gateway =
+        GatewayPlan { worker_threads: NonZeroUsize::new(front_threads), ..GatewayPlan::new(HOST, base_port) };
+    Ok(ClusterPlan::new(nodes, gateway))
+}
+
+/// Returns the worker thread count of a verifier or observer, and of a sequencer or the gateway.
+/// All verifiers work at once, so each gets an equal share. The active sequencer and the gateway
+/// serve every client and get more.
+fn divide_cores(core_count: usize, process_count: usize) -> (usize, usize) {
+    let equal_share = core_count.div_ceil(process_count);
+    (equal_share, equal_share.max(core_count / 8))
+}

@@ -1,0 +1,78 @@
+//! Builds a genesis from command-line options.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use attestlog_config::accounts_file::AccountsFile;
+use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
+use attestlog_types::{FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
+use clap::Args;
+
+const DEFAULT_ACCOUNT_COUNT: u64 = 100_000;
+
+#[derive(Args, Default, PartialEq)]
+pub struct GenesisArguments {
+    /// Create wallets 1 to COUNT in currency XTS, each holding 1,000,000 [default for `cluster up`: 100000].
+    #[arg(long, value_name = "COUNT", conflicts_with = "accounts_file")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=u32::MAX.into()))]
+    pub accounts: Option<u64>,
+    /// A CSV file with the columns id, currency, balance and kind.
+    #[arg(long, value_name = "FILE")]
+    pub accounts_file: Option<PathBuf>,
+    /// Cut blocks at this fixed cadence, up to 200ms [default: as soon as work waits].
+    #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
+    pub block_interval: Option<u32>,
+    /// How long after its own time a transfer id may enter a block [default: 60s].
+    #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
+    pub id_window_after: Option<u32>,
+    /// How long before its own time a transfer id may enter a block [default: 5s].
+    #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
+    pub id_window_before: Option<u32>,
+    /// The largest accepted difference between a block's time and a verifier's clock [default: 1s].
+    #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
+    pub max_clock_skew: Option<u32>,
+}
+
+impl GenesisArguments {
+    /// Returns the genesis. With an accounts file, also writes its accounts beside `genesis_path`.
+    pub fn build_genesis(
+        &self,
+        genesis_path: &Path,
+        genesis_time: SystemTime,
+        nodes: Vec<GenesisNode>,
+        signers: Vec<Signer>,
+    ) -> Result<Genesis> {
+        let document = GenesisDocument {
+            version: FORMAT_VERSION,
+            timestamp_us: genesis_time.duration_since(UNIX_EPOCH)?.as_micros().try_into()?,
+            id_window_before_ms: self
+                .id_window_before
+                .unwrap_or(GenesisDocument::DEFAULT_ID_WINDOW_BEFORE_MS),
+            id_window_after_ms: self.id_window_after.unwrap_or(GenesisDocument::DEFAULT_ID_WINDOW_AFTER_MS),
+            max_clock_skew_ms: self.max_clock_skew.unwrap_or(GenesisDocument::DEFAULT_MAX_CLOCK_SKEW_MS),
+            block_interval_ms: self.block_interval,
+            account_count: 0,
+            generated_accounts: self.accounts_file.is_none(),
+            state_root: Hash::ZERO,
+            nodes,
+            signers: signers.clone(),
+        };
+        // Reports invalid parameters before the slow pass over the accounts.
+        Genesis::new(document.clone())?;
+        let manifest = match &self.accounts_file {
+            Some(path) => write_genesis_accounts(genesis_path, AccountsFile::open(path)?, signers)?,
+            None => compute_generated_manifest(self.accounts.unwrap_or(DEFAULT_ACCOUNT_COUNT), signers)?,
+        };
+        let (account_count, state_root) = (manifest.account_count, manifest.compute_state_root());
+        Ok(Genesis::new(GenesisDocument { account_count, state_root, ..document })?)
+    }
+}
+
+fn parse_milliseconds(text: &str) -> Result<u32> {
+    let duration = humantime::parse_duration(text)?;
+    let milliseconds = u32::try_from(duration.as_millis()).unwrap_or(0);
+    let is_exact = milliseconds > 0 && duration == Duration::from_millis(milliseconds.into());
+    ensure!(is_exact, "expected a whole number of milliseconds from 1 to {}", u32::MAX);
+    Ok(milliseconds)
+}

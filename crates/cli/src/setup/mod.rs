@@ -1,0 +1,176 @@
+//! `attestlog init`, `keygen` and `init-node`, and the creation of a cluster directory.
+
+mod first_disk;
+mod genesis;
+mod hosts;
+mod plan;
+mod secrets;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT};
+use attestlog_types::{Genesis, GenesisNode, PublicKey};
+use clap::Args;
+use serde_json::json;
+
+use crate::output::{print_json, print_line};
+pub use first_disk::check_node_is_initialized;
+pub use genesis::GenesisArguments;
+pub use plan::{ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster};
+use secrets::SecretSource;
+
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("initial_state").required(true).args(["accounts", "accounts_file"]))]
+pub struct InitArguments {
+    /// The cluster directory to create.
+    #[arg(long)]
+    dir: PathBuf,
+    /// A CSV file with the columns name and host, and optionally role, port, stake and public_key.
+    #[arg(long, alias = "hosts-file", value_name = "FILE")]
+    hosts: PathBuf,
+    /// The first port on each host, for rows without a port.
+    #[arg(long, default_value_t = 7400, value_name = "PORT")]
+    base_port: u16,
+    #[command(flatten)]
+    genesis: GenesisArguments,
+    /// The public key of the signer with all permissions [default: create client/operator.key].
+    #[arg(long, value_name = "HEX")]
+    operator_public_key: Option<PublicKey>,
+    /// How many signer keys to derive for `bench`. They can move any funds: pass 0 in production.
+    #[arg(long, default_value_t = SUBMITTER_COUNT as u16, value_name = "COUNT")]
+    submitters: u16,
+    /// Derive every key and token from this secret file, so that each host of a test cluster can
+    /// run the same command. Whoever has the file controls the cluster.
+    #[arg(long, requires = "genesis_time", value_name = "FILE")]
+    seed_file: Option<PathBuf>,
+    /// The time of block 0, in Unix seconds or as 2030-01-31T12:00:00Z [default: now].
+    #[arg(long, value_parser = parse_genesis_time, value_name = "TIME")]
+    genesis_time: Option<SystemTime>,
+    /// Rebuild the directory of a cluster that has already run. Its nodes start with empty disks.
+    #[arg(long, requires = "seed_file")]
+    replacement: bool,
+    /// Serve HTTP without TLS on every interface, which exposes tokens to the network.
+    #[arg(long)]
+    allow_plain_http: bool,
+    /// The worker thread count of each process [default: its machine's core count].
+    #[arg(long, value_name = "COUNT")]
+    worker_threads: Option<NonZeroUsize>,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct KeygenArguments {
+    /// The cluster directory, which need not exist yet.
+    #[arg(long)]
+    dir: PathBuf,
+    /// A node's name, or "gateway" or "operator". An existing key is kept.
+    #[arg(long)]
+    name: String,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct InitNodeArguments {
+    /// The cluster directory, with the shared genesis and the node's key.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node's name in the genesis.
+    #[arg(long)]
+    name: String,
+    /// The node has run before, on another machine. It starts with an empty disk.
+    #[arg(long)]
+    replacement: bool,
+}
+
+pub fn run_init(arguments: &InitArguments) -> Result<()> {
+    let (mut nodes, mut gateway) = hosts::read_hosts_file(&arguments.hosts, arguments.base_port)?;
+    nodes.iter_mut().for_each(|node| node.worker_threads = arguments.worker_threads);
+    gateway.worker_threads = arguments.worker_threads;
+    let plan = ClusterPlan {
+        operator_public_key: arguments.operator_public_key,
+        submitter_count: arguments.submitters.into(),
+        secrets: arguments
+            .seed_file
+            .as_deref()
+            .map_or(Ok(SecretSource::Random), SecretSource::read_seed_file)?,
+        genesis_time: arguments.genesis_time.unwrap_or_else(SystemTime::now),
+        is_replacement: arguments.replacement,
+        allow_plain_http: arguments.allow_plain_http,
+        ..ClusterPlan::new(nodes, gateway)
+    };
+    let directory = ClusterDirectory::new(&arguments.dir)?;
+    let _lock = directory.lock()?;
+    ensure!(
+        !directory.has_genesis()?,
+        "{} exists; a genesis is never replaced",
+        directory.get_genesis_path().display()
+    );
+    let genesis = write_cluster(&directory, &plan, &arguments.genesis)?;
+    let (cluster_id, node_count, account_count) =
+        (genesis.get_cluster_id(), genesis.nodes.len(), genesis.account_count);
+    if arguments.json {
+        return print_json(
+            &json!({"cluster_id": cluster_id, "node_count": node_count, "account_count": account_count}),
+        );
+    }
+    let path = directory.get_path().display();
+    print_line(format!(
+        "Wrote cluster {cluster_id} with {node_count} nodes and {account_count} accounts to {path}"
+    ))
+}
+
+pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {
+    let (directory, name) = (ClusterDirectory::new(&arguments.dir)?, arguments.name.as_str());
+    let path = match name {
+        GATEWAY_NAME => directory.get_gateway_key_path(),
+        plan::OPERATOR_NAME => directory.get_operator_key_path(),
+        _ => {
+            ensure!(plan::is_valid_node_name(name), "--name {name:?} {}", plan::NODE_NAME_RULE);
+            directory.get_node_key_path(name)
+        }
+    };
+    let public_key = SecretSource::Random.load_or_create_key(&path, name)?;
+    if arguments.json {
+        print_json(&json!({"name": name, "public_key": public_key}))
+    } else {
+        print_line(public_key)
+    }
+}
+
+pub fn run_init_node(arguments: &InitNodeArguments) -> Result<()> {
+    let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
+    let _lock = directory.lock()?;
+    let genesis = directory.load_genesis()?;
+    let expected_key = find_node(&genesis, name)?.public_key;
+    let public_key = directory.load_node_key(name)?.get_public_key();
+    ensure!(
+        public_key == expected_key,
+        "{name} has the public key {public_key}, but the genesis lists {expected_key}"
+    );
+    first_disk::initialize_node(&directory, &genesis, name, arguments.replacement)?;
+    print_line(format!("Initialized {name} in cluster {}", genesis.get_cluster_id()))
+}
+
+pub fn find_node<'a>(genesis: &'a Genesis, name: &str) -> Result<&'a GenesisNode> {
+    let index = genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
+    Ok(genesis.get_node(index))
+}
+
+fn parse_genesis_time(text: &str) -> Result<SystemTime> {
+    let time = match text.parse() {
+        Ok(seconds) => {
+            UNIX_EPOCH.checked_add(Duration::from_secs(seconds)).context("the time is out of range")?
+        }
+        Err(_) => humantime::parse_rfc3339_weak(text)?,
+    };
+    // No block can be certified before the genesis time.
+    ensure!(time <= SystemTime::now() + Duration::from_secs(60), "the time is in the future");
+    Ok(time)
+}

@@ -1,0 +1,191 @@
+//! Writes a new cluster directory from a description of its processes.
+
+use std::fmt::Write;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use attestlog_config::{
+    Addresses, ClusterDirectory, GATEWAY_NAME, NodeAddresses, SUBMITTER_COUNT, Scope, TokenFile, TokenRecord,
+    derive_submitter_key, files,
+};
+use attestlog_types::{Genesis, GenesisNode, Permissions, PublicKey, Role, Signer};
+
+use super::first_disk::initialize_node;
+use super::genesis::GenesisArguments;
+use super::secrets::SecretSource;
+
+/// The peer, client and HTTP ports, in this order.
+pub const PORTS_PER_NODE: u16 = 3;
+pub const OPERATOR_NAME: &str = "operator";
+pub const NODE_NAME_RULE: &str =
+    "must be 1 to 64 letters, digits or hyphens, other than gateway and operator";
+const CLIENT_TOKEN_NAME: &str = "client";
+
+pub struct ClusterPlan {
+    pub nodes: Vec<NodePlan>,
+    pub gateway: GatewayPlan,
+    pub operator_public_key: Option<PublicKey>,
+    pub submitter_count: usize,
+    pub secrets: SecretSource,
+    pub genesis_time: SystemTime,
+    pub is_replacement: bool,
+    pub allow_plain_http: bool,
+}
+
+pub struct NodePlan {
+    pub name: String,
+    pub role: Role,
+    pub stake: u64,
+    pub addresses: NodeAddresses,
+    /// Set when the node's operator holds the private key elsewhere.
+    pub public_key: Option<PublicKey>,
+    pub worker_threads: Option<NonZeroUsize>,
+}
+
+pub struct GatewayPlan {
+    pub address: String,
+    pub public_key: Option<PublicKey>,
+    pub worker_threads: Option<NonZeroUsize>,
+}
+
+pub fn is_valid_node_name(name: &str) -> bool {
+    (1..=64).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        && ![GATEWAY_NAME, OPERATOR_NAME].contains(&name)
+}
+
+pub fn get_role_name(role: Role) -> &'static str {
+    match role {
+        Role::Verifier => "verifier",
+        Role::Sequencer => "sequencer",
+        Role::Observer => "observer",
+    }
+}
+
+impl NodePlan {
+    pub fn new(name: &str, role: Role, stake: u64, host: &str, first_port: u16) -> Self {
+        let [peer, client, http] = [0, 1, 2].map(|offset| format!("{host}:{}", first_port + offset));
+        let addresses = NodeAddresses { peer, client, http };
+        Self { name: name.to_owned(), role, stake, addresses, public_key: None, worker_threads: None }
+    }
+}
+
+impl GatewayPlan {
+    pub fn new(host: &str, port: u16) -> Self {
+        Self { address: format!("{host}:{port}"), public_key: None, worker_threads: None }
+    }
+}
+
+/// Writes every file of a new cluster. The caller holds the directory's lock. `genesis.json`
+/// comes last, so a directory that has one is complete.
+pub fn write_cluster(
+    directory: &ClusterDirectory,
+    plan: &ClusterPlan,
+    arguments: &GenesisArguments,
+) -> Result<Genesis> {
+    let nodes = plan.nodes.iter().map(|node| (node.name.clone(), node.addresses.clone())).collect();
+    let addresses = Addresses { gateway: plan.gateway.address.clone(), nodes };
+    addresses.validate()?;
+    let (nodes, signers) = (plan.create_node_keys(directory)?, plan.create_signer_keys(directory)?);
+    let genesis =
+        arguments.build_genesis(&directory.get_genesis_path(), plan.genesis_time, nodes, signers)?;
+
+    files::write_toml(&directory.get_addresses_path(), &addresses)?;
+    plan.write_tokens(directory)?;
+    plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads)?;
+    for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
+        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads)?;
+        initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
+    }
+    files::write_file(&directory.get_genesis_path(), &genesis.to_json())?;
+    Ok(genesis)
+}
+
+impl ClusterPlan {
+    pub fn new(nodes: Vec<NodePlan>, gateway: GatewayPlan) -> Self {
+        Self {
+            nodes,
+            gateway,
+            operator_public_key: None,
+            submitter_count: SUBMITTER_COUNT,
+            secrets: SecretSource::Random,
+            genesis_time: SystemTime::now(),
+            is_replacement: false,
+            allow_plain_http: false,
+        }
+    }
+
+    fn create_node_keys(&self, directory: &ClusterDirectory) -> Result<Vec<GenesisNode>> {
+        let mut nodes = Vec::new();
+        for NodePlan { name, role, stake, public_key, .. } in &self.nodes {
+            let public_key = self.resolve_key(*public_key, &directory.get_node_key_path(name), name)?;
+            nodes.push(GenesisNode { name: name.clone(), role: *role, stake: *stake, public_key });
+        }
+        nodes.sort_by_key(|node| node.role);
+        Ok(nodes)
+    }
+
+    /// Returns the operator, the gateway and the submitters, in this order.
+    fn create_signer_keys(&self, directory: &ClusterDirectory) -> Result<Vec<Signer>> {
+        let operator_key =
+            self.resolve_key(self.operator_public_key, &directory.get_operator_key_path(), OPERATOR_NAME)?;
+        let mut payment_keys = vec![self.resolve_key(
+            self.gateway.public_key,
+            &directory.get_gateway_key_path(),
+            GATEWAY_NAME,
+        )?];
+        if self.submitter_count > 0 {
+            let seed =
+                self.secrets.load_or_create_seed(&directory.get_submitter_seed_path(), "submitters")?;
+            payment_keys.extend(
+                (0..self.submitter_count).map(|index| derive_submitter_key(&seed, index).get_public_key()),
+            );
+        }
+        let create_signer = |public_key, permissions| Signer { public_key, permissions, revoked: false };
+        let mut signers = vec![create_signer(operator_key, Permissions::ALL)];
+        signers.extend(
+            payment_keys
+                .into_iter()
+                .map(|key| create_signer(key, Permissions::TRANSFER | Permissions::DEBIT_ISSUER)),
+        );
+        Ok(signers)
+    }
+
+    fn resolve_key(
+        &self,
+        public_key: Option<PublicKey>,
+        key_path: &Path,
+        owner_name: &str,
+    ) -> Result<PublicKey> {
+        public_key.map_or_else(|| self.secrets.load_or_create_key(key_path, owner_name), Ok)
+    }
+
+    fn write_tokens(&self, directory: &ClusterDirectory) -> Result<()> {
+        let mut file = TokenFile::default();
+        for (name, path) in [
+            (CLIENT_TOKEN_NAME, directory.get_token_path()),
+            (GATEWAY_NAME, directory.get_gateway_token_path()),
+        ] {
+            let token = self.secrets.load_or_create_token(&path, name)?;
+            file.tokens.insert(name.to_owned(), TokenRecord::new(&token, Scope::ALL));
+        }
+        files::write_toml(&directory.get_token_file_path(), &file)
+    }
+
+    /// Keeps a file that the operator prepared, and omits defaults so that upgrades can change them.
+    fn write_settings(&self, path: &Path, worker_threads: Option<NonZeroUsize>) -> Result<()> {
+        if path.try_exists()? {
+            return Ok(());
+        }
+        let mut text = "# docs/configuration.md lists every setting.\n".to_owned();
+        if let Some(count) = worker_threads {
+            writeln!(text, "worker_threads = {count}")?;
+        }
+        if self.allow_plain_http {
+            writeln!(text, "\n[http]\nallow_plain_http = true")?;
+        }
+        files::write_file(path, &text)
+    }
+}
