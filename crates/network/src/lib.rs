@@ -1,1 +1,22 @@
+//! Authenticated transport for opaque frames.
+//!
+//! - [`PeerNetwork`] connects the nodes of a cluster with mutual TLS and disseminates blocks.
+//! - [`ClientListener`] and [`connect_client`] are the two ends of a node's client port.
 
+mod client;
+mod dissemination;
+mod error;
+mod frame;
+mod handshake;
+mod listener;
+mod peer;
+mod queue;
+mod socket;
+mod tls;
+
+pub use client::{
+    Authorizer, ClientConnection, ClientLimits, ClientListener, FrameReader, FrameSender, connect_client,
+};
+pub use dissemination::{DisseminationConfig, DisseminationMethod};
+pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
+pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Runtimes};

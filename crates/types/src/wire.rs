@@ -21,7 +21,7 @@ pub fn encode_frame(message: &impl BorshSerialize) -> Bytes {
 }
 
 /// What an API token allows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Scopes {
     /// Read every account, entry and block.
     pub read: bool,

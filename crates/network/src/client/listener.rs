@@ -1,0 +1,144 @@
+//! The node's end of the client port.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
+use attestlog_types::{Hash, SigningKey};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use super::connection::{ClientConnection, ConnectionLimits, open_connection};
+use crate::error::{ConnectError, Rejection, StartError};
+use crate::handshake::accept_connection;
+use crate::listener::run_listener;
+use crate::socket::bind_listener;
+use crate::tls::{DialerKey, create_acceptor};
+
+/// Maps a bearer token to its scopes, or to `None` if it is unknown or revoked. It must not block.
+pub type Authorizer = Arc<dyn Fn(&str) -> Option<Scopes> + Send + Sync>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientLimits {
+    pub max_connections: usize,
+    /// The bound on each connection's send queue.
+    pub max_queued_bytes: usize,
+    /// How often the token of an open connection is authorized again.
+    pub token_check_interval: Duration,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 4096,
+            max_queued_bytes: 16 << 20,
+            token_check_interval: Duration::from_secs(2),
+        }
+    }
+}
+
+/// Yields authenticated connections. Dropping it closes the port but not the accepted connections.
+pub struct ClientListener {
+    local_address: SocketAddr,
+    connections: mpsc::Receiver<ClientConnection>,
+    _accept_task: JoinSet<()>,
+}
+
+impl ClientListener {
+    /// Listens on `address` (`host:port`). Handshakes and writing tasks run on the current runtime.
+    pub fn bind(
+        address: &str,
+        key: &SigningKey,
+        cluster_id: Hash,
+        authorize: Authorizer,
+        limits: ClientLimits,
+    ) -> Result<Self, StartError> {
+        let (listener, local_address) = bind_listener(address)?;
+        let (output, connections) = mpsc::channel(64);
+        let admission = Arc::new(Admission {
+            acceptor: create_acceptor(key, DialerKey::Absent)?,
+            cluster_id,
+            authorize,
+            limits,
+            connection_slots: Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS))),
+            output,
+        });
+        let mut accept_task = JoinSet::new();
+        accept_task.spawn(run_listener(listener, "client", move |socket, address| {
+            admission.clone().admit_client(socket, address)
+        }));
+        Ok(Self { local_address, connections, _accept_task: accept_task })
+    }
+
+    /// Returns the next connection, or `None` once the runtime shuts down. Cancel safe.
+    pub async fn accept(&mut self) -> Option<ClientConnection> {
+        self.connections.recv().await
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+}
+
+struct Admission {
+    acceptor: TlsAcceptor,
+    cluster_id: Hash,
+    authorize: Authorizer,
+    limits: ClientLimits,
+    connection_slots: Arc<Semaphore>,
+    output: mpsc::Sender<ClientConnection>,
+}
+
+/// What an admitted connection holds until it ends.
+struct Grant {
+    token: String,
+    scopes: Scopes,
+    authorize: Authorizer,
+    _connection_slot: OwnedSemaphorePermit,
+}
+
+impl Admission {
+    async fn admit_client(
+        self: Arc<Self>,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> Result<(), ConnectError> {
+        let admit = |_, token| self.create_grant(token).map(|grant| (grant.scopes, grant));
+        let (stream, grant) = accept_connection(socket, &self.acceptor, self.cluster_id, admit).await?;
+        let limits = ConnectionLimits {
+            max_sent_frame_bytes: MAX_REPLY_BYTES,
+            max_received_frame_bytes: MAX_REQUEST_BYTES,
+            max_queued_bytes: self.limits.max_queued_bytes,
+        };
+        let scopes = grant.scopes;
+        let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
+        // If the listener was dropped, so is the connection.
+        let _ = self.output.send(open_connection(stream, address, scopes, limits, revoked)).await;
+        Ok(())
+    }
+
+    fn create_grant(&self, token: String) -> Result<Grant, Rejection> {
+        let scopes = (self.authorize)(&token).ok_or(Rejection::InvalidToken)?;
+        let limit = self.limits.max_connections as u64;
+        let slot = self.connection_slots.clone().try_acquire_owned();
+        let slot = slot.map_err(|_| Rejection::TooManyConnections { limit })?;
+        Ok(Grant { token, scopes, authorize: self.authorize.clone(), _connection_slot: slot })
+    }
+}
+
+impl Grant {
+    async fn wait_until_revoked(self, address: SocketAddr, check_interval: Duration) {
+        loop {
+            tokio::time::sleep(check_interval).await;
+            if (self.authorize)(&self.token) != Some(self.scopes) {
+                tracing::info!(
+                    "closing the client connection from {address}: its token was revoked or changed"
+                );
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The receiver's side: collecting one origin's shards in bounded memory.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use attestlog_types::{Genesis, NodeIndex};
+use bytes::Bytes;
+
+use super::Action;
+use super::erasure::decode_shards;
+use super::message::{Layout, Manifest, Message, MessageError, PayloadId, SessionId, SignedManifest};
+
+/// Only the highest sequence numbers are tracked. Only the origin's signature can raise them, so a
+/// relay can neither evict a payload nor have one delivered twice.
+pub(super) const MAX_ASSEMBLY_COUNT: usize = 256;
+/// Past this, the shards of the oldest incomplete payloads are discarded.
+pub(super) const MAX_BUFFERED_BYTES: usize = 96 << 20;
+/// A repair is requested after this time plus the time for all outstanding payloads at
+/// `MIN_BYTES_PER_MICROSECOND`. A backlog must not trigger repairs, which would add to it.
+const BASE_REPAIR_TIMEOUT: Duration = Duration::from_millis(50);
+const MIN_BYTES_PER_MICROSECOND: usize = 40;
+
+enum Progress {
+    Waiting {
+        repair_deadline: Instant,
+    },
+    RepairRequested,
+    /// Delivered or abandoned.
+    Finished,
+}
+
+pub(super) struct Assembly {
+    manifest: Manifest,
+    progress: Progress,
+    shards: BTreeMap<usize, Bytes>,
+    /// Whether this node has forwarded the shard that the origin sent to it.
+    pub is_relayed: bool,
+}
+
+impl Assembly {
+    pub fn is_finished(&self) -> bool {
+        matches!(self.progress, Progress::Finished)
+    }
+
+    fn get_buffered_bytes(&self) -> usize {
+        self.shards.first_key_value().map_or(0, |(_, shard)| shard.len() * self.shards.len())
+    }
+
+    /// Returns the shards.
+    fn finish(&mut self) -> BTreeMap<usize, Bytes> {
+        self.progress = Progress::Finished;
+        std::mem::take(&mut self.shards)
+    }
+
+    fn build_payload(&mut self) -> Result<Bytes, MessageError> {
+        let shards = self.finish();
+        let data_count = self.manifest.get_data_shard_count();
+        match &self.manifest.layout {
+            Layout::Tree { .. } => Ok(shards[&0].clone()),
+            // An origin that encodes inconsistently gives different nodes different payloads, as it
+            // could by sending them directly. Consensus tolerates that.
+            Layout::Stripes { shard_hashes, .. } => decode_shards(
+                &shards,
+                self.manifest.payload_bytes,
+                data_count,
+                shard_hashes.len() - data_count,
+            )
+            .map_err(|error| MessageError::Undecodable(error.to_string())),
+        }
+    }
+}
+
+/// The recent payloads of one session of one origin.
+pub(super) struct AssemblyWindow {
+    origin: NodeIndex,
+    session: SessionId,
+    assemblies: BTreeMap<u64, Assembly>,
+}
+
+impl AssemblyWindow {
+    pub fn new(origin: NodeIndex, session: SessionId) -> Self {
+        Self { origin, session, assemblies: BTreeMap::new() }
+    }
+
+    pub fn get_session(&self) -> SessionId {
+        self.session
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.assemblies.values().map(Assembly::get_buffered_bytes).sum()
+    }
+
+    /// Returns the assembly of `signed`, verifying the signature only when it creates one. Returns
+    /// `None` if the sequence number is below the window.
+    pub fn open_assembly(
+        &mut self,
+        signed: &SignedManifest,
+        genesis: &Genesis,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) -> Result<Option<&mut Assembly>, MessageError> {
+        let PayloadId { session, sequence } = signed.manifest.id;
+        if session != self.session {
+            return Err(MessageError::UnknownSession { origin: self.origin });
+        }
+        match self.assemblies.get(&sequence) {
+            Some(assembly) if assembly.manifest == signed.manifest => {}
+            Some(_) => return Err(MessageError::ConflictingManifest { sequence }),
+            None => {
+                signed.verify(genesis)?;
+                self.insert_assembly(signed.manifest.clone(), now);
+                actions.push(Action::ScheduleRepair);
+            }
+        }
+        Ok(self.assemblies.get_mut(&sequence))
+    }
+
+    fn insert_assembly(&mut self, manifest: Manifest, now: Instant) {
+        let waiting =
+            self.assemblies.values().filter(|other| matches!(other.progress, Progress::Waiting { .. }));
+        let outstanding_bytes =
+            manifest.payload_bytes + waiting.map(|other| other.manifest.payload_bytes).sum::<usize>();
+        let transfer_time = Duration::from_micros((outstanding_bytes / MIN_BYTES_PER_MICROSECOND) as u64);
+        let progress = Progress::Waiting { repair_deadline: now + BASE_REPAIR_TIMEOUT + transfer_time };
+        let sequence = manifest.id.sequence;
+        self.assemblies
+            .insert(sequence, Assembly { manifest, progress, shards: BTreeMap::new(), is_relayed: false });
+        if self.assemblies.len() > MAX_ASSEMBLY_COUNT {
+            self.assemblies.pop_first();
+        }
+    }
+
+    /// Stores a verified shard, and returns the payload if that completes it.
+    pub fn add_shard(
+        &mut self,
+        sequence: u64,
+        index: u8,
+        shard: Bytes,
+    ) -> Result<Option<Bytes>, MessageError> {
+        let Some(assembly) = self.assemblies.get_mut(&sequence).filter(|assembly| !assembly.is_finished())
+        else {
+            return Ok(None);
+        };
+        assembly.shards.insert(index.into(), shard);
+        if assembly.shards.len() == assembly.manifest.get_data_shard_count() {
+            return assembly.build_payload().map(Some);
+        }
+        while self.get_buffered_bytes() > MAX_BUFFERED_BYTES
+            && let Some(oldest) = self.assemblies.values_mut().find(|assembly| !assembly.shards.is_empty())
+        {
+            oldest.finish();
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the payload `id`, which the origin itself sent, is still to be delivered.
+    pub fn finish_by_repair(&mut self, id: PayloadId) -> bool {
+        match self.assemblies.get_mut(&id.sequence) {
+            Some(assembly) if assembly.manifest.id == id && !assembly.is_finished() => {
+                assembly.finish();
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Requests each overdue payload once, and returns the next deadline.
+    pub fn request_overdue_repairs(&mut self, now: Instant, actions: &mut Vec<Action>) -> Option<Instant> {
+        let deadlines = self.assemblies.values_mut().filter_map(|assembly| match assembly.progress {
+            Progress::Waiting { repair_deadline } if repair_deadline <= now => {
+                assembly.progress = Progress::RepairRequested;
+                let message = Message::RepairRequest(assembly.manifest.id).encode(&[]);
+                actions.push(Action::Send { to: self.origin, message });
+                None
+            }
+            Progress::Waiting { repair_deadline } => Some(repair_deadline),
+            Progress::RepairRequested | Progress::Finished => None,
+        });
+        deadlines.min()
+    }
+}

@@ -1,0 +1,153 @@
+//! Dissemination messages: a borsh-encoded `Message`, followed by raw shard or payload bytes.
+
+use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Signature, SigningKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::erasure::get_shard_bytes;
+use crate::peer::Lane;
+
+const MANIFEST_DOMAIN: Domain = Domain::new("attestlog/1/shard-manifest");
+const SHARD_DOMAIN: Domain = Domain::new("attestlog/1/shard");
+
+/// Every shard reaches every node, so this bounds the messages for one payload at 32 for each node.
+pub(super) const MAX_RELAY_COUNT: usize = 32;
+/// An encoded `Message` with `MAX_RELAY_COUNT` hashes takes about 1.2 KB.
+const MAX_MESSAGE_BYTES: usize = 2048;
+pub(crate) const MAX_PAYLOAD_BYTES: usize = Lane::Bulk.get_max_frame_bytes() - MAX_MESSAGE_BYTES;
+
+/// Random for each start of a node, and stated in its handshakes. Manifests of any other session are
+/// refused, so a relay cannot replay them and an origin need not store its sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SessionId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PayloadId {
+    pub session: SessionId,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Layout {
+    /// The whole payload is shard 0.
+    Tree { relays: Vec<NodeIndex>, payload_hash: Hash },
+    /// Any `data_shard_count` shards give the payload. A hash's position binds its shard to that index.
+    Stripes { data_shard_count: u8, shard_hashes: Vec<Hash> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Manifest {
+    pub origin: NodeIndex,
+    pub id: PayloadId,
+    pub payload_bytes: usize,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct SignedManifest {
+    pub manifest: Manifest,
+    pub signature: Signature,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Message {
+    /// Followed by the shard.
+    Shard {
+        signed: SignedManifest,
+        index: u8,
+    },
+    /// From the origin to a tree's leaves, so that they notice a silent relay.
+    Announcement(SignedManifest),
+    RepairRequest(PayloadId),
+    /// From the origin, followed by the payload.
+    Repair(PayloadId),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum MessageError {
+    #[error("the message is malformed")]
+    Malformed,
+    #[error("the manifest is not from the current session of node {origin}")]
+    UnknownSession { origin: NodeIndex },
+    #[error("the manifest is not signed by node {origin}")]
+    InvalidSignature { origin: NodeIndex },
+    #[error("the manifest differs from the one already accepted for sequence {sequence}")]
+    ConflictingManifest { sequence: u64 },
+    #[error("shard {index} does not match the manifest")]
+    InvalidShard { index: u8 },
+    #[error("cannot decode the shards: {0}")]
+    Undecodable(String),
+}
+
+impl Message {
+    pub fn encode(&self, data: &[u8]) -> Bytes {
+        let mut encoded = Vec::with_capacity(MAX_MESSAGE_BYTES + data.len());
+        self.serialize(&mut encoded).expect("writing to a Vec cannot fail");
+        encoded.extend_from_slice(data);
+        encoded.into()
+    }
+
+    /// Returns the message and, without copying them, the bytes after it.
+    pub fn decode(encoded: &Bytes) -> Result<(Self, Bytes), MessageError> {
+        let prefix_bytes = encoded.len().min(MAX_MESSAGE_BYTES);
+        let mut remaining = &encoded[..prefix_bytes];
+        let message = Self::deserialize(&mut remaining).map_err(|_| MessageError::Malformed)?;
+        Ok((message, encoded.slice(prefix_bytes - remaining.len()..)))
+    }
+}
+
+pub(super) fn hash_shard(shard: &[u8]) -> Hash {
+    SHARD_DOMAIN.hash_bytes(shard)
+}
+
+impl Manifest {
+    pub fn sign(self, genesis: &Genesis, key: &SigningKey) -> SignedManifest {
+        SignedManifest { signature: genesis.sign_value(key, &MANIFEST_DOMAIN, &self), manifest: self }
+    }
+
+    pub fn get_data_shard_count(&self) -> usize {
+        match self.layout {
+            Layout::Tree { .. } => 1,
+            Layout::Stripes { data_shard_count, .. } => data_shard_count.into(),
+        }
+    }
+
+    pub fn get_shard_hashes(&self) -> &[Hash] {
+        match &self.layout {
+            Layout::Tree { payload_hash, .. } => std::slice::from_ref(payload_hash),
+            Layout::Stripes { shard_hashes, .. } => shard_hashes,
+        }
+    }
+
+    /// The manifest must have passed `SignedManifest::verify`.
+    pub fn verify_shard(&self, index: u8, shard: &[u8]) -> Result<(), MessageError> {
+        let expected_bytes = match self.layout {
+            Layout::Tree { .. } => self.payload_bytes,
+            Layout::Stripes { .. } => get_shard_bytes(self.payload_bytes, self.get_data_shard_count()),
+        };
+        let expected_hash = self.get_shard_hashes().get(usize::from(index));
+        if shard.len() != expected_bytes || expected_hash != Some(&hash_shard(shard)) {
+            return Err(MessageError::InvalidShard { index });
+        }
+        Ok(())
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let shard_count = self.get_shard_hashes().len();
+        self.payload_bytes <= MAX_PAYLOAD_BYTES
+            && shard_count <= MAX_RELAY_COUNT
+            && (1..=shard_count).contains(&self.get_data_shard_count())
+    }
+}
+
+impl SignedManifest {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), MessageError> {
+        let origin = self.manifest.origin;
+        if !self.manifest.is_well_formed() {
+            return Err(MessageError::Malformed);
+        }
+        genesis
+            .verify_value(origin, &MANIFEST_DOMAIN, &self.manifest, &self.signature)
+            .map_err(|_| MessageError::InvalidSignature { origin })
+    }
+}

@@ -1,0 +1,175 @@
+//! Relayed delivery of large payloads from a sequencer to every node, without I/O or clocks.
+//!
+//! The origin signs a manifest that lists the hash of every shard, and sends each shard to a relay,
+//! which forwards it unchanged. A node that has seen a manifest but lacks the payload after a
+//! timeout asks the origin for it, so a dead or lying relay costs only time.
+
+mod assembly;
+mod erasure;
+mod message;
+mod origin;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use assembly::AssemblyWindow;
+use message::{Layout, Message, MessageError, SignedManifest};
+pub(crate) use message::{MAX_PAYLOAD_BYTES, SessionId};
+use origin::Origin;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DisseminationMethod {
+    /// `Direct` if every peer address is a loopback address, otherwise `Stripes`.
+    #[default]
+    Automatic,
+    /// The origin sends the payload to every node.
+    Direct,
+    /// The origin sends the payload to about `sqrt(nodes)` relays, which send it to the others.
+    Tree,
+    /// The origin sends one Reed-Solomon shard to each relay, which sends it to every node.
+    Stripes,
+}
+
+/// Only the origin's settings matter: every node receives and relays with every method.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DisseminationConfig {
+    pub method: DisseminationMethod,
+    /// A payload is sent directly if its size times the peer count is at most this. At 700 MB/s the
+    /// default takes 3 ms, about what a second network hop costs.
+    pub max_direct_egress_bytes: usize,
+}
+
+impl Default for DisseminationConfig {
+    fn default() -> Self {
+        Self { method: DisseminationMethod::Automatic, max_direct_egress_bytes: 2 << 20 }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Send {
+        to: NodeIndex,
+        message: Bytes,
+    },
+    Deliver {
+        origin: NodeIndex,
+        payload: Bytes,
+    },
+    /// A new repair deadline exists: call `request_overdue_repairs` to learn the earliest.
+    ScheduleRepair,
+}
+
+/// One node's part as origin, relay and receiver.
+pub(crate) struct Disseminator {
+    genesis: Arc<Genesis>,
+    node: NodeIndex,
+    origin: Origin,
+    /// One window for each sequencer whose session is known.
+    windows: BTreeMap<NodeIndex, AssemblyWindow>,
+}
+
+impl Disseminator {
+    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
+        let origin = Origin::new(genesis.clone(), node, key, session);
+        Self { genesis, node, origin, windows: BTreeMap::new() }
+    }
+
+    /// Records the session that `peer` stated in an authenticated handshake.
+    pub fn set_session(&mut self, peer: NodeIndex, session: SessionId) {
+        let is_known = self.windows.get(&peer).is_some_and(|window| window.get_session() == session);
+        if self.genesis.is_sequencer(peer) && !is_known {
+            self.windows.insert(peer, AssemblyWindow::new(peer, session));
+        }
+    }
+
+    /// Picks relays from `candidates`. Returns `None` if they are too few.
+    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+        self.origin.send_stripes(payload, candidates)
+    }
+
+    /// Picks relays from `candidates`. Returns `None` if they are too few.
+    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+        self.origin.send_tree(payload, candidates)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: NodeIndex,
+        encoded: Bytes,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) -> Result<(), MessageError> {
+        let (message, data) = Message::decode(&encoded)?;
+        match message {
+            Message::Shard { signed, index } => {
+                let window = get_window(&mut self.windows, signed.manifest.origin)?;
+                let Some(assembly) = window.open_assembly(&signed, &self.genesis, now, actions)? else {
+                    return Ok(());
+                };
+                let must_relay = from == signed.manifest.origin && !assembly.is_relayed;
+                if !must_relay && assembly.is_finished() {
+                    return Ok(());
+                }
+                signed.manifest.verify_shard(index, &data)?;
+                assembly.is_relayed |= must_relay;
+                let payload = window.add_shard(signed.manifest.id.sequence, index, data);
+                if must_relay {
+                    self.relay_shard(&signed, &encoded, actions);
+                }
+                actions.extend(
+                    payload?.map(|payload| Action::Deliver { origin: signed.manifest.origin, payload }),
+                );
+            }
+            Message::Announcement(signed) => {
+                let window = get_window(&mut self.windows, signed.manifest.origin)?;
+                window.open_assembly(&signed, &self.genesis, now, actions)?;
+            }
+            Message::RepairRequest(id) => actions.extend(self.origin.serve_repair(from, id)),
+            Message::Repair(id) => {
+                if get_window(&mut self.windows, from)?.finish_by_repair(id) {
+                    actions.push(Action::Deliver { origin: from, payload: data });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks each origin for the payloads that are overdue at `now`, and returns the next deadline.
+    pub fn request_overdue_repairs(&mut self, now: Instant, actions: &mut Vec<Action>) -> Option<Instant> {
+        self.windows.values_mut().filter_map(|window| window.request_overdue_repairs(now, actions)).min()
+    }
+
+    fn relay_shard(&self, signed: &SignedManifest, encoded: &Bytes, actions: &mut Vec<Action>) {
+        let origin = signed.manifest.origin;
+        let node_count = self.genesis.nodes.len() as NodeIndex;
+        let send = |to| Action::Send { to, message: encoded.clone() };
+        match &signed.manifest.layout {
+            Layout::Tree { relays, .. } => {
+                actions.extend(tree::list_children(node_count, origin, relays, self.node).map(send));
+            }
+            // Each relay starts after its own index, so that they do not all send to the same node first.
+            Layout::Stripes { .. } => {
+                actions.extend(
+                    (self.node + 1..node_count).chain(0..self.node).filter(|&to| to != origin).map(send),
+                );
+            }
+        }
+    }
+}
+
+fn get_window(
+    windows: &mut BTreeMap<NodeIndex, AssemblyWindow>,
+    origin: NodeIndex,
+) -> Result<&mut AssemblyWindow, MessageError> {
+    windows.get_mut(&origin).ok_or(MessageError::UnknownSession { origin })
+}

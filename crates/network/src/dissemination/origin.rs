@@ -1,0 +1,122 @@
+//! The origin's side: choosing relays, encoding, and serving repairs.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use bytes::Bytes;
+
+use super::erasure::encode_shards;
+use super::message::{
+    Layout, MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, SignedManifest, hash_shard,
+};
+use super::{Action, tree};
+
+/// With fewer relays, stripes would have no recovery shard to spare or save no egress.
+const MIN_CANDIDATE_COUNT: usize = 4;
+/// A small payload uses fewer relays, because each shard costs every node a message.
+const PAYLOAD_BYTES_PER_RELAY: usize = 4096;
+const MIN_STRIPE_RELAY_COUNT: usize = 12;
+/// Bounds on the recent payloads that are kept for repairs.
+const MAX_RETAINED_COUNT: usize = 256;
+const MAX_RETAINED_BYTES: usize = 64 << 20;
+
+struct RetainedPayload {
+    id: PayloadId,
+    payload: Bytes,
+    /// Encoded on the first request, and shared by the later ones.
+    repair_message: Option<Bytes>,
+    /// Each node is served once, so repairs never cost more than direct broadcast.
+    served_nodes: BTreeSet<NodeIndex>,
+}
+
+pub(super) struct Origin {
+    genesis: Arc<Genesis>,
+    node: NodeIndex,
+    key: SigningKey,
+    next_id: PayloadId,
+    retained: VecDeque<RetainedPayload>,
+    retained_bytes: usize,
+}
+
+impl Origin {
+    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
+        let next_id = PayloadId { session, sequence: 0 };
+        Self { genesis, node, key, next_id, retained: VecDeque::new(), retained_bytes: 0 }
+    }
+
+    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+        let relay_count =
+            (payload.len() / PAYLOAD_BYTES_PER_RELAY).clamp(MIN_STRIPE_RELAY_COUNT, MAX_RELAY_COUNT);
+        let relays = self.choose_relays(candidates, relay_count)?;
+        // Up to a third of the candidates are faulty, and a sample of them may hold a larger share.
+        let recovery_count = (candidates.len() / 3).min(relays.len() / 2);
+        let data_count = relays.len() - recovery_count;
+        let shards = encode_shards(payload, data_count, recovery_count).ok()?;
+        let shard_hashes = shards.iter().map(|shard| hash_shard(shard)).collect();
+        let signed = self
+            .publish_manifest(payload, Layout::Stripes { data_shard_count: data_count as u8, shard_hashes });
+        let actions = std::iter::zip(relays, shards).zip(0..).map(|((to, shard), index)| Action::Send {
+            to,
+            message: Message::Shard { signed: signed.clone(), index }.encode(&shard),
+        });
+        Some(actions.collect())
+    }
+
+    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+        let node_count = self.genesis.nodes.len();
+        let relays =
+            self.choose_relays(candidates, tree::choose_relay_count(node_count - 1).min(MAX_RELAY_COUNT))?;
+        let layout = Layout::Tree { relays: relays.clone(), payload_hash: hash_shard(payload) };
+        let signed = self.publish_manifest(payload, layout);
+        let announcement = Message::Announcement(signed.clone()).encode(&[]);
+        let shard = Message::Shard { signed, index: 0 }.encode(payload);
+        let to_relays = relays.iter().map(|&to| Action::Send { to, message: shard.clone() });
+        let to_leaves = tree::list_leaves(node_count as NodeIndex, self.node, &relays)
+            .map(|to| Action::Send { to, message: announcement.clone() });
+        Some(to_relays.chain(to_leaves).collect())
+    }
+
+    pub fn serve_repair(&mut self, to: NodeIndex, id: PayloadId) -> Option<Action> {
+        let retained = self.retained.iter_mut().find(|retained| retained.id == id)?;
+        if !retained.served_nodes.insert(to) {
+            return None;
+        }
+        let message =
+            retained.repair_message.get_or_insert_with(|| Message::Repair(id).encode(&retained.payload));
+        Some(Action::Send { to, message: message.clone() })
+    }
+
+    /// Picks up to `relay_count` evenly spaced candidates, because nodes with adjacent indexes tend to
+    /// share a site. The choice shifts by one for each payload.
+    fn choose_relays(&self, candidates: &[NodeIndex], relay_count: usize) -> Option<Vec<NodeIndex>> {
+        let candidate_count = candidates.len();
+        if candidate_count < MIN_CANDIDATE_COUNT {
+            return None;
+        }
+        let relay_count = relay_count.min(candidate_count);
+        let offset = (self.next_id.sequence % candidate_count as u64) as usize;
+        let pick = |index| candidates[(offset + index * candidate_count / relay_count) % candidate_count];
+        Some((0..relay_count).map(pick).collect())
+    }
+
+    /// Assigns the next id to `payload`, retains it for repairs, and signs its manifest.
+    fn publish_manifest(&mut self, payload: &Bytes, layout: Layout) -> SignedManifest {
+        let id = self.next_id;
+        self.next_id.sequence += 1;
+        self.retained_bytes += payload.len();
+        while (self.retained.len() >= MAX_RETAINED_COUNT || self.retained_bytes > MAX_RETAINED_BYTES)
+            && let Some(oldest) = self.retained.pop_front()
+        {
+            self.retained_bytes -= oldest.payload.len();
+        }
+        self.retained.push_back(RetainedPayload {
+            id,
+            payload: payload.clone(),
+            repair_message: None,
+            served_nodes: BTreeSet::new(),
+        });
+        Manifest { origin: self.node, id, payload_bytes: payload.len(), layout }
+            .sign(&self.genesis, &self.key)
+    }
+}

@@ -1,0 +1,324 @@
+//! Dissemination over an in-memory network that reorders messages, with faulty relays.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use attestlog_types::testing::TestCluster;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngCore, SeedableRng};
+
+use super::assembly::{MAX_ASSEMBLY_COUNT, MAX_BUFFERED_BYTES};
+use super::message::{Manifest, PayloadId, hash_shard};
+use super::*;
+
+const SESSION: SessionId = SessionId(1);
+
+type SendMethod = fn(&mut Disseminator, &Bytes, &[NodeIndex]) -> Option<Vec<Action>>;
+/// Maps a message that a faulty relay should send to the one that it does send.
+type Fault = fn(Bytes, &mut StdRng) -> Option<Bytes>;
+
+const FAULTS: [Fault; 4] = [drop_message, flip_random_bit, flip_manifest_bit, change_shard_index];
+
+fn drop_message(_: Bytes, _: &mut StdRng) -> Option<Bytes> {
+    None
+}
+
+fn flip_bit_before(end: usize, message: &[u8], random: &mut StdRng) -> Option<Bytes> {
+    let mut changed = message.to_vec();
+    changed[random.random_range(0..end.min(message.len()))] ^= 1 << random.random_range(0..8);
+    Some(changed.into())
+}
+
+fn flip_random_bit(message: Bytes, random: &mut StdRng) -> Option<Bytes> {
+    flip_bit_before(message.len(), &message, random)
+}
+
+fn flip_manifest_bit(message: Bytes, random: &mut StdRng) -> Option<Bytes> {
+    flip_bit_before(40, &message, random)
+}
+
+fn change_shard_index(message: Bytes, random: &mut StdRng) -> Option<Bytes> {
+    let (Message::Shard { signed, index }, shard) = Message::decode(&message).unwrap() else { return None };
+    Some(Message::Shard { signed, index: (index + random.random_range(1..40)) % 40 }.encode(&shard))
+}
+
+struct Simulation {
+    cluster: TestCluster,
+    origin: NodeIndex,
+    nodes: Vec<Disseminator>,
+    faulty: BTreeSet<NodeIndex>,
+    fault: Fault,
+    in_flight: Vec<(NodeIndex, NodeIndex, Bytes)>,
+    delivered: Vec<Vec<Bytes>>,
+    origin_sent_bytes: usize,
+    now: Instant,
+    random: StdRng,
+}
+
+impl Simulation {
+    fn new(verifier_count: NodeIndex, seed: u64) -> Self {
+        let cluster = TestCluster::new(&vec![1; verifier_count.into()], 4, 2);
+        let origin = verifier_count;
+        let create_node = |(key, node): (&SigningKey, _)| {
+            let mut disseminator = Disseminator::new(cluster.genesis.clone(), node, key.clone(), SESSION);
+            disseminator.set_session(origin, SESSION);
+            disseminator
+        };
+        Self {
+            nodes: cluster.node_keys.iter().zip(0..).map(create_node).collect(),
+            delivered: vec![Vec::new(); cluster.node_keys.len()],
+            cluster,
+            origin,
+            faulty: BTreeSet::new(),
+            fault: drop_message,
+            in_flight: Vec::new(),
+            origin_sent_bytes: 0,
+            now: Instant::now(),
+            random: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    fn make_third_faulty(&mut self, fault: Fault) {
+        let faulty = (0..self.origin).choose_multiple(&mut self.random, usize::from(self.origin / 3));
+        (self.faulty, self.fault) = (faulty.into_iter().collect(), fault);
+    }
+
+    /// Queues the origin's messages for a random payload, and returns the payload.
+    fn send_payload(&mut self, method: SendMethod, length: usize) -> Bytes {
+        let mut payload = vec![0; length];
+        self.random.fill_bytes(&mut payload);
+        let (payload, candidates) = (Bytes::from(payload), Vec::from_iter(0..self.origin));
+        let actions = method(&mut self.nodes[usize::from(self.origin)], &payload, &candidates).unwrap();
+        self.apply_actions(self.origin, actions);
+        payload
+    }
+
+    fn apply_actions(&mut self, node: NodeIndex, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Send { to, message } if self.faulty.contains(&node) => {
+                    self.in_flight
+                        .extend((self.fault)(message, &mut self.random).map(|sent| (node, to, sent)));
+                }
+                Action::Send { to, message } => {
+                    self.origin_sent_bytes += if node == self.origin { message.len() } else { 0 };
+                    self.in_flight.push((node, to, message));
+                }
+                Action::Deliver { origin, payload } => {
+                    assert_eq!(origin, self.origin);
+                    self.delivered[usize::from(node)].push(payload);
+                }
+                Action::ScheduleRepair => {}
+            }
+        }
+    }
+
+    fn deliver_message(
+        &mut self,
+        from: NodeIndex,
+        to: NodeIndex,
+        message: Bytes,
+    ) -> Result<(), MessageError> {
+        let mut actions = Vec::new();
+        let result = self.nodes[usize::from(to)].handle_message(from, message, self.now, &mut actions);
+        self.apply_actions(to, actions);
+        result
+    }
+
+    fn deliver_in_flight(&mut self) {
+        while !self.in_flight.is_empty() {
+            let (from, to, message) =
+                self.in_flight.swap_remove(self.random.random_range(..self.in_flight.len()));
+            let result = self.deliver_message(from, to, message);
+            assert!(result.is_ok() || self.faulty.contains(&from), "{result:?} from honest node {from}");
+        }
+    }
+
+    fn run_repairs(&mut self) {
+        self.now += Duration::from_secs(60);
+        for node in self.cluster.genesis.get_nodes() {
+            let mut actions = Vec::new();
+            assert_eq!(self.nodes[usize::from(node)].request_overdue_repairs(self.now, &mut actions), None);
+            self.apply_actions(node, actions);
+        }
+        self.deliver_in_flight();
+    }
+
+    fn assert_delivered_once(&mut self, payload: &Bytes) {
+        for node in self.cluster.genesis.get_nodes() {
+            let delivered = std::mem::take(&mut self.delivered[usize::from(node)]);
+            if node != self.origin && !self.faulty.contains(&node) {
+                assert!(delivered == [payload.clone()], "node {node} got {} payloads", delivered.len());
+            }
+        }
+    }
+
+    /// Returns shard 0 of a manifest whose shards are all `shard`, signed by `signer`.
+    fn create_shard(&self, signer: NodeIndex, sequence: u64, data_shard_count: u8, shard: &[u8]) -> Bytes {
+        let manifest = Manifest {
+            origin: self.origin,
+            id: PayloadId { session: SESSION, sequence },
+            payload_bytes: shard.len() * usize::from(data_shard_count),
+            layout: Layout::Stripes { data_shard_count, shard_hashes: vec![hash_shard(shard); 3] },
+        };
+        let signed = manifest.sign(&self.cluster.genesis, &self.cluster.node_keys[usize::from(signer)]);
+        Message::Shard { signed, index: 0 }.encode(shard)
+    }
+}
+
+#[test]
+fn payloads_of_any_length_arrive_without_repair() {
+    for method in [Disseminator::send_stripes, Disseminator::send_tree] {
+        for verifier_count in [4, 13] {
+            let mut simulation = Simulation::new(verifier_count, 1);
+            for length in [0, 1, 63, 64, 65, 192, 4097, 200_001] {
+                let payload = simulation.send_payload(method, length);
+                simulation.deliver_in_flight();
+                simulation.assert_delivered_once(&payload);
+            }
+        }
+    }
+}
+
+#[test]
+fn stripes_need_no_repair_with_a_third_of_31_relays_faulty() {
+    for (fault, seed) in FAULTS.into_iter().zip(0..) {
+        let mut simulation = Simulation::new(31, seed);
+        simulation.make_third_faulty(fault);
+        for length in [50_000, 300_000] {
+            let payload = simulation.send_payload(Disseminator::send_stripes, length);
+            simulation.deliver_in_flight();
+            if length < 31 * 4096 {
+                // A small payload uses a sample of the relays, more than half of which may be faulty.
+                simulation.run_repairs();
+            }
+            simulation.assert_delivered_once(&payload);
+        }
+    }
+}
+
+#[test]
+fn both_methods_deliver_with_a_third_of_the_verifiers_faulty() {
+    for method in [Disseminator::send_stripes, Disseminator::send_tree] {
+        for (fault, verifier_count) in FAULTS.into_iter().zip([301, 100, 31, 7]) {
+            let mut simulation = Simulation::new(verifier_count, verifier_count.into());
+            simulation.make_third_faulty(fault);
+            let payload = simulation.send_payload(method, 60_000);
+            simulation.deliver_in_flight();
+            simulation.run_repairs();
+            simulation.assert_delivered_once(&payload);
+        }
+    }
+}
+
+#[test]
+fn stripes_are_repaired_when_one_relay_alone_is_honest() {
+    let mut simulation = Simulation::new(7, 1);
+    simulation.faulty = (1..7).collect();
+    let payload = simulation.send_payload(Disseminator::send_stripes, 10_000);
+    simulation.deliver_in_flight();
+    assert!(simulation.delivered.iter().all(Vec::is_empty));
+    simulation.run_repairs();
+    simulation.assert_delivered_once(&payload);
+}
+
+#[test]
+fn origin_egress_is_a_small_multiple_of_the_payload() {
+    for (method, max_bytes) in
+        [(Disseminator::send_stripes as SendMethod, 1_550_000), (Disseminator::send_tree, 6_010_000)]
+    {
+        let mut simulation = Simulation::new(31, 1);
+        simulation.send_payload(method, 1_000_000);
+        simulation.deliver_in_flight();
+        simulation.run_repairs();
+        assert!(simulation.origin_sent_bytes <= max_bytes, "{} bytes", simulation.origin_sent_bytes);
+    }
+}
+
+#[test]
+fn relays_rotate_over_the_candidates_only() {
+    let mut simulation = Simulation::new(31, 1);
+    let candidates: Vec<NodeIndex> = (5..25).collect();
+    let mut relays = BTreeSet::new();
+    for _ in 0..4 {
+        for action in simulation.nodes[31].send_tree(&vec![0; 5000].into(), &candidates).unwrap() {
+            if let Action::Send { to, message } = action
+                && message.len() > 5000
+            {
+                relays.insert(to);
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(relays), candidates);
+    assert!(simulation.nodes[31].send_stripes(&Bytes::new(), &[1, 2, 3]).is_none());
+}
+
+#[test]
+fn shard_under_another_index_does_not_displace_the_right_one() {
+    let mut simulation = Simulation::new(4, 1);
+    let payload = simulation.send_payload(Disseminator::send_stripes, 10_000);
+    let (Message::Shard { signed, .. }, shard) = Message::decode(&simulation.in_flight[0].2).unwrap() else {
+        panic!("expected a shard");
+    };
+    for index in 1..5 {
+        let result =
+            simulation.deliver_message(0, 1, Message::Shard { signed: signed.clone(), index }.encode(&shard));
+        assert_eq!(result, Err(MessageError::InvalidShard { index }));
+    }
+    simulation.deliver_in_flight();
+    simulation.assert_delivered_once(&payload);
+}
+
+#[test]
+fn replayed_messages_cause_no_delivery_relay_or_second_repair() {
+    let mut simulation = Simulation::new(7, 1);
+    let payload = simulation.send_payload(Disseminator::send_tree, 1000);
+    let (origin, relay, shard) = simulation.in_flight[0].clone();
+    simulation.deliver_in_flight();
+    simulation.assert_delivered_once(&payload);
+    simulation.deliver_message(origin, relay, shard.clone()).unwrap();
+    assert!(simulation.in_flight.is_empty() && simulation.delivered.iter().all(Vec::is_empty));
+
+    let request = Message::RepairRequest(PayloadId { session: SESSION, sequence: 0 }).encode(&[]);
+    (0..3).for_each(|_| simulation.deliver_message(1, origin, request.clone()).unwrap());
+    assert_eq!(simulation.in_flight.len(), 1);
+
+    simulation.nodes[1].set_session(origin, SessionId(2));
+    assert_eq!(simulation.deliver_message(relay, 1, shard), Err(MessageError::UnknownSession { origin }));
+}
+
+#[test]
+fn relay_cannot_speak_for_the_origin() {
+    let mut simulation = Simulation::new(4, 1);
+    let forged = simulation.create_shard(0, 0, 1, &[0; 64]);
+    assert_eq!(simulation.deliver_message(0, 1, forged), Err(MessageError::InvalidSignature { origin: 4 }));
+    simulation.deliver_message(0, 1, simulation.create_shard(4, 0, 2, &[0; 64])).unwrap();
+    let repair = Message::Repair(PayloadId { session: SESSION, sequence: 0 }).encode(b"forged");
+    assert_eq!(simulation.deliver_message(0, 1, repair), Err(MessageError::UnknownSession { origin: 0 }));
+    assert!(simulation.delivered[1].is_empty());
+}
+
+#[test]
+fn malformed_manifests_from_the_origin_are_errors() {
+    let mut simulation = Simulation::new(4, 1);
+    for data_shard_count in [0, 4] {
+        let message = simulation.create_shard(4, 0, data_shard_count, &[0; 64]);
+        assert_eq!(simulation.deliver_message(4, 1, message), Err(MessageError::Malformed));
+    }
+    let unaligned = simulation.create_shard(4, 0, 2, &[0; 63]);
+    assert_eq!(simulation.deliver_message(4, 1, unaligned), Err(MessageError::InvalidShard { index: 0 }));
+}
+
+#[test]
+fn incomplete_payloads_occupy_bounded_memory() {
+    let mut simulation = Simulation::new(4, 1);
+    let shard = vec![0; 512 << 10];
+    for sequence in 0..MAX_ASSEMBLY_COUNT as u64 + 10 {
+        simulation.deliver_message(0, 1, simulation.create_shard(4, sequence, 2, &shard)).unwrap();
+    }
+    assert_eq!(simulation.nodes[1].windows[&4].get_buffered_bytes(), MAX_BUFFERED_BYTES);
+    // Sequence 0 is below the window now, so even a complete payload is ignored.
+    simulation.deliver_message(0, 1, simulation.create_shard(4, 0, 1, &shard)).unwrap();
+    assert!(simulation.delivered[1].is_empty());
+}

@@ -1,0 +1,161 @@
+//! Chooses how a payload is disseminated, and drives the sans-I/O `dissemination` logic over the mesh.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use attestlog_types::NodeIndex;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::PeerConfig;
+use super::lane::Lane;
+use super::mesh::Mesh;
+use crate::dissemination::{
+    Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId,
+};
+use crate::frame::{Frame, FrameKind};
+use crate::queue::FrameQueue;
+
+/// The largest payload on the Control lane, where it delays the votes behind it.
+const MAX_CONTROL_PAYLOAD_BYTES: usize = 64 << 10;
+/// The most that the Control thread encrypts and writes for one payload.
+const MAX_CONTROL_EGRESS_BYTES: usize = 2 << 20;
+
+pub(super) struct Broadcaster {
+    config: DisseminationConfig,
+    is_relayed: bool,
+    /// Payloads that wait to be encoded, which would stall the caller's thread for milliseconds.
+    payloads: FrameQueue,
+    /// Locked only on the background runtime.
+    disseminator: Mutex<Disseminator>,
+    repair_scheduled: Notify,
+}
+
+impl Broadcaster {
+    pub fn new(config: &PeerConfig, session: SessionId) -> Self {
+        let is_relayed = match config.dissemination.method {
+            // On one machine every copy costs the same cores, so relaying only adds work.
+            DisseminationMethod::Automatic => {
+                !config.peer_addresses.iter().all(|address| is_loopback(address))
+            }
+            DisseminationMethod::Direct => false,
+            DisseminationMethod::Tree | DisseminationMethod::Stripes => true,
+        };
+        let disseminator =
+            Disseminator::new(config.genesis.clone(), config.node, config.key.clone(), session);
+        Self {
+            config: config.dissemination,
+            is_relayed: is_relayed && config.genesis.is_sequencer(config.node),
+            payloads: FrameQueue::new(MAX_PAYLOAD_BYTES, Lane::Bulk.get_max_queued_bytes()),
+            disseminator: Mutex::new(disseminator),
+            repair_scheduled: Notify::new(),
+        }
+    }
+
+    pub fn set_session(&self, peer: NodeIndex, session: SessionId) {
+        self.disseminator.lock().set_session(peer, session);
+    }
+}
+
+fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_loopback())
+}
+
+pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
+    let broadcaster = &mesh.broadcaster;
+    let egress_bytes = payload.len().saturating_mul(mesh.genesis.nodes.len() - 1);
+    if broadcaster.is_relayed && egress_bytes > broadcaster.config.max_direct_egress_bytes {
+        if let Err(error) = broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
+            tracing::warn!("cannot disseminate a payload: {error}");
+            mesh.get_counters(Lane::Bulk).dropped_frames.add(1);
+        }
+    } else if payload.len() <= MAX_CONTROL_PAYLOAD_BYTES && egress_bytes <= MAX_CONTROL_EGRESS_BYTES {
+        send_directly(mesh, Lane::Control, &payload);
+    } else {
+        send_directly(mesh, Lane::Bulk, &payload);
+    }
+}
+
+fn send_directly(mesh: &Mesh, lane: Lane, payload: &Bytes) {
+    for peer in mesh.list_peers() {
+        mesh.send_frame(peer, lane, Frame::from_payload(payload.clone()));
+    }
+}
+
+pub(super) async fn run_encoder(mesh: Arc<Mesh>) {
+    let broadcaster = &mesh.broadcaster;
+    loop {
+        for Frame { payload, .. } in poll_fn(|context| broadcaster.payloads.poll_batch(context)).await {
+            let is_available = |&peer: &NodeIndex| mesh.is_connected(peer, Lane::Bulk);
+            let relays: Vec<_> = mesh
+                .list_peers()
+                .filter(|&peer| mesh.genesis.is_verifier(peer))
+                .filter(is_available)
+                .collect();
+            let actions = match broadcaster.config.method {
+                DisseminationMethod::Tree => broadcaster.disseminator.lock().send_tree(&payload, &relays),
+                _ => broadcaster.disseminator.lock().send_stripes(&payload, &relays),
+            };
+            match actions {
+                Some(actions) => apply_actions(&mesh, actions),
+                None => send_directly(&mesh, Lane::Bulk, &payload),
+            }
+            // The writers that were just woken may be queued on this thread.
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+pub(super) fn handle_message(mesh: &Mesh, from: NodeIndex, message: Bytes) {
+    let mut actions = Vec::new();
+    let result =
+        mesh.broadcaster.disseminator.lock().handle_message(from, message, Instant::now(), &mut actions);
+    if let Err(error) = result {
+        tracing::debug!(from, "ignored a dissemination message: {error}");
+        mesh.get_counters(Lane::Bulk).invalid_frames.add(1);
+    }
+    apply_actions(mesh, actions);
+}
+
+pub(super) async fn run_repair_timer(mesh: Arc<Mesh>) {
+    let broadcaster = &mesh.broadcaster;
+    loop {
+        let mut actions = Vec::new();
+        let deadline = broadcaster.disseminator.lock().request_overdue_repairs(Instant::now(), &mut actions);
+        apply_actions(&mesh, actions);
+        match deadline {
+            Some(deadline) => {
+                let _ =
+                    tokio::time::timeout_at(deadline.into(), broadcaster.repair_scheduled.notified()).await;
+            }
+            None => broadcaster.repair_scheduled.notified().await,
+        }
+    }
+}
+
+fn apply_actions(mesh: &Mesh, actions: Vec<Action>) {
+    for action in actions {
+        match action {
+            Action::Send { to, message } => {
+                mesh.send_frame(to, Lane::Bulk, Frame { kind: FrameKind::Dissemination, payload: message });
+            }
+            Action::Deliver { origin, payload } => mesh.handler.handle_frame(origin, Lane::Bulk, payload),
+            Action::ScheduleRepair => mesh.broadcaster.repair_scheduled.notify_one(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_loopback;
+
+    #[test]
+    fn loopback_addresses_are_recognized() {
+        assert!(["127.0.0.1:1", "127.8.0.2:1", "[::1]:1", "localhost:1"].into_iter().all(is_loopback));
+        assert!(!["10.0.0.1:1", "node3:1", "localhost.example:1"].into_iter().any(is_loopback));
+    }
+}

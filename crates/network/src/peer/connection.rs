@@ -1,0 +1,100 @@
+//! Moves frames over one established peer connection.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
+
+use attestlog_types::NodeIndex;
+use tokio::io::{ReadHalf, WriteHalf};
+
+use super::broadcast;
+use super::lane::{Lane, LaneCounters};
+use super::mesh::Mesh;
+use crate::error::ReadError;
+use crate::frame::{Frame, FrameDecoder, FrameKind, write_frames};
+use crate::handshake::SecureStream;
+use crate::queue::FrameQueue;
+
+/// A future that reads and writes until the connection fails, and returns the cause.
+pub(super) struct Connection<'a> {
+    transfer: Pin<Box<dyn Future<Output = ReadError> + Send + 'a>>,
+    is_sending: Arc<AtomicBool>,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(
+        stream: SecureStream,
+        mesh: &'a Mesh,
+        queue: &'a FrameQueue,
+        peer: NodeIndex,
+        lane: Lane,
+    ) -> Self {
+        let (read_half, write_half) = tokio::io::split(stream);
+        let is_sending = Arc::new(AtomicBool::new(true));
+        let writer = run_writer(write_half, queue, mesh.get_counters(lane), is_sending.clone());
+        let transfer = Box::pin(async move {
+            tokio::select! {
+                error = run_reader(read_half, mesh, peer, lane) => error,
+                error = writer => error,
+            }
+        });
+        Self { transfer, is_sending }
+    }
+
+    /// Leaves the queue to a newer connection. The batch that is being written is still completed.
+    pub fn stop_sending(&self) {
+        self.is_sending.store(false, Relaxed);
+    }
+}
+
+impl Future for Connection<'_> {
+    type Output = ReadError;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<ReadError> {
+        self.transfer.as_mut().poll(context)
+    }
+}
+
+async fn run_reader(
+    mut read_half: ReadHalf<SecureStream>,
+    mesh: &Mesh,
+    peer: NodeIndex,
+    lane: Lane,
+) -> ReadError {
+    let mut decoder = FrameDecoder::new(lane.get_max_frame_bytes());
+    let counters = mesh.get_counters(lane);
+    loop {
+        let frame = match decoder.read_frame(&mut read_half).await {
+            Ok(frame) => frame,
+            Err(error) => return error,
+        };
+        counters.received_frames.add(1);
+        counters.received_bytes.add(frame.get_wire_bytes());
+        match (frame.kind, lane) {
+            (FrameKind::Application, _) => mesh.handler.handle_frame(peer, lane, frame.payload),
+            (FrameKind::Dissemination, Lane::Bulk) => broadcast::handle_message(mesh, peer, frame.payload),
+            (FrameKind::Dissemination, _) => return ReadError::InvalidKind(frame.kind as u8),
+        }
+    }
+}
+
+async fn run_writer(
+    mut write_half: WriteHalf<SecureStream>,
+    queue: &FrameQueue,
+    counters: &LaneCounters,
+    is_sending: Arc<AtomicBool>,
+) -> ReadError {
+    loop {
+        let batch = poll_fn(
+            |context| if is_sending.load(Relaxed) { queue.poll_batch(context) } else { Poll::Pending },
+        )
+        .await;
+        if let Err(error) = write_frames(&mut write_half, &batch).await {
+            return error.into();
+        }
+        counters.sent_frames.add(batch.len());
+        counters.sent_bytes.add(batch.iter().map(Frame::get_wire_bytes).sum());
+    }
+}

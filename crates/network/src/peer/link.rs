@@ -1,0 +1,184 @@
+//! One task for each peer and lane. It dials, adopts accepted connections and reports link events.
+//!
+//! The newest connection always carries this node's frames, because an older one may be half-open.
+//! The one before it is still read: when both ends dial at once, they may disagree on which is the
+//! newest, and closing either would lose frames and report a false disconnection.
+
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use attestlog_types::NodeIndex;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::connection::Connection;
+use super::lane::Lane;
+use super::mesh::Mesh;
+use crate::error::{ConnectError, ReadError};
+use crate::handshake::SecureStream;
+use crate::queue::FrameQueue;
+
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
+const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
+
+/// The part of a link that other tasks use.
+pub(super) struct Link {
+    pub queue: FrameQueue,
+    pub is_connected: AtomicBool,
+    /// The newest accepted connection that the link's task has not adopted yet.
+    offered_stream: Mutex<Option<Box<SecureStream>>>,
+    stream_offered: Notify,
+}
+
+impl Link {
+    pub fn new(lane: Lane) -> Self {
+        Self {
+            queue: FrameQueue::new(lane.get_max_frame_bytes(), lane.get_max_queued_bytes()),
+            is_connected: AtomicBool::new(false),
+            offered_stream: Mutex::new(None),
+            stream_offered: Notify::new(),
+        }
+    }
+
+    pub fn offer_stream(&self, stream: SecureStream) {
+        *self.offered_stream.lock() = Some(Box::new(stream));
+        self.stream_offered.notify_one();
+    }
+}
+
+type Dial = AbortOnDropHandle<Result<SecureStream, ConnectError>>;
+
+struct LinkTask<'a> {
+    mesh: &'a Arc<Mesh>,
+    link: &'a Link,
+    peer: NodeIndex,
+    lane: Lane,
+    current: Option<Connection<'a>>,
+    previous: Option<Connection<'a>>,
+    /// A dial is never cancelled, because the peer may have adopted its connection already.
+    dial: Option<Dial>,
+    redial_delay: Duration,
+    last_dial_error: String,
+}
+
+pub(super) async fn run_link(mesh: Arc<Mesh>, peer: NodeIndex, lane: Lane) {
+    let Some(link) = mesh.get_link(peer, lane) else { return };
+    let mut task = LinkTask {
+        mesh: &mesh,
+        link,
+        peer,
+        lane,
+        current: None,
+        previous: None,
+        dial: None,
+        redial_delay: Duration::ZERO,
+        last_dial_error: String::new(),
+    };
+    loop {
+        task.handle_next_event().await;
+    }
+}
+
+impl LinkTask<'_> {
+    async fn handle_next_event(&mut self) {
+        let may_dial = self.current.is_none() && self.dial.is_none();
+        let is_persistent = self.mesh.is_persistent(self.peer, self.lane);
+        tokio::select! {
+            biased;
+            () = self.link.stream_offered.notified() => {
+                let stream = self.link.offered_stream.lock().take();
+                if let Some(stream) = stream {
+                    self.adopt_stream(*stream);
+                }
+            }
+            result = wait_if_present(&mut self.dial) => {
+                self.dial = None;
+                match result.unwrap_or_else(|error| Err(ConnectError::Io(error.into()))) {
+                    Ok(stream) => self.adopt_stream(stream),
+                    Err(error) => self.handle_dial_failure(&error),
+                }
+            }
+            _ = wait_if_present(&mut self.previous) => self.previous = None,
+            error = wait_if_present(&mut self.current) => self.handle_closure(&error),
+            () = wait_until_dial_due(self.link, self.redial_delay, is_persistent), if may_dial => {
+                let dial = self.mesh.clone().dial_peer(self.peer, self.lane);
+                self.dial = Some(AbortOnDropHandle::new(self.mesh.runtimes.background.spawn(dial)));
+            }
+        }
+    }
+
+    fn adopt_stream(&mut self, stream: SecureStream) {
+        let connection = Connection::new(stream, self.mesh, &self.link.queue, self.peer, self.lane);
+        self.previous = self.current.replace(connection).inspect(Connection::stop_sending);
+        self.redial_delay = MIN_REDIAL_DELAY;
+        self.last_dial_error.clear();
+        self.link.is_connected.store(true, Relaxed);
+        self.mesh.get_counters(self.lane).opened_connections.add(1);
+        tracing::debug!(peer = self.get_peer_name(), lane = self.lane.get_name(), "connected");
+        if self.lane == Lane::Control {
+            self.mesh.handler.handle_connected(self.peer);
+        }
+    }
+
+    fn handle_closure(&mut self, error: &ReadError) {
+        (self.current, self.previous) = (None, None);
+        self.link.is_connected.store(false, Relaxed);
+        let (peer, lane) = (self.get_peer_name(), self.lane.get_name());
+        match error {
+            ReadError::Closed | ReadError::Io(_) if self.lane == Lane::Control => {
+                tracing::info!(peer, lane, "disconnected: {error}");
+            }
+            ReadError::Closed | ReadError::Io(_) => tracing::debug!(peer, lane, "disconnected: {error}"),
+            _ => tracing::warn!(peer, lane, "disconnected after an invalid frame: {error}"),
+        }
+        if self.lane == Lane::Control {
+            self.mesh.handler.handle_disconnected(self.peer);
+        }
+    }
+
+    fn handle_dial_failure(&mut self, error: &ConnectError) {
+        if self.current.is_some() {
+            return;
+        }
+        // A peer that returns gets current frames first, and an unreachable one holds no memory.
+        self.mesh.get_counters(self.lane).dropped_frames.add(self.link.queue.discard_frames());
+        self.redial_delay = (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
+        let message = format!("cannot connect to {}: {error}", self.mesh.get_peer_address(self.peer));
+        if message == self.last_dial_error {
+            return;
+        }
+        let (peer, lane) = (self.get_peer_name(), self.lane.get_name());
+        match error {
+            ConnectError::WrongKey { .. } | ConnectError::Rejected(_) => {
+                tracing::warn!(peer, lane, "{message}")
+            }
+            _ if self.lane == Lane::Control => tracing::info!(peer, lane, "{message}"),
+            _ => tracing::debug!(peer, lane, "{message}"),
+        }
+        self.last_dial_error = message;
+    }
+
+    fn get_peer_name(&self) -> &str {
+        &self.mesh.genesis.nodes[usize::from(self.peer)].name
+    }
+}
+
+async fn wait_if_present<F: Future + Unpin>(future: &mut Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
+
+async fn wait_until_dial_due(link: &Link, delay: Duration, is_persistent: bool) {
+    if !delay.is_zero() {
+        // The jitter keeps the two ends from dialing at the same moment.
+        tokio::time::sleep(rand::random_range(delay / 2..=delay)).await;
+    }
+    if !is_persistent {
+        poll_fn(|context| link.queue.poll_ready(context)).await;
+    }
+}

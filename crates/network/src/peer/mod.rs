@@ -1,0 +1,132 @@
+//! The peer mesh: one connection for each pair of nodes and each lane.
+
+mod broadcast;
+mod connection;
+mod lane;
+mod link;
+mod mesh;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+
+pub use lane::{Lane, LaneStatistics};
+
+use crate::dissemination::DisseminationConfig;
+use crate::error::StartError;
+use crate::frame::Frame;
+use crate::listener::run_listener;
+use crate::socket::bind_listener;
+use mesh::Mesh;
+
+pub struct PeerConfig {
+    pub genesis: Arc<Genesis>,
+    pub node: NodeIndex,
+    pub key: SigningKey,
+    /// `host:port`.
+    pub listen_address: String,
+    /// The `host:port` of every node in genesis order, resolved at each dial. This node's is unused.
+    pub peer_addresses: Vec<String>,
+    pub dissemination: DisseminationConfig,
+}
+
+/// The runtimes that drive the connections. They may be the same.
+#[derive(Clone)]
+pub struct Runtimes {
+    /// Runs the Control lane. A task on this runtime sends and receives votes without a thread hand-off.
+    pub control: Handle,
+    /// Runs the Bulk and Sync lanes, TLS handshakes and erasure coding.
+    pub background: Handle,
+}
+
+/// Receives frames and link events on the link's own task, so no method may block.
+pub trait PeerHandler: Send + Sync + 'static {
+    /// `from` is authenticated. A disseminated payload arrives from its origin, on Control or Bulk.
+    fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes);
+
+    /// A Control connection to `peer` opened, and earlier frames may have been lost. This repeats
+    /// without `handle_disconnected` when a new connection replaces an open one.
+    fn handle_connected(&self, peer: NodeIndex);
+
+    /// The Control connection to `peer` closed.
+    fn handle_disconnected(&self, peer: NodeIndex);
+}
+
+/// A cheap handle to the mesh, usable from any thread. Dropping the last clone stops the mesh.
+///
+/// Delivery is at most once. Frames to one peer on one lane keep their order, except around a reconnection.
+#[derive(Clone)]
+pub struct PeerNetwork {
+    mesh: Arc<Mesh>,
+    local_address: SocketAddr,
+    tasks: Arc<Mutex<JoinSet<()>>>,
+}
+
+impl PeerNetwork {
+    /// Binds the peer port and starts dialing. It needs no runtime context.
+    pub fn start(
+        config: PeerConfig,
+        runtimes: Runtimes,
+        handler: Arc<dyn PeerHandler>,
+    ) -> Result<Self, StartError> {
+        let _context = runtimes.background.enter();
+        let (listener, local_address) = bind_listener(&config.listen_address)?;
+        let mesh = Arc::new(Mesh::new(config, runtimes.clone(), handler)?);
+        let mut tasks = JoinSet::new();
+        for peer in mesh.list_peers() {
+            for lane in Lane::ALL {
+                tasks.spawn_on(link::run_link(mesh.clone(), peer, lane), mesh.get_runtime(lane));
+            }
+        }
+        tasks.spawn(broadcast::run_encoder(mesh.clone()));
+        tasks.spawn(broadcast::run_repair_timer(mesh.clone()));
+        let acceptor = mesh.clone();
+        tasks.spawn(run_listener(listener, "peer", move |socket, _| acceptor.clone().accept_peer(socket)));
+        Ok(Self { mesh, local_address, tasks: Arc::new(Mutex::new(tasks)) })
+    }
+
+    /// Queues `frame` without blocking, and dials `peer` if necessary. Returns false, and counts a
+    /// dropped frame, if the queue is full, the frame exceeds the lane's limit or `peer` is not
+    /// another node. Queued frames are also dropped when a dial fails.
+    pub fn send(&self, peer: NodeIndex, lane: Lane, frame: Bytes) -> bool {
+        self.mesh.send_frame(peer, lane, Frame::from_payload(frame))
+    }
+
+    /// Sends `payload` to every other node without blocking. Payloads may arrive out of order.
+    pub fn disseminate(&self, payload: Bytes) {
+        broadcast::disseminate_payload(&self.mesh, payload);
+    }
+
+    pub fn is_connected(&self, peer: NodeIndex, lane: Lane) -> bool {
+        self.mesh.is_connected(peer, lane)
+    }
+
+    /// Returns the bytes that wait to be written to `peer`, for callers that pace themselves.
+    pub fn get_queued_bytes(&self, peer: NodeIndex, lane: Lane) -> usize {
+        self.mesh.get_link(peer, lane).map_or(0, |link| link.queue.get_queued_bytes())
+    }
+
+    /// Changes the address that later dials to `peer` use. Open connections stay.
+    pub fn set_peer_address(&self, peer: NodeIndex, address: String) {
+        self.mesh.set_peer_address(peer, address);
+    }
+
+    pub fn get_statistics(&self, lane: Lane) -> LaneStatistics {
+        self.mesh.get_counters(lane).read_statistics()
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Closes the port and every connection. Queued frames are lost.
+    pub async fn shut_down(&self) {
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+    }
+}

@@ -1,0 +1,90 @@
+//! TCP sockets: binding, dialing and the options that bound failure detection.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+
+use crate::error::{ConnectError, StartError};
+
+/// Every peer may dial at once after a restart. The kernel caps this at `somaxconn`.
+const LISTEN_BACKLOG: u32 = 4096;
+/// Includes one SYN retransmission (after 1 s) but not the later ones, whose back-off would delay
+/// reconnection after a partition.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
+
+/// How soon the kernel reports an unreachable remote end.
+#[derive(Clone, Copy)]
+pub(crate) struct FailureDetection {
+    /// Idle time before the first keepalive probe. Probes involve only the two kernels.
+    pub keepalive_idle: Duration,
+    /// `TCP_USER_TIMEOUT`: the longest time for which sent data may stay unacknowledged.
+    pub user_timeout: Duration,
+}
+
+impl FailureDetection {
+    /// TCP retransmits 0.2, 0.6, 1.4 and 3 s after a loss. Closing at 3 s and dialing again keeps the
+    /// longest wait after a partition heals at 1.6 s.
+    pub const FAST: Self =
+        Self { keepalive_idle: Duration::from_secs(1), user_timeout: Duration::from_secs(3) };
+    /// For the many connections that are usually idle.
+    pub const IDLE: Self = Self { keepalive_idle: Duration::from_secs(15), ..Self::FAST };
+    /// For remote ends that may stop reading for a while: a closed window counts as unacknowledged data.
+    pub const SLOW: Self =
+        Self { keepalive_idle: Duration::from_secs(15), user_timeout: Duration::from_secs(30) };
+}
+
+pub(crate) fn configure_socket(stream: &TcpStream, detection: FailureDetection) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(detection.user_timeout))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(detection.keepalive_idle).with_interval(Duration::from_secs(1)),
+    )
+}
+
+/// Binds `address` (`host:port`) on the current runtime.
+pub(crate) fn bind_listener(address: &str) -> Result<(TcpListener, SocketAddr), StartError> {
+    let bind = || {
+        let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = create_socket(resolved)?;
+        socket.bind(resolved)?;
+        let local_address = socket.local_addr()?;
+        Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+    };
+    bind().map_err(|error| StartError::Bind { address: address.to_owned(), error })
+}
+
+/// Resolves `address` (`host:port`) and connects to the first result that answers.
+pub(crate) async fn connect_socket(address: &str) -> Result<TcpStream, ConnectError> {
+    let mut last_error = ConnectError::Io(io::ErrorKind::AddrNotAvailable.into());
+    for resolved in tokio::net::lookup_host(address).await? {
+        last_error =
+            match tokio::time::timeout(CONNECT_TIMEOUT, create_socket(resolved)?.connect(resolved)).await {
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err(error)) => error.into(),
+                Err(_) => ConnectError::Timeout { stage: "TCP connection", timeout: CONNECT_TIMEOUT },
+            };
+    }
+    Err(last_error)
+}
+
+/// Dialing sockets set `SO_REUSEADDR` too. Otherwise one whose ephemeral port equals the port of a
+/// stopped node on the same machine would keep that node from binding it again.
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+/// Registers `stream` with the reactor of `runtime`, so that its readiness wakes that thread directly.
+pub(crate) fn move_to_runtime(stream: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
+    let duplicate = SockRef::from(&*stream).try_clone()?;
+    let _context = runtime.enter();
+    *stream = TcpStream::from_std(duplicate.into())?;
+    Ok(())
+}
