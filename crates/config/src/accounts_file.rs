@@ -14,7 +14,7 @@ pub struct AccountsFile {
     path: PathBuf,
     reader: CsvReader,
     columns: [Column; 4],
-    /// Sorted once at the end, which takes less time and memory than a hash table.
+    /// Sorted at the end to find repeats. The lines are kept because a pipe cannot be read again.
     ids_and_lines: Vec<(u64, u64)>,
     is_finished: bool,
 }
