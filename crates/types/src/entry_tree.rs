@@ -39,8 +39,7 @@ impl Entry {
 }
 
 /// Every level of the tree, leaves first.
-#[derive(Debug)]
-#[derive(Clone)]
+#[derive(Debug, Clone)]
 pub struct EntryTree {
     levels: Vec<Vec<Hash>>,
 }
@@ -95,21 +94,34 @@ pub fn compute_root_from_range(
     fold_range(entries, first_index, entry_count, proof, |_, _| {})
 }
 
-/// Turns the proof of a range into the proof of its entry at `offset`.
-pub(crate) fn narrow_range_proof(
-    entries: impl Iterator<Item = Entry>,
-    first_index: u32,
-    entry_count: u32,
-    proof: &[Hash],
-    offset: usize,
-) -> Option<Vec<Hash>> {
-    let mut index = first_index as usize + offset;
-    let mut siblings = Vec::new();
-    fold_range(entries, first_index, entry_count, proof, |start, nodes| {
-        siblings.extend(nodes.get((index ^ 1) - start));
-        index /= 2;
-    })?;
-    Some(siblings)
+/// The part of an entry tree that a range and its proof determine.
+pub(crate) struct RangeTree {
+    /// For each level below the root: the index of the first known node, and the known nodes.
+    levels: Vec<(usize, Vec<Hash>)>,
+}
+
+impl RangeTree {
+    /// Returns `None` if the range or the proof's length does not fit a block of `entry_count` entries.
+    pub(crate) fn build(
+        entries: impl Iterator<Item = Entry>,
+        first_index: u32,
+        entry_count: u32,
+        proof: &[Hash],
+    ) -> Option<Self> {
+        let mut levels = Vec::new();
+        fold_range(entries, first_index, entry_count, proof, |start, nodes| {
+            levels.push((start, nodes.to_vec()))
+        })?;
+        Some(Self { levels })
+    }
+
+    /// Returns the proof of the entry at `index` of the block, which must lie in the range.
+    pub(crate) fn prove_entry(&self, index: usize) -> Vec<Hash> {
+        let levels = self.levels.iter().enumerate();
+        levels
+            .filter_map(|(depth, (start, nodes))| nodes.get(((index >> depth) ^ 1) - start).copied())
+            .collect()
+    }
 }
 
 /// Hashes a range up to the root. `visit_level` sees each level's known nodes and the index of the first.

@@ -36,7 +36,7 @@ pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex
 pub use hash::{Domain, Hash};
 pub use header::{FORMAT_VERSION, Header};
 pub use operation::{Operation, OperationKind};
-pub use receipt::{AbsenceStatement, RangeReceipt};
+pub use receipt::{AbsenceStatement, RangeReceipt, ReceiptSplitter};
 pub use result_code::ResultCode;
 pub use signature::{PublicKey, Signature, SignatureBatch, SigningKey};
 pub use signer::{MAX_SIGNERS, Permissions, Signer, SignerIndex};

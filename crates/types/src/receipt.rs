@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::entry_tree::compute_root_from_range;
+use crate::entry_tree::{RangeTree, compute_root_from_range};
 use crate::{
     Block, Domain, Entry, FinalityProof, Genesis, Hash, Header, NodeIndex, Signature, SigningKey, TransferId,
     VerifyError,
@@ -47,16 +47,31 @@ impl RangeReceipt {
 
     /// Derives the receipt of `entries[index]` alone, which discloses no other entry.
     pub fn extract_entry(&self, index: usize) -> Option<Self> {
-        let entry = *self.entries.get(index)?;
-        let proof = crate::entry_tree::narrow_range_proof(
-            self.entries.iter().copied(),
-            self.first_index,
-            self.finality.header.entry_count,
-            &self.proof,
-            index,
-        )?;
-        let first_index = self.first_index + index as u32;
-        Some(Self { finality: self.finality.clone(), first_index, entries: vec![entry], proof })
+        self.create_splitter()?.extract_entry(index)
+    }
+
+    /// Hashes the range once, so that extracting every entry takes linear time instead of quadratic.
+    pub fn create_splitter(&self) -> Option<ReceiptSplitter<'_>> {
+        let entry_count = self.finality.header.entry_count;
+        let tree =
+            RangeTree::build(self.entries.iter().copied(), self.first_index, entry_count, &self.proof)?;
+        Some(ReceiptSplitter { receipt: self, tree })
+    }
+}
+
+/// Derives single-entry receipts from a [`RangeReceipt`].
+pub struct ReceiptSplitter<'a> {
+    receipt: &'a RangeReceipt,
+    tree: RangeTree,
+}
+
+impl ReceiptSplitter<'_> {
+    /// Equals [`RangeReceipt::extract_entry`].
+    pub fn extract_entry(&self, index: usize) -> Option<RangeReceipt> {
+        let entries = vec![*self.receipt.entries.get(index)?];
+        let first_index = self.receipt.first_index + index as u32;
+        let proof = self.tree.prove_entry(first_index as usize);
+        Some(RangeReceipt { finality: self.receipt.finality.clone(), first_index, entries, proof })
     }
 }
 
