@@ -1,1 +1,27 @@
+//! The HTTP API and status page of nodes and the gateway, written once over [`QueryService`].
+//!
+//! ```no_run
+//! # use attestlog_api::*;
+//! # async fn run(state: ApiState, config: attestlog_config::HttpConfig) -> Result<(), BindError> {
+//! let listener = HttpListener::bind(([127, 0, 0, 1], 7000).into(), &config)?;
+//! serve(listener, create_router(state), std::future::pending()).await;
+//! # Ok(())
+//! # }
+//! ```
 
+pub mod access;
+pub mod extract;
+pub mod json;
+mod problem;
+mod router;
+mod routes;
+mod server;
+mod service;
+mod web;
+
+pub use async_trait::async_trait;
+pub use problem::Problem;
+pub use router::{ApiState, create_extended_router, create_router};
+pub use routes::render_large_reply;
+pub use server::{BindError, HttpListener, serve};
+pub use service::{BlockPage, IdState, LookupReply, QueryService};

@@ -1,0 +1,120 @@
+//! Extractors for the path, query string and body whose rejections are [`Problem`]s.
+
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::de::DeserializeOwned;
+
+use crate::{ApiState, Problem};
+
+/// Twice the size of 8,192 transfers with every field at its longest.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The total size of the request bodies that one server buffers at a time.
+pub(crate) const MAX_BUFFERED_BYTES: usize = 64 * MAX_BODY_BYTES;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub struct PathParameter<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathParameter<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(value)) => Ok(Self(value)),
+            Err(rejection) => Err(Problem::new(rejection.status(), rejection.body_text())),
+        }
+    }
+}
+
+pub struct QueryParameters<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        match Query::try_from_uri(&parts.uri) {
+            Ok(Query(value)) => Ok(Self(value)),
+            Err(rejection) => Err(Problem::bad_request(rejection.body_text())),
+        }
+    }
+}
+
+/// A body within the size and time limits.
+pub struct RawBody(pub Bytes);
+
+impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let make_size_problem = || Problem::too_large(format!("the body exceeds {MAX_BODY_BYTES} bytes"));
+        let body = request.into_body();
+        let max_length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
+        if max_length > MAX_BODY_BYTES as u64 {
+            discard_body(body).await;
+            return Err(make_size_problem());
+        }
+        let _permit = (state.as_ref().get_body_budget().try_acquire_many(max_length as u32))
+            .map_err(|_| Problem::unavailable("too many request bodies are being received"))?;
+        match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+            Ok(Ok(collected)) => Ok(Self(collected.to_bytes())),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(make_size_problem()),
+            Ok(Err(error)) => Err(Problem::bad_request(format!("cannot read the body: {error}"))),
+            Err(_) => {
+                let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
+            }
+        }
+    }
+}
+
+/// A JSON body. `Content-Type` is ignored, since the routes that take one read no other format.
+pub struct JsonBody<T>(pub T);
+
+impl<S: AsRef<ApiState> + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let RawBody(bytes) = RawBody::from_request(request, state).await?;
+        parse_json(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes)).map(Self)
+    }
+}
+
+/// Reads and drops `body` for a short time. Closing a socket with unread data resets the connection, and a
+/// client that is still writing would see the reset instead of the 413.
+async fn discard_body(mut body: axum::body::Body) {
+    const DISCARD_TIMEOUT: Duration = Duration::from_millis(500);
+    let discard_frames = async { while let Some(Ok(_)) = body.frame().await {} };
+    tokio::time::timeout(DISCARD_TIMEOUT, discard_frames).await.ok();
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        let problem = match error.is_data() {
+            true => Problem::unprocessable(error.to_string()),
+            false => Problem::bad_request(format!("the body is not valid JSON: {error}")),
+        };
+        // Tracking the path allocates for every key, so only a body that has failed is parsed with it.
+        match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes)) {
+            Err(error) if error.path().iter().next().is_some() => {
+                problem.with_field(error.path().to_string())
+            }
+            _ => problem,
+        }
+    })
+}
+
+/// Checks that the array `field` of a request body holds 1 to `max_count` items.
+pub fn check_item_count(field: &str, count: usize, max_count: usize) -> Result<(), Problem> {
+    let status = match count {
+        0 => StatusCode::UNPROCESSABLE_ENTITY,
+        _ if count > max_count => StatusCode::PAYLOAD_TOO_LARGE,
+        _ => return Ok(()),
+    };
+    Err(Problem::new(status, format!("expected 1 to {max_count} items, not {count}")).with_field(field))
+}

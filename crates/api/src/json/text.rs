@@ -1,0 +1,55 @@
+//! Bytes and times as JSON strings.
+
+use borsh::BorshSerialize;
+use jiff::Timestamp;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Bytes as lower-case hexadecimal digits.
+#[derive(Clone, Debug)]
+pub struct Hex<T = Vec<u8>>(pub T);
+
+impl Hex {
+    /// Holds the canonical (borsh) encoding of `value`.
+    pub fn encode_value(value: &impl BorshSerialize) -> Self {
+        Self(borsh::to_vec(value).expect("a vector accepts every write"))
+    }
+}
+
+impl<T: AsRef<[u8]>> Serialize for Hex<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&const_hex::encode(&self.0))
+    }
+}
+
+impl<'de, T: const_hex::FromHex<Error: std::fmt::Display>> Deserialize<'de> for Hex<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        const_hex::serde::deserialize(deserializer).map(Self)
+    }
+}
+
+/// Microseconds since the Unix epoch, as an RFC 3339 time.
+#[derive(Clone, Copy, Debug)]
+pub struct Time(pub u64);
+
+impl Serialize for Time {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let time = i64::try_from(self.0).ok().and_then(|time_us| Timestamp::from_microsecond(time_us).ok());
+        serializer.collect_str(&format_args!("{:.6}", time.unwrap_or(Timestamp::MAX)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Time {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // A query string decodes the unescaped plus sign of a UTC offset to a space.
+        let mut text = String::deserialize(deserializer)?;
+        if let Some(index) = text.rfind(' ').filter(|index| *index > "2027-01-01".len()) {
+            text.replace_range(index..=index, "+");
+        }
+        let time: Timestamp = text.parse().map_err(|_| {
+            serde::de::Error::custom(format!(
+                "{text:?} is not an RFC 3339 time with an offset, such as 2027-01-31T23:59:59Z"
+            ))
+        })?;
+        Ok(Self(time.as_microsecond().try_into().unwrap_or(0)))
+    }
+}

@@ -1,0 +1,126 @@
+//! Assembles the routes and their OpenAPI description from the same handler annotations.
+
+use std::sync::Arc;
+
+use attestlog_types::Genesis;
+use attestlog_types::wire::Scopes;
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::routing::get;
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::extract::MAX_BUFFERED_BYTES;
+use crate::problem::PROBLEM_CONTENT_TYPE;
+use crate::routes::create_read_routes;
+use crate::web::create_web_router;
+use crate::{Problem, QueryService};
+
+type TokenAuthorizer = Box<dyn Fn(&str) -> Option<Scopes> + Send + Sync>;
+
+/// What every handler shares. Cloning is cheap.
+#[derive(Clone)]
+pub struct ApiState(Arc<SharedState>);
+
+struct SharedState {
+    genesis: Arc<Genesis>,
+    service: Arc<dyn QueryService>,
+    authorizer: TokenAuthorizer,
+    body_budget: Semaphore,
+}
+
+impl ApiState {
+    /// `authorizer` returns the scopes of a valid token. It runs on every request and must not block.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        service: Arc<dyn QueryService>,
+        authorizer: impl Fn(&str) -> Option<Scopes> + Send + Sync + 'static,
+    ) -> Self {
+        let body_budget = Semaphore::new(MAX_BUFFERED_BYTES);
+        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_budget }))
+    }
+
+    pub(crate) fn get_genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    pub(crate) fn get_service(&self) -> &dyn QueryService {
+        &*self.0.service
+    }
+
+    pub(crate) fn authorize_token(&self, token: &str) -> Option<Scopes> {
+        (self.0.authorizer)(token)
+    }
+
+    pub(crate) fn get_body_budget(&self) -> &Semaphore {
+        &self.0.body_budget
+    }
+}
+
+impl AsRef<ApiState> for ApiState {
+    fn as_ref(&self) -> &ApiState {
+        self
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "attestlog", description = "A replicated payment log with verifiable receipts."),
+    components(schemas(Problem))
+)]
+struct BaseDescription;
+
+/// Returns the reads, the status page and `/openapi.json`.
+pub fn create_router(state: ApiState) -> Router {
+    create_extended_router(state, OpenApiRouter::new())
+}
+
+/// Returns the routes of [`create_router`] and `extra_routes`, with one description of both.
+pub fn create_extended_router(state: ApiState, extra_routes: OpenApiRouter) -> Router {
+    let (router, mut description) = OpenApiRouter::with_openapi(BaseDescription::openapi())
+        .merge(create_read_routes().with_state(state))
+        .merge(extra_routes)
+        .split_for_parts();
+    describe_tokens_and_errors(&mut description);
+    let description = Bytes::from(description.to_json().expect("the description has only string keys"));
+    router
+        .route(
+            "/openapi.json",
+            get(async move || ([(header::CONTENT_TYPE, "application/json")], description)),
+        )
+        .merge(create_web_router())
+        .fallback(async |uri: Uri| {
+            Problem::new(
+                StatusCode::NOT_FOUND,
+                format!("path {} is not served here; see /openapi.json", uri.path()),
+            )
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            Problem::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                format!("path {} does not take {method}", uri.path()),
+            )
+        })
+}
+
+/// Adds what every operation has in common.
+fn describe_tokens_and_errors(description: &mut utoipa::openapi::OpenApi) {
+    const SCHEME_NAME: &str = "token";
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme(SCHEME_NAME, scheme);
+    description.security = Some(vec![SecurityRequirement::new::<_, _, &str>(SCHEME_NAME, [])]);
+    let error_response = ResponseBuilder::new()
+        .description("An RFC 9457 problem. 429 and 503 carry Retry-After, and the request may be repeated.")
+        .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for item in description.paths.paths.values_mut() {
+        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+            operation.tags = None;
+            operation.responses.responses.insert("default".into(), error_response.clone().into());
+        }
+    }
+}

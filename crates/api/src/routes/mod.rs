@@ -1,0 +1,75 @@
+//! The read routes. Each rejects unknown query parameters, so that a misspelled `min_height` is not ignored.
+
+mod accounts;
+mod blocks;
+mod log;
+mod query;
+mod status;
+mod transfers;
+
+use attestlog_types::FinalityProof;
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::service::{make_mismatch_error, run_blocking};
+use crate::{ApiState, Problem};
+
+const DEFAULT_PAGE_ENTRIES: u64 = 1_000;
+/// About 3 MB of JSON.
+const MAX_PAGE_ENTRIES: u64 = 10_000;
+
+pub(crate) fn create_read_routes() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_genesis))
+        .routes(routes!(status::get_reports))
+        .routes(routes!(status::get_metrics))
+        .routes(routes!(blocks::get_block))
+        .routes(routes!(blocks::find_height))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_account_history))
+        .routes(routes!(transfers::get_transfer))
+        .routes(routes!(transfers::look_up_transfers))
+        .routes(routes!(log::get_log))
+        .routes(routes!(query::run_query))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ReadParameters {
+    /// Waits up to 5 s for this final height, then answers 503.
+    #[serde(default)]
+    min_height: u64,
+}
+
+/// Returns the read height and the proof of the block that `selector` names.
+async fn read_finality(
+    state: &ApiState,
+    min_height: u64,
+    selector: BlockSelector,
+) -> Result<(u64, Box<FinalityProof>), QueryError> {
+    let reply = state.get_service().run_query(min_height, Query::Finality(selector)).await?;
+    let Answer::Finality(proof) = reply.answer else { return Err(make_mismatch_error()) };
+    Ok((reply.height, proof))
+}
+
+/// Lowers a `limit` above the maximum: the reply's `next` shows where the page ended.
+fn resolve_page_limit(limit: Option<u64>) -> Result<usize, Problem> {
+    match limit.unwrap_or(DEFAULT_PAGE_ENTRIES) {
+        0 => Err(Problem::bad_request("limit must be at least 1")),
+        limit => Ok(limit.min(MAX_PAGE_ENTRIES) as usize),
+    }
+}
+
+/// Builds and serializes a reply that may hold megabytes, off the async workers.
+pub async fn render_large_reply<T: Serialize>(
+    build_reply: impl FnOnce() -> T + Send + 'static,
+) -> Result<Response, Problem> {
+    Ok(run_blocking(|| Json(build_reply()).into_response()).await?)
+}

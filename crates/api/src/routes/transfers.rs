@@ -1,0 +1,113 @@
+//! The outcomes of ids.
+
+use attestlog_types::TransferId;
+use attestlog_types::wire::MAX_LOOKUP_IDS;
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{ReadParameters, render_large_reply};
+use crate::access::ReadAccess;
+use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
+use crate::json::{Hex, ResultBuilder, TransferResult, TransferStatus};
+use crate::{ApiState, IdState, LookupReply, Problem};
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct TransferLookup {
+    /// Without an outcome, its `height` is `read_height`.
+    #[serde(flatten)]
+    result: TransferResult,
+    /// The final height at which the server answered.
+    read_height: u64,
+    /// A verifier's signed `AbsenceStatement`, in hex. Those of a blocking set prove that the id is expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    absence: Option<Hex>,
+}
+
+/// The outcome of an id, with its receipt. An id without one is `pending`; only the gateway reports `expired`.
+#[utoipa::path(get, path = "/v1/transfers/{id}",
+    params(("id" = String, Path, format = "uuid"), ReadParameters),
+    responses((status = OK, description = "The id's state", body = TransferLookup)))]
+pub(super) async fn get_transfer(
+    _: ReadAccess,
+    State(state): State<ApiState>,
+    PathParameter(id): PathParameter<TransferId>,
+    QueryParameters(ReadParameters { min_height }): QueryParameters<ReadParameters>,
+) -> Result<Json<TransferLookup>, Problem> {
+    let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
+    let LookupResults { height, mut results, absence, unavailable } = LookupResults::new(&[id], reply, true);
+    let mut result = results.pop().filter(|_| unavailable.is_empty()).ok_or_else(|| {
+        Problem::unavailable(format!("this node lacks the part of the log that could hold id {id}"))
+    })?;
+    result.height.get_or_insert(height);
+    Ok(Json(TransferLookup { result, read_height: height, absence }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LookupRequest {
+    #[schema(value_type = Vec<String>, min_items = 1, max_items = 1024)]
+    ids: Vec<TransferId>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LookupResults {
+    /// The final height at which the server answered.
+    height: u64,
+    /// In the request's order.
+    results: Vec<TransferResult>,
+    /// A verifier's signed `AbsenceStatement` for some of the `pending` ids, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    absence: Option<Hex>,
+    /// `pending` ids whose part of the log this node lacks. Another node may hold their outcomes.
+    #[schema(value_type = Vec<String>)]
+    unavailable: Vec<TransferId>,
+}
+
+impl LookupResults {
+    fn new(ids: &[TransferId], reply: LookupReply, with_receipts: bool) -> Self {
+        let mut builder = ResultBuilder::default();
+        let mut unavailable = Vec::new();
+        let results = ids.iter().zip(&reply.states).map(|(&id, state)| match state {
+            IdState::Logged { receipt, index } => builder.describe_outcome(receipt, *index, with_receipts),
+            IdState::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
+            IdState::Pending => TransferResult::without_outcome(id, TransferStatus::Pending),
+            IdState::Unavailable => {
+                unavailable.push(id);
+                TransferResult::without_outcome(id, TransferStatus::Pending)
+            }
+        });
+        let absence = reply.absence.as_ref().map(Hex::encode_value);
+        Self { height: reply.height, results: results.collect(), absence, unavailable }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LookupParameters {
+    /// Adds `entry` and `receipt` to each result that has an outcome.
+    #[serde(default)]
+    receipts: bool,
+    /// Waits up to 5 s for this final height, then answers 503.
+    #[serde(default)]
+    min_height: u64,
+}
+
+/// The outcomes of up to 1,024 ids.
+#[utoipa::path(post, path = "/v1/transfers/lookup", params(LookupParameters), request_body = LookupRequest,
+    responses((status = OK, description = "The ids' states", body = LookupResults)))]
+pub(super) async fn look_up_transfers(
+    _: ReadAccess,
+    State(state): State<ApiState>,
+    QueryParameters(LookupParameters { receipts, min_height }): QueryParameters<LookupParameters>,
+    JsonBody(LookupRequest { ids }): JsonBody<LookupRequest>,
+) -> Result<Response, Problem> {
+    check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
+    let reply = state.get_service().look_up_ids(min_height, &ids).await?;
+    render_large_reply(move || LookupResults::new(&ids, reply, receipts)).await
+}

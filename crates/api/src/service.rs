@@ -1,0 +1,93 @@
+//! The source of the data behind the HTTP reads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
+use attestlog_types::{AbsenceStatement, Block, RangeReceipt, TransferId};
+
+/// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
+#[async_trait]
+pub trait QueryService: Send + Sync + 'static {
+    /// Waits up to `wire::MAX_WAIT_MS` for `min_height`, then answers `query`. Must not block the thread.
+    async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError>;
+
+    /// Returns the metrics in the Prometheus or OpenMetrics text format.
+    fn encode_metrics(&self) -> String;
+
+    /// Runs `Query::Blocks`. A service that holds decoded blocks overrides this to skip decoding them.
+    async fn read_blocks(
+        &self,
+        min_height: u64,
+        from_height: u64,
+        max_bytes: u32,
+        wait_ms: u32,
+    ) -> Result<BlockPage, QueryError> {
+        let reply = self.run_query(min_height, Query::Blocks { from_height, max_bytes, wait_ms }).await?;
+        let Answer::Blocks { blocks, .. } = reply.answer else { return Err(make_mismatch_error()) };
+        let decode_blocks = || blocks.into_iter().map(|bytes| Block::decode(bytes).map(Arc::new)).collect();
+        let blocks: Result<_, _> = run_blocking(decode_blocks).await?;
+        let blocks = blocks.map_err(|error| QueryError::Unavailable(error.to_string()))?;
+        Ok(BlockPage { height: reply.height, blocks })
+    }
+
+    /// Runs `Query::Lookup`. One node cannot prove expiry, so only an override returns `IdState::Expired`.
+    async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
+        let reply = self.run_query(min_height, Query::Lookup { ids: ids.to_vec() }).await?;
+        let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
+        let states = collect_id_states(ids, &answer);
+        Ok(LookupReply { height: reply.height, states, absence: answer.absence })
+    }
+}
+
+pub struct BlockPage {
+    /// The final height at which the service answered.
+    pub height: u64,
+    pub blocks: Vec<Arc<Block>>,
+}
+
+pub struct LookupReply {
+    /// The final height at which the service answered.
+    pub height: u64,
+    /// One for each requested id, in order.
+    pub states: Vec<IdState>,
+    pub absence: Option<AbsenceStatement>,
+}
+
+#[derive(Clone, Debug)]
+pub enum IdState {
+    /// The id's outcome is `receipt.entries[index]`.
+    Logged {
+        receipt: Arc<RangeReceipt>,
+        index: usize,
+    },
+    /// A blocking set of verifiers signed the id's absence.
+    Expired,
+    Pending,
+    /// The service lacks the part of the history that could hold the id.
+    Unavailable,
+}
+
+fn collect_id_states(ids: &[TransferId], answer: &LookupAnswer) -> Vec<IdState> {
+    let mut states: HashMap<_, _> = answer.unavailable.iter().map(|id| (*id, IdState::Unavailable)).collect();
+    for receipt in answer.receipts.iter().cloned().map(Arc::new) {
+        for (index, entry) in receipt.entries.iter().enumerate() {
+            if entry.result.is_outcome() {
+                states.insert(entry.operation.id, IdState::Logged { receipt: receipt.clone(), index });
+            }
+        }
+    }
+    ids.iter().map(|id| states.get(id).cloned().unwrap_or(IdState::Pending)).collect()
+}
+
+pub(crate) fn make_mismatch_error() -> QueryError {
+    QueryError::Unavailable("the answer does not match the query".into())
+}
+
+/// Runs milliseconds of CPU work off the async workers, where it would delay other requests.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, QueryError> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| QueryError::Unavailable(error.to_string()))
+}
