@@ -106,7 +106,11 @@ fn separate_operator_writes_the_first_disk_exactly_once() {
     }
 
     workspace.expect_error("node --dir operator --name verifier-0", "is not initialized");
+    workspace.write_private_file("operator/data", "not a directory");
+    workspace.expect_error("init-node --dir operator --name verifier-0", "cannot initialize");
+    fs::remove_file(workspace.get_path("operator/data")).unwrap();
     workspace.expect_success("init-node --dir operator --name verifier-0");
+    assert_ne!(fs::read_dir(workspace.get_path("operator/data/verifier-0")).unwrap().count(), 0);
     fs::remove_dir_all(workspace.get_path("operator/data/verifier-0")).unwrap();
     workspace.expect_error("init-node --dir operator --name verifier-0", "was initialized before");
     assert!(!workspace.get_path("operator/data/verifier-0").exists());

@@ -5,9 +5,11 @@
 //! records the initialization, and a verifier does not start without that marker.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, files};
+use attestlog_storage::{RealFileSystem, initialize_store};
 use attestlog_types::{Genesis, GenesisNode, Role};
 
 /// With `is_replacement` only the marker is written, so the node rejoins from an empty disk.
@@ -30,8 +32,12 @@ pub fn initialize_node(
     if is_replacement {
         return Ok(());
     }
-    std::fs::create_dir_all(&data_directory)
-        .with_context(|| format!("cannot initialize {}", data_directory.display()))
+    let result = initialize_store(Arc::new(RealFileSystem), &data_directory, genesis);
+    if result.is_err() {
+        // The node cannot have voted yet, so the operator may fix the cause and try again.
+        std::fs::remove_file(&marker_path)?;
+    }
+    result.with_context(|| format!("cannot initialize {}", data_directory.display()))
 }
 
 pub fn check_node_is_initialized(directory: &ClusterDirectory, node: &GenesisNode) -> Result<()> {
