@@ -17,6 +17,8 @@ pub enum ExecutionPath {
 /// The stages of executing a block, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
+    /// Checks the header and rolls back to the parent. When building, also concatenates the envelopes.
+    Prepare,
     /// Checks the ids, looks up the accounts and applies the rules.
     Apply,
     /// Sorts the write set, fills the undo log and computes `delta_hash`.

@@ -38,6 +38,7 @@ impl Ledger {
         timestamp_us: u64,
         path: ExecutionPath,
     ) -> Result<Arc<SignerTable>, ExecutionError> {
+        self.config.report_stage(Stage::Prepare);
         let parent = self.history.get_tip();
         let Scratch { results, permissions, hints, .. } = &mut self.scratch;
         parent.signers.list_permissions(body, permissions)?;

@@ -1,0 +1,239 @@
+//! Measures the ledger by stage: `cargo run --release -p attestlog-ledger --example ledger_benchmark -- --help`.
+
+// Measuring needs the clock, floating point and /proc, which the library may not use.
+#![allow(clippy::disallowed_types, clippy::disallowed_methods)]
+
+mod traffic;
+
+use std::error::Error;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig, StateBuilder, verify_block_signatures};
+use attestlog_types::Block;
+use clap::Parser;
+use traffic::{Traffic, generate_accounts, get_account_id};
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+/// Blocks above the final height, as in a running pipeline.
+const SPECULATIVE_BLOCK_COUNT: u64 = 2;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 1_000_000)]
+    accounts: u64,
+    /// Transfers in a block, one measurement for each value.
+    #[arg(long, value_delimiter = ',', default_value = "250,5000,65536")]
+    block_sizes: Vec<usize>,
+    /// Transfers in each measurement.
+    #[arg(long, default_value_t = 2_000_000)]
+    transfers: usize,
+    #[arg(long, default_value_t = 100)]
+    envelope_size: usize,
+    /// Transfers a second of simulated time, which sets the size of the id buckets.
+    #[arg(long, default_value_t = 1_000_000)]
+    rate: u64,
+    /// Threads in the pool; 1 runs without one.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// Idle time before each block, so that pool threads are asleep when it arrives.
+    #[arg(long, default_value_t = 0)]
+    pause_us: u64,
+    /// Uses the plain execution path.
+    #[arg(long)]
+    plain: bool,
+    /// Also times signature verification.
+    #[arg(long)]
+    signatures: bool,
+    /// Also times reads at a pinned height, building from chunks and repair.
+    #[arg(long)]
+    state: bool,
+}
+
+struct Benchmark {
+    arguments: Arguments,
+    traffic: Traffic,
+    config: LedgerConfig,
+    ledger: Ledger,
+    stage_end_times: Arc<Mutex<Vec<Instant>>>,
+}
+
+fn main() -> Result {
+    let mut benchmark = Benchmark::new(Arguments::parse())?;
+    let pin = benchmark.arguments.state.then(|| benchmark.ledger.pin_height(0)).transpose()?;
+    println!("median ns per transfer; `mean` is the mean total, `pool` the CPU time of pool threads");
+    println!(
+        "{:>7}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}",
+        "block", "apply", "writes", "tree", "total", "mean", "pool", "assemble", "signatures"
+    );
+    for block_size in benchmark.arguments.block_sizes.clone() {
+        benchmark.measure_blocks(block_size)?;
+    }
+    let ledger = &benchmark.ledger;
+    println!(
+        "history {} KiB, ids {} KiB, {}",
+        ledger.get_retained_bytes() >> 10,
+        ledger.get_id_window_bytes() >> 10,
+        read_peak_memory()?
+    );
+    if pin.is_some() {
+        benchmark.measure_reads()?;
+        benchmark.measure_state_transfer()?;
+    }
+    Ok(())
+}
+
+impl Benchmark {
+    fn new(arguments: Arguments) -> Result<Self> {
+        let stage_end_times = Arc::new(Mutex::new(Vec::new()));
+        let observed_times = stage_end_times.clone();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build()?;
+        let config = LedgerConfig {
+            thread_pool: (arguments.threads > 1).then(|| Arc::new(pool)),
+            stage_observer: Some(Arc::new(move |_| observed_times.lock().unwrap().push(Instant::now()))),
+            ..LedgerConfig::default()
+        };
+        let traffic = Traffic::new(arguments.accounts);
+        let start = Instant::now();
+        let ledger = Ledger::from_accounts(
+            traffic.genesis.clone(),
+            config.clone(),
+            generate_accounts(arguments.accounts),
+        )?;
+        println!("built {} accounts in {:.2?}", arguments.accounts, start.elapsed());
+        Ok(Self { arguments, traffic, config, ledger, stage_end_times })
+    }
+
+    fn measure_blocks(&mut self, block_size: usize) -> Result {
+        let block_count = self.arguments.transfers.div_ceil(block_size);
+        let initial_pool_ns = read_pool_cpu_ns()?;
+        let samples = (0..block_count).map(|_| self.measure_block(block_size)).collect::<Result<Vec<_>>>()?;
+        let pool_ns = (read_pool_cpu_ns()? - initial_pool_ns) / (block_count * block_size) as u128;
+        let [apply, writes, tree, total, assemble, signatures] = std::array::from_fn(|column| {
+            compute_median(samples.iter().map(|sample| sample[column]).collect()).as_nanos()
+                / block_size as u128
+        });
+        let mean = samples.iter().map(|sample| sample[3].as_nanos()).sum::<u128>()
+            / (block_count * block_size) as u128;
+        println!(
+            "{block_size:>7}{apply:>8}{writes:>8}{tree:>8}{total:>8}{mean:>8}{pool_ns:>8}{assemble:>10}{signatures:>12}"
+        );
+        Ok(())
+    }
+
+    /// Builds one block, and returns the durations in the order of the columns.
+    fn measure_block(&mut self, block_size: usize) -> Result<[Duration; 6]> {
+        let interval_us = block_size as u64 * 1_000_000 / self.arguments.rate;
+        let timestamp_us = self.ledger.get_tip().timestamp_us + interval_us.max(1);
+        let envelopes = self.traffic.generate_envelopes(
+            block_size,
+            self.arguments.envelope_size,
+            timestamp_us,
+            interval_us,
+        );
+        let path = if self.arguments.plain { ExecutionPath::Plain } else { ExecutionPath::Tuned };
+        std::thread::sleep(Duration::from_micros(self.arguments.pause_us));
+        let start = Instant::now();
+        let block = self.ledger.build_block(self.ledger.get_tip_hash(), timestamp_us, &envelopes, path)?;
+        let elapsed = start.elapsed();
+        let times = std::mem::take(&mut *self.stage_end_times.lock().unwrap());
+        let total = times[3] - times[0];
+
+        let final_height = block.get_height().saturating_sub(SPECULATIVE_BLOCK_COUNT);
+        self.ledger.finalize(final_height);
+        self.ledger.release_history(final_height);
+        self.ledger.release_ids(u64::MAX);
+        let signatures = self.measure_signatures(&block)?;
+        Ok([
+            times[1] - times[0],
+            times[2] - times[1],
+            times[3] - times[2],
+            total,
+            elapsed - total,
+            signatures,
+        ])
+    }
+
+    fn measure_signatures(&self, block: &Block) -> Result<Duration> {
+        if !self.arguments.signatures {
+            return Ok(Duration::ZERO);
+        }
+        let start = Instant::now();
+        let pool = self.config.thread_pool.as_deref();
+        verify_block_signatures(&self.traffic.genesis, &self.ledger.get_signers(), block, pool)?;
+        Ok(start.elapsed())
+    }
+
+    fn measure_reads(&mut self) -> Result {
+        let (ledger, height) = (&self.ledger, self.ledger.get_final_height());
+        let mut sample_id = || get_account_id(self.traffic.sample_slot());
+        print_durations("read_account", 100_000, |_| ledger.read_account(sample_id(), height))?;
+        print_durations("prove_account", 100_000, |_| ledger.prove_account(sample_id(), height))?;
+        print_durations("read_manifest", 100, |_| ledger.read_manifest(height))?;
+        let chunk_count = ledger.read_manifest(0)?.chunk_roots.len() as u32;
+        print_durations("read_chunk, final height", chunk_count, |index| ledger.read_chunk(height, index))?;
+        print_durations("read_chunk, pinned height 0", chunk_count, |index| ledger.read_chunk(0, index))
+    }
+
+    fn measure_state_transfer(self) -> Result {
+        let (manifest, genesis) = (self.ledger.read_manifest(0)?, self.traffic.genesis);
+        let start = Instant::now();
+        let mut builder = StateBuilder::new(genesis.clone(), self.config, manifest.clone())?;
+        println!("StateBuilder::new: {:.2?}", start.elapsed());
+        let mut add_duration = Duration::ZERO;
+        for index in builder.get_missing_chunks() {
+            let (chunk, start) = (self.ledger.read_chunk(0, index)?, Instant::now());
+            builder.add_chunk(chunk)?;
+            add_duration += start.elapsed();
+        }
+        println!("add_chunk, all chunks: {add_duration:.2?}");
+        let start = Instant::now();
+        let _copy = builder.finish(*genesis.get_header())?;
+        println!("finish: {:.2?}", start.elapsed());
+        let start = Instant::now();
+        let missing_count = self.ledger.into_state_builder(manifest)?.get_missing_chunks().len();
+        println!("into_state_builder: {:.2?}, {missing_count} chunks differ", start.elapsed());
+        Ok(())
+    }
+}
+
+fn compute_median(mut durations: Vec<Duration>) -> Duration {
+    durations.sort_unstable();
+    durations[durations.len() / 2]
+}
+
+fn print_durations<T, E: Error + 'static>(
+    name: &str,
+    count: u32,
+    mut run: impl FnMut(u32) -> std::result::Result<T, E>,
+) -> Result {
+    let measure = |index| {
+        let start = Instant::now();
+        run(index).map(|_| start.elapsed())
+    };
+    let mut durations = (0..count).map(measure).collect::<std::result::Result<Vec<_>, E>>()?;
+    durations.sort_unstable();
+    let get_percentile = |percent: usize| durations[durations.len() * percent / 100];
+    println!("{name}: p50 {:.1?}, p99 {:.1?}", get_percentile(50), get_percentile(99));
+    Ok(())
+}
+
+/// Returns the CPU time of every thread but the main one.
+fn read_pool_cpu_ns() -> Result<u128> {
+    let mut total = 0;
+    for task in std::fs::read_dir("/proc/self/task")? {
+        let path = task?.path();
+        if !path.ends_with(std::process::id().to_string()) {
+            let statistics = std::fs::read_to_string(path.join("schedstat")).unwrap_or_default();
+            total += statistics.split(' ').next().and_then(|field| field.parse().ok()).unwrap_or(0);
+        }
+    }
+    Ok(total)
+}
+
+fn read_peak_memory() -> Result<String> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default();
+    Ok(format!("peak resident memory {}", value.trim()))
+}

@@ -1,0 +1,93 @@
+//! Accounts with sparse ids, and skewed payments between them.
+
+use std::sync::Arc;
+
+use attestlog_ledger::compute_manifest;
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{
+    Account, AccountKind, Currency, Envelope, Genesis, Operation, Permissions, Signer, SigningKey, TransferId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const SUBMITTER_COUNT: usize = 500;
+const FEE_SLOT: u64 = 0;
+const TAX_SLOT: u64 = 1;
+
+pub fn get_account_id(slot: u64) -> u64 {
+    254_700_000_000 + slot * 13
+}
+
+pub fn generate_accounts(count: u64) -> impl Iterator<Item = Account> {
+    (0..count).map(|slot| Account::new(get_account_id(slot), Currency::TEST, AccountKind::Wallet, 1 << 40))
+}
+
+pub struct Traffic {
+    pub genesis: Arc<Genesis>,
+    keys: Vec<SigningKey>,
+    random: SmallRng,
+}
+
+impl Traffic {
+    pub fn new(account_count: u64) -> Self {
+        let keys: Vec<_> =
+            (0..SUBMITTER_COUNT).map(|index| derive_test_key(&format!("submitter-{index}"))).collect();
+        let create_signer = |key: &SigningKey| Signer {
+            public_key: key.get_public_key(),
+            permissions: Permissions::TRANSFER,
+            revoked: false,
+        };
+        let cluster = TestCluster::with_changes(&[1], 1, 0, |document| {
+            document.signers = keys.iter().map(create_signer).collect();
+            document.account_count = account_count;
+            let manifest = compute_manifest(generate_accounts(account_count), &document.signers);
+            document.state_root = manifest.expect("valid accounts").compute_state_root();
+        });
+        Self { genesis: cluster.genesis, keys, random: SmallRng::seed_from_u64(1) }
+    }
+
+    /// Returns `transfer_count` transfers with id times spread over the `interval_us` before `timestamp_us`.
+    pub fn generate_envelopes(
+        &mut self,
+        transfer_count: usize,
+        envelope_size: usize,
+        timestamp_us: u64,
+        interval_us: u64,
+    ) -> Vec<Envelope> {
+        let generate_envelope = |first: usize| {
+            let time_us = timestamp_us - interval_us + interval_us * first as u64 / transfer_count as u64;
+            let operations =
+                self.generate_transfers(envelope_size.min(transfer_count - first), time_us / 1000);
+            let signer = self.random.random_range(0..SUBMITTER_COUNT);
+            Envelope::sign(&self.genesis, signer as u16, &self.keys[signer], operations)
+                .expect("valid transfers")
+        };
+        (0..transfer_count).step_by(envelope_size).map(generate_envelope).collect()
+    }
+
+    /// Groups are a payment, a payment and a fee, or a payment, a fee and a tax. One group in ten is rejected.
+    fn generate_transfers(&mut self, count: usize, time_ms: u64) -> Vec<Operation> {
+        let mut transfers = Vec::with_capacity(count);
+        while transfers.len() < count {
+            let group_size = self.random.random_range(1..=3).min(count - transfers.len());
+            let (payer, payee) = (self.sample_slot(), self.sample_slot());
+            let is_rejected = self.random.random_ratio(1, 10);
+            for (member, credit) in [payee, FEE_SLOT, TAX_SLOT].into_iter().take(group_size).enumerate() {
+                let linked = member + 1 < group_size;
+                let amount = if is_rejected && !linked { 1 << 60 } else { self.random.random_range(1..5000) };
+                let id = TransferId::new(time_ms, self.random.random());
+                let transfer =
+                    Operation::new_transfer(id, get_account_id(payer), get_account_id(credit), amount);
+                transfers.push(Operation { linked, ..transfer });
+            }
+        }
+        transfers
+    }
+
+    /// Zipf with exponent 1, with the ranks scattered over the slots.
+    pub fn sample_slot(&mut self) -> u64 {
+        let account_count = self.genesis.account_count;
+        let rank = (account_count as f64).powf(self.random.random()) as u64;
+        rank * 2_654_435_761 % account_count
+    }
+}

@@ -1,0 +1,73 @@
+//! The same log gives the same blocks under every configuration and build profile.
+
+use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_types::hash::VectorWidth;
+use attestlog_types::state::CHUNK_ACCOUNTS;
+use attestlog_types::{Block, ResultCode};
+
+use crate::fixture::{Fixture, create_pool, read_all_accounts};
+use crate::workload::Workload;
+
+/// `entries_root`, `delta_hash` and `state_root` of block 2. They change only if the rules or a format change.
+const PINNED_HASHES: [&str; 3] = [
+    "ea09d4f6e7dea1d6e5f8b71caa5014a0404549d9ed9706fee5c49b1b821db5f4",
+    "579807e826e3c5466f2429fd8b079b84d057ecab2edb2cfb318eb76f78d0847a",
+    "6f18973084f9a3af064805fb56967bc52e5c8de5e9a09c88fbc476c8c32ffce1",
+];
+
+#[test]
+fn chain_is_identical_across_threads_vector_widths_hash_seeds_and_profiles() {
+    // Opened accounts spill into a fifth chunk, which adds a tree level.
+    let mut workload = Workload::new(7, 4 * CHUNK_ACCOUNTS as u64 - 100);
+    let accounts = workload.generate_accounts();
+    let mut fixture = Fixture::with_accounts(accounts.clone(), LedgerConfig::default());
+    let build_block = |envelope_count| {
+        let signers = fixture.ledger.get_signers();
+        let envelopes = workload.generate_envelopes(
+            &fixture.genesis,
+            signers.as_slice(),
+            fixture.time_ms,
+            envelope_count,
+            2000,
+        );
+        fixture.build_from_envelopes(&envelopes)
+    };
+    let blocks = [1, 50, 5].map(build_block);
+    let committed_count =
+        blocks[1].get_results().iter().filter(|result| **result == ResultCode::Committed).count();
+    assert!(
+        committed_count > 4096,
+        "{committed_count} committed operations do not reach the parallel tree update"
+    );
+    assert!(fixture.ledger.get_account_count() > 4 * CHUNK_ACCOUNTS as u64);
+    let header = blocks[1].get_header();
+    assert_eq!(
+        [header.entries_root, header.delta_hash, header.state_root].map(|hash| hash.to_string()),
+        PINNED_HASHES
+    );
+
+    let check_configuration = |config: LedgerConfig, path| {
+        let mut ledger = Ledger::from_accounts(fixture.genesis.clone(), config, accounts.clone()).unwrap();
+        let execute_all = |ledger: &mut Ledger| {
+            blocks.iter().try_for_each(|block: &Block| ledger.execute_block(block, path))
+        };
+        execute_all(&mut ledger).unwrap();
+        assert_eq!(read_all_accounts(&ledger, 0), accounts);
+        // The second pass rolls back to the genesis first.
+        execute_all(&mut ledger).unwrap();
+    };
+    check_configuration(LedgerConfig::default(), ExecutionPath::Plain);
+    let widths = VectorWidth::list_supported();
+    for index in 0..widths.len().max(3) {
+        let config = LedgerConfig {
+            hash_seed: [index as u64, 1, !0, 3],
+            thread_pool: Some(create_pool(index + 1)),
+            vector_width: widths[index % widths.len()],
+            ..LedgerConfig::default()
+        };
+        check_configuration(config, ExecutionPath::Tuned);
+    }
+    for block in &blocks {
+        assert!(fixture.ledger.trace_block(block, ExecutionPath::Plain).unwrap().matches_block(block));
+    }
+}

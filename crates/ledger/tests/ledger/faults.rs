@@ -1,0 +1,98 @@
+//! Injected nondeterminism and damaged records.
+
+use attestlog_ledger::{ExecutionFault, ExecutionPath, ReadError};
+use attestlog_types::state::CHUNK_ACCOUNTS;
+use attestlog_types::{Account, Operation};
+
+use crate::fixture::{Fixture, PATHS, copy_ledger, finish_builder};
+
+fn is_damaged<T>(result: Result<T, ReadError>) -> bool {
+    matches!(result, Err(ReadError::DamagedState { .. }))
+}
+
+#[test]
+fn fault_affects_only_the_selected_paths_and_the_trace_locates_it() {
+    let mut fixture = Fixture::new(100);
+    let mut transfers: Vec<_> = (1..100).map(|debit| fixture.create_transfer(debit, debit + 1, 5)).collect();
+    transfers[40] = Operation { code: 7, ..transfers[40] };
+    transfers[60] = Operation { reference: [1; 16], ..transfers[60] };
+    let block = fixture.build_block(&transfers);
+    let expected = fixture.ledger.trace_block(&block, ExecutionPath::Tuned).unwrap();
+
+    let fault = ExecutionFault::new(|transfer| transfer.amount + 1);
+    let cases = [
+        (fault.clone(), 0),
+        (ExecutionFault { code: Some(7), ..fault.clone() }, 40),
+        (ExecutionFault { reference: Some([1; 16]), affects_plain_path: true, ..fault }, 60),
+    ];
+    for (fault, first_differing_entry) in cases {
+        let mut ledger = copy_ledger(&fixture.ledger, 0);
+        ledger.set_fault(Some(fault.clone()));
+        for path in PATHS {
+            let is_affected = path == ExecutionPath::Tuned || fault.affects_plain_path;
+            let trace = ledger.trace_block(&block, path).unwrap();
+            let difference = trace
+                .entry_digests
+                .iter()
+                .zip(&expected.entry_digests)
+                .position(|(left, right)| left != right);
+            assert_eq!(difference, is_affected.then_some(first_differing_entry), "{path:?}");
+            assert_eq!(trace.compute_digest() != expected.compute_digest(), is_affected, "{path:?}");
+            assert_eq!(ledger.execute_block(&block, path).is_err(), is_affected, "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn damaged_record_is_never_served() {
+    let corruptions: [fn(&mut Account); 4] = [
+        |account| account.balance += 1,
+        |account| account.balance = i128::MIN,
+        |account| account.id ^= 1 << 40,
+        |account| account.flags ^= Account::FROZEN,
+    ];
+    for corrupt in corruptions {
+        let mut fixture = Fixture::new(20);
+        assert!(fixture.ledger.corrupt_account(3, corrupt));
+        // A speculative block hashes the damage into the tree, but the final height keeps its certified leaf.
+        for _ in 0..2 {
+            let ledger = &fixture.ledger;
+            assert!(is_damaged(ledger.read_account(3, 0)) && is_damaged(ledger.prove_account(3, 0)));
+            assert!(is_damaged(ledger.read_chunk(0, 0)) && is_damaged(ledger.verify_chunk(0)));
+            assert_eq!(ledger.read_account(20, 0).unwrap().unwrap().balance, 1_000_000);
+            let transfers = [
+                fixture.create_transfer(4, 3, 5),
+                fixture.create_transfer(3, 4, 1),
+                fixture.create_transfer(4, 5, 5),
+            ];
+            fixture.build_block(&transfers);
+        }
+    }
+}
+
+#[test]
+fn damage_fails_the_next_block_that_touches_its_leaf_and_is_repaired_by_one_chunk() {
+    let damaged_id = CHUNK_ACCOUNTS as u64 + 1;
+    let mut fixture = Fixture::new(3 * CHUNK_ACCOUNTS as u64);
+    let unrelated_block = fixture.build_transfer_block(1, 2, 5);
+    let neighbor_block = fixture.build_transfer_block(1, damaged_id + 1, 5);
+    let create_damaged_ledger = || {
+        let mut ledger = copy_ledger(&fixture.ledger, 0);
+        assert!(ledger.corrupt_account(damaged_id, |account| account.balance += 1));
+        ledger
+    };
+
+    let mut ledger = create_damaged_ledger();
+    ledger.replay_block(&unrelated_block).unwrap();
+    assert!(ledger.verify_state_root().unwrap_err().is_divergence());
+
+    let mut ledger = create_damaged_ledger();
+    ledger.execute_block(&unrelated_block, ExecutionPath::Tuned).unwrap();
+    for path in PATHS {
+        assert!(ledger.execute_block(&neighbor_block, path).unwrap_err().is_divergence());
+    }
+    let builder = ledger.into_state_builder(fixture.ledger.read_manifest(1).unwrap()).unwrap();
+    assert_eq!(builder.get_missing_chunks(), [1]);
+    let mut ledger = finish_builder(builder, &fixture.ledger, 1);
+    assert_eq!(ledger.execute_block(&neighbor_block, ExecutionPath::Tuned), Ok(()));
+}

@@ -1,0 +1,14 @@
+//! Tests of the ledger through its public interface.
+
+mod determinism;
+#[cfg(feature = "fault-injection")]
+mod faults;
+mod fixture;
+mod history;
+mod id_window;
+mod model;
+mod model_comparison;
+mod rules;
+mod state_transfer;
+mod validation;
+mod workload;

@@ -1,0 +1,158 @@
+//! Seeded histories of blocks, forks, finality, pins and release, compared with the naive model.
+
+use std::collections::BTreeSet;
+
+use attestlog_ledger::{ExecutionPath, HeightPin, Ledger, LedgerConfig, PROVABLE_FINAL_HEIGHTS};
+use attestlog_types::{Block, Header, ResultCode};
+
+use crate::fixture::{PATHS, create_genesis, read_all_accounts};
+use crate::model::Model;
+use crate::workload::Workload;
+
+struct Scenario {
+    seed: u64,
+    workload: Workload,
+    /// One builds each block and the other executes it, on different paths.
+    ledgers: [Ledger; 2],
+    /// By height.
+    states: Vec<(Header, Model)>,
+    /// `blocks[i]` has height `i + 1`.
+    blocks: Vec<Block>,
+    pins: Vec<HeightPin>,
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let mut workload = Workload::new(seed, [0, 5, 30, 130][seed as usize % 4]);
+        let accounts = workload.generate_accounts();
+        let genesis = create_genesis(&accounts);
+        let ledgers = [seed, !seed].map(|hash_seed| {
+            let config = LedgerConfig { hash_seed: [hash_seed; 4], ..LedgerConfig::default() };
+            Ledger::from_accounts(genesis.clone(), config, accounts.clone()).unwrap()
+        });
+        let states = vec![(*genesis.get_header(), Model::new(accounts, genesis.signers.clone()))];
+        Self { seed, workload, ledgers, states, blocks: Vec::new(), pins: Vec::new() }
+    }
+
+    fn sample_height(&mut self, min_height: u64) -> u64 {
+        min_height + self.workload.sample_below(self.states.len() as u64 - min_height)
+    }
+
+    fn extend_chain(&mut self) {
+        if self.workload.sample_below(5) == 0 {
+            let parent_height = self.sample_height(self.ledgers[0].get_final_height()) as usize;
+            self.states.truncate(parent_height + 1);
+            self.blocks.truncate(parent_height);
+        }
+        let (parent, parent_model) = self.states.last().unwrap();
+        let genesis = self.ledgers[0].get_genesis().clone();
+        let timestamp_us = parent.timestamp_us
+            + self.workload.choose_value(&[1, 999, 20_000, 200_000, 5_000_000, 25_000_000]);
+        let envelope_count = self.workload.sample_below(6);
+        let envelopes = self.workload.generate_envelopes(
+            &genesis,
+            &parent_model.signers,
+            timestamp_us / 1000,
+            envelope_count,
+            60,
+        );
+        let mut model = parent_model.clone();
+        let expected_results = model.execute_block(&genesis, timestamp_us, &envelopes);
+
+        let (builder, path) = (self.workload.choose_value(&[0, 1]), self.workload.choose_value(&[0, 1]));
+        let block = self.ledgers[builder]
+            .build_block(parent.compute_hash(), timestamp_us, &envelopes, PATHS[path])
+            .unwrap();
+        let header = *block.get_header();
+        let context = format!("seed {}, height {}", self.seed, header.height);
+        assert_eq!(block.get_results(), expected_results, "{context}");
+        assert_eq!(header.delta_hash, model.compute_delta_hash(parent_model), "{context}");
+        assert_eq!(header.state_root, model.compute_manifest().compute_state_root(), "{context}");
+        assert_eq!(self.ledgers[1 - builder].execute_block(&block, PATHS[1 - path]), Ok(()), "{context}");
+        self.states.push((header, model));
+        self.blocks.push(block);
+    }
+
+    fn finalize_and_release(&mut self) {
+        let final_height = self.sample_height(self.ledgers[0].get_final_height());
+        self.ledgers.iter_mut().for_each(|ledger| ledger.finalize(final_height));
+        match self.workload.sample_below(6) {
+            0 => self.pins.push(self.ledgers[0].pin_height(final_height).unwrap()),
+            1 => drop(self.pins.pop()),
+            _ => {}
+        }
+        // The other ledger releases nothing, so equal results show that release has no effect on them.
+        let below_height = self.sample_height(0);
+        self.ledgers[0].release_history(below_height);
+        self.ledgers[0].release_ids(u64::MAX);
+    }
+
+    fn check_reads(&mut self, ledger_index: usize, height: u64) {
+        let (ledger, (header, model)) = (&self.ledgers[ledger_index], &self.states[height as usize]);
+        let context = format!("seed {}, height {height}", self.seed);
+        assert_eq!(ledger.get_header(height), Some(*header), "{context}");
+        assert_eq!(ledger.read_manifest(height), Ok(model.compute_manifest()), "{context}");
+        assert_eq!(read_all_accounts(ledger, height), model.accounts, "{context}");
+        let id = self.workload.sample_account_id();
+        let expected = model.accounts.iter().find(|account| account.id == id);
+        assert_eq!(ledger.read_account(id, height), Ok(expected.copied()), "{context}");
+        if height < ledger.get_oldest_height() || height + PROVABLE_FINAL_HEIGHTS < ledger.get_final_height()
+        {
+            return;
+        }
+        let proof = ledger.prove_account(id, height).unwrap();
+        assert_eq!(proof.as_ref().map(|proof| proof.get_account()), expected, "{context}");
+        assert!(proof.is_none_or(|proof| proof.matches_state_root(&header.state_root)), "{context}");
+        if let Some(child) = self.blocks.get(height as usize) {
+            assert!(
+                ledger.trace_block(child, ExecutionPath::Plain).unwrap().matches_block(child),
+                "{context}"
+            );
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.extend_chain();
+        if self.workload.sample_below(3) == 0 {
+            self.finalize_and_release();
+        }
+        for ledger_index in 0..2 {
+            let height = self.sample_height(self.ledgers[ledger_index].get_oldest_height());
+            self.check_reads(ledger_index, height);
+        }
+        self.pins.clone().iter().for_each(|pin| self.check_reads(0, pin.get_header().height));
+    }
+
+    fn check_final_state(&self) {
+        let (header, model) = self.states.last().unwrap();
+        for (id, position) in &model.outcomes {
+            assert_eq!(self.ledgers[1].find_id(*id), Some(*position), "seed {}", self.seed);
+        }
+        let genesis = self.ledgers[0].get_genesis().clone();
+        let mut replica =
+            Ledger::from_accounts(genesis, LedgerConfig::default(), self.states[0].1.accounts.clone())
+                .unwrap();
+        let initial_totals = replica.compute_currency_totals();
+        self.blocks.iter().for_each(|block| replica.replay_block(block).unwrap());
+        replica.verify_state_root().unwrap();
+        assert_eq!(read_all_accounts(&replica, header.height), model.accounts, "seed {}", self.seed);
+        for (currency, total) in replica.compute_currency_totals() {
+            assert_eq!(total, initial_totals.get(&currency).copied().unwrap_or(0), "seed {}", self.seed);
+        }
+    }
+}
+
+#[test]
+fn both_paths_match_the_model() {
+    let mut observed_results = BTreeSet::new();
+    for seed in 0..if cfg!(debug_assertions) { 12 } else { 100 } {
+        let mut scenario = Scenario::new(seed);
+        (0..60).for_each(|_| scenario.run_step());
+        scenario.check_final_state();
+        observed_results
+            .extend(scenario.blocks.iter().flat_map(Block::get_results).map(|result| *result as u8));
+    }
+    let expected =
+        (0..=ResultCode::NotFrozen as u8).filter(|result| *result != ResultCode::CapacityExceeded as u8);
+    assert_eq!(observed_results, expected.collect(), "the workload must reach every result");
+}
