@@ -56,7 +56,7 @@ impl Default for StorageConfig {
 
 impl StorageConfig {
     /// Returns deterministic settings under which a few dozen small blocks roll, seal and merge files.
-    #[cfg(any(test, feature = "fault-injection"))]
+    #[cfg(feature = "fault-injection")]
     pub fn new_small(seed: u64) -> Self {
         Self {
             seed: [seed, !seed],

@@ -27,7 +27,7 @@ pub use backup::{BackupSummary, create_backup, restore_backup};
 pub use catalog::HeldRange;
 pub use config::{RetentionConfig, StorageConfig};
 pub use error::{Result, StorageError};
-#[cfg(any(test, feature = "fault-injection"))]
+#[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};
 pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem};
 pub use journal::JournalWriter;

@@ -1,7 +1,7 @@
 //! The file operations that storage needs, so that tests can replace the disk.
 
 mod aligned;
-#[cfg(any(test, feature = "fault-injection"))]
+#[cfg(feature = "fault-injection")]
 mod memory;
 mod real;
 mod sequential;
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(crate) use aligned::AlignedBuffer;
-#[cfg(any(test, feature = "fault-injection"))]
+#[cfg(feature = "fault-injection")]
 pub use memory::{CrashMode, Fault, MemoryFileSystem};
 pub use real::RealFileSystem;
 pub(crate) use sequential::{SequentialWriter, TEMPORARY_SUFFIX};

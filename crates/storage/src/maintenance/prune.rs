@@ -117,5 +117,6 @@ fn remove_segment(context: &mut Context, segment: Segment) -> Result<()> {
     context.write_manifest(Manifest { pruned_height, ..context.manifest.clone() })?;
     context.log.state.write().pruned_height = pruned_height;
     context.log.replace_segments(&[segment], &[]);
-    context.log.segment_directory.remove_file(&segment.range.format_file_name())
+    context.log.segment_directory.remove_file(&segment.range.format_file_name())?;
+    context.log.segment_directory.sync()
 }

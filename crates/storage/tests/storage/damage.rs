@@ -1,0 +1,214 @@
+//! Bit flips, truncation and lost files: each is reported, and none changes an answer.
+
+use std::path::Path;
+
+use attestlog_storage::{CrashMode, FileSystem, Result, StorageError};
+use attestlog_types::record::{DiskCondition, Record};
+
+use crate::fixture::*;
+
+const PAGE_BYTES: usize = 4096;
+
+/// Reads everything, as an audit does, and returns the final height.
+fn audit_disk(disk: &Disk) -> Result<u64> {
+    let reader = disk.open_archive(DATA_DIRECTORY)?;
+    for height in 1..=reader.get_final_height() {
+        assert_eq!(reader.read_block(height)?, get_block(height));
+        reader.read_finality_proof(height)?;
+    }
+    reader.verify_checksums()?;
+    Ok(reader.get_final_height())
+}
+
+/// Returns a disk with one journal file: a first batch, one page for each of 3 blocks, one unused page.
+fn create_short_journal() -> Disk {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.journal_file_bytes = 5 * PAGE_BYTES as u64;
+    append_final_blocks(&mut disk.open_store().unwrap(), 1..=3).unwrap();
+    disk
+}
+
+#[test]
+fn bit_flip_at_every_journal_offset_is_reported() {
+    let original = create_short_journal();
+    let path = &original.list_files(".journal")[0];
+    for offset in 0..5 * PAGE_BYTES as u64 {
+        let disk = original.copy();
+        disk.file_system.flip_bit(path, offset * 8 + offset % 8).unwrap();
+        let page = offset / PAGE_BYTES as u64;
+        let error = audit_disk(&disk).unwrap_err();
+        assert!(matches!(error, StorageError::Damaged { height, .. } if height == page.max(1)), "{error}");
+        let recovered = disk.open_store().unwrap().recovered;
+        assert_eq!(recovered.disk, DiskCondition::Damaged, "offset {offset}");
+        assert_eq!(recovered.final_header.height, page.checked_sub(1).unwrap_or(3), "offset {offset}");
+    }
+}
+
+#[test]
+fn truncation_at_every_journal_offset_is_reported() {
+    let original = create_short_journal();
+    let path = &original.list_files(".journal")[0];
+    for length in 0..5 * PAGE_BYTES {
+        let disk = original.copy();
+        disk.file_system.replace_file(path, original.read_file(path)[..length].to_vec());
+        assert!(matches!(audit_disk(&disk), Err(StorageError::Damaged { .. })), "length {length}");
+        let recovered = disk.open_store().unwrap().recovered;
+        assert_eq!(recovered.disk, DiskCondition::Damaged, "length {length}");
+        assert_eq!(recovered.final_header.height as usize, (length / PAGE_BYTES).saturating_sub(1));
+    }
+}
+
+#[test]
+fn zeroed_page_before_the_last_batch_is_damage() {
+    let original = Disk::new_initialized(1);
+    let mut store = original.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=3).unwrap();
+    append_final_blocks(&mut original.restart(store, CrashMode::DropUnsynced), 4..=6).unwrap();
+    let paths = original.list_files(".journal");
+    for (path, page_count) in [(&paths[0], 4), (&paths[1], 3)] {
+        for page in 0..page_count {
+            let (disk, mut bytes) = (original.copy(), original.read_file(path));
+            bytes[page * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+            disk.file_system.replace_file(path, bytes);
+            assert_eq!(
+                disk.open_store().unwrap().recovered.disk,
+                DiskCondition::Damaged,
+                "{path:?} page {page}"
+            );
+        }
+        let disk = original.copy();
+        disk.file_system.remove_file(path).unwrap();
+        assert_eq!(disk.open_store().unwrap().recovered.disk, DiskCondition::Damaged, "{path:?} removed");
+    }
+}
+
+#[test]
+fn flip_in_unused_space_fails_an_audit_but_keeps_the_votes() {
+    let disk = Disk::new_initialized(1);
+    append_final_blocks(&mut disk.open_store().unwrap(), 1..=2).unwrap();
+    disk.file_system.flip_bit(&disk.list_files(".journal")[0], 8 * 7 * PAGE_BYTES as u64).unwrap();
+    assert!(matches!(audit_disk(&disk), Err(StorageError::Damaged { .. })));
+    let store = disk.open_store().unwrap();
+    assert_eq!(store.recovered.disk, DiskCondition::Intact);
+    store.maintenance.seal_all().unwrap();
+    assert_eq!(audit_disk(&disk).unwrap(), 2);
+}
+
+#[test]
+fn damaged_condition_lasts_until_a_safety_record_and_returns_for_new_damage() {
+    let disk = create_short_journal();
+    let path = &disk.list_files(".journal")[0];
+    disk.file_system.flip_bit(path, 8 * 2 * PAGE_BYTES as u64).unwrap();
+    let mut store = disk.open_store().unwrap();
+    for _ in 0..3 {
+        assert_eq!((store.recovered.disk, store.recovered.final_header.height), (DiskCondition::Damaged, 1));
+        assert_eq!((get_voted_height(&store), store.recovered.unfinalized_blocks.len()), (3, 0));
+        run_maintenance(&store, 10).unwrap();
+        store = disk.restart(store, CrashMode::TearUnsynced);
+    }
+    append_final_blocks(&mut store, 2..=4).unwrap();
+    let store = disk.restart(store, CrashMode::DropUnsynced);
+    assert_eq!(store.recovered.disk, DiskCondition::Intact);
+    assert_holds_blocks(&store.reader, 1..=4);
+    assert_eq!(audit_disk(&disk).unwrap(), 4);
+
+    disk.file_system.flip_bit(path, 8 * 3 * PAGE_BYTES as u64).unwrap();
+    assert_eq!(disk.restart(store, CrashMode::DropUnsynced).recovered.disk, DiskCondition::Damaged);
+}
+
+#[test]
+fn lost_manifest_is_damage_and_loses_no_block() {
+    let original = Disk::new_sealed(40);
+    append_final_blocks(&mut original.open_store().unwrap(), 41..=43).unwrap();
+    let path = Path::new(DATA_DIRECTORY).join("manifest");
+    let length = original.read_file(&path).len() as u64;
+    for offset in 0..=length {
+        let disk = original.copy();
+        if offset == length {
+            disk.file_system.remove_file(&path).unwrap();
+        } else {
+            disk.file_system.flip_bit(&path, offset * 8).unwrap();
+        }
+        audit_disk(&disk).unwrap_err();
+        let store = disk.restart(disk.open_store().unwrap(), CrashMode::DropUnsynced);
+        assert_eq!((store.recovered.disk, store.recovered.final_header.height), (DiskCondition::Damaged, 43));
+        assert_eq!(audit_disk(&disk).unwrap(), 43);
+    }
+}
+
+fn assert_reported_and_repaired(disk: &Disk, final_height: u64) {
+    let error = audit_disk(disk).unwrap_err();
+    assert!(matches!(error, StorageError::Damaged { height, .. } if height <= final_height), "{error}");
+    let store = disk.open_store().unwrap();
+    assert_eq!(store.recovered.disk, DiskCondition::Intact);
+    store.reader.verify_checksums().unwrap_err();
+    assert_ne!(store.maintenance.list_damaged_ranges(), []);
+    repair_log(&store);
+    assert_eq!(store.maintenance.list_damaged_ranges(), []);
+    assert_finds_ids(&store.reader, 1..=final_height);
+    assert_eq!(audit_disk(disk).unwrap(), final_height);
+}
+
+#[test]
+fn bit_flip_and_truncation_at_every_segment_offset_are_reported_and_repaired() {
+    let mut original = Disk::new_initialized(1);
+    original.config.frame_bytes = 500;
+    let mut store = original.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=4).unwrap();
+    store.maintenance.seal_all().unwrap();
+    let path = &original.list_files(".segment")[0];
+    let bytes = original.read_file(path);
+    for offset in 0..bytes.len() {
+        let disk = original.copy();
+        disk.file_system.flip_bit(path, (offset * 8 + offset % 8) as u64).unwrap();
+        assert_reported_and_repaired(&disk, 4);
+        let disk = original.copy();
+        disk.file_system.replace_file(path, bytes[..offset].to_vec());
+        assert_reported_and_repaired(&disk, 4);
+    }
+}
+
+#[test]
+fn deleted_segment_is_a_gap_and_never_a_shorter_log() {
+    let original = Disk::new_sealed(40);
+    for path in original.list_files(".segment") {
+        let disk = original.copy();
+        disk.file_system.remove_file(&path).unwrap();
+        assert!(matches!(audit_disk(&disk), Err(StorageError::NotHeld { .. })));
+        repair_log(&disk.open_store().unwrap());
+        assert_eq!(audit_disk(&disk).unwrap(), 40);
+    }
+}
+
+#[test]
+fn scrubber_finds_damage_that_no_read_touched() {
+    let disk = Disk::new_sealed(100);
+    let store = disk.open_store().unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    disk.file_system.flip_bit(&disk.list_files(".segment")[0], 100).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    let damaged_ranges = store.maintenance.list_damaged_ranges();
+    assert_eq!(damaged_ranges, store.maintenance.list_missing_ranges());
+    assert!(matches!(damaged_ranges[..], [ref heights] if *heights.start() == 1 && *heights.end() < 10));
+    assert!(matches!(store.reader.read_block(2), Err(StorageError::Damaged { height: 2, .. })));
+    let id = get_block(1).get_body().get_operations()[0].id;
+    assert!(store.reader.find_id(&id).unwrap_err().is_damage());
+    repair_log(&store);
+    assert_holds_blocks(&store.reader, 1..=100);
+    assert_finds_ids(&store.reader, 1..=100);
+}
+
+#[test]
+fn journal_block_that_is_damaged_before_sealing_becomes_a_gap() {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.cache_bytes = 0;
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=5).unwrap();
+    disk.file_system.flip_bit(&disk.list_files(".journal")[0], 8 * 3 * PAGE_BYTES as u64).unwrap();
+    store.maintenance.seal_all().unwrap();
+    assert_eq!(store.reader.get_sealed_until().height, 5);
+    assert_eq!(store.maintenance.list_damaged_ranges(), [3..=3]);
+    repair_log(&store);
+    assert_holds_blocks(&store.reader, 1..=5);
+    store.writer.append(&[Record::Block(get_block(6))]).unwrap();
+}

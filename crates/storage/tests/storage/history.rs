@@ -1,0 +1,136 @@
+//! Sealing, merging, the id index, checkpoints and backfill.
+
+use attestlog_storage::{CrashMode, StorageError};
+use attestlog_types::record::Record;
+use attestlog_types::{Certificate, TransferId};
+
+use crate::fixture::*;
+
+#[test]
+fn sealed_and_merged_log_equals_the_original() {
+    let disk = Disk::new_sealed(CHAIN_LENGTH);
+    let store = disk.open_store().unwrap();
+    let archive = disk.open_archive(DATA_DIRECTORY).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    let segment_count = disk.list_files(".segment").len();
+    assert!(segment_count <= 16, "about 80 segments were sealed, and {segment_count} remain");
+    // The archive was opened before the merges removed its files.
+    for reader in [&store.reader, &archive] {
+        assert_holds_blocks(reader, 1..=CHAIN_LENGTH);
+        assert_finds_ids(reader, 1..=CHAIN_LENGTH);
+        reader.verify_checksums().unwrap();
+    }
+    let tip = get_header(CHAIN_LENGTH);
+    assert_eq!(store.reader.get_sealed_until().timestamp_us, tip.timestamp_us);
+    assert_eq!(store.reader.find_height_by_time(tip.timestamp_us + 1).unwrap(), None);
+    assert_eq!(store.reader.find_height_by_position(tip.get_end_position()).unwrap(), None);
+}
+
+#[test]
+fn sealing_keeps_about_one_certificate_a_second() {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.seal_interval *= 100;
+    disk.config.segment_bytes *= 100;
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=23).unwrap();
+    store.maintenance.seal_all().unwrap();
+    assert_eq!(store.reader.read_certificates(1..=23).unwrap(), [6, 11, 16, 21, 23].map(get_certificate));
+}
+
+#[test]
+fn unknown_id_is_absent_at_any_time() {
+    let store = Disk::new_sealed(40).open_store().unwrap();
+    for time_ms in [0, get_header(20).timestamp_us / 1000, (1 << 48) - 1] {
+        assert_eq!(store.reader.find_id(&TransferId::new(time_ms, 5)).unwrap(), None);
+    }
+}
+
+#[test]
+fn id_that_left_the_window_is_found_before_it_is_sealed() {
+    let mut store = Disk::new_initialized(1).open_store().unwrap();
+    append_final_blocks(&mut store, 1..=40).unwrap();
+    assert_eq!(store.reader.get_sealed_until().height, 0);
+    assert_finds_ids(&store.reader, 1..=27);
+}
+
+#[test]
+fn checkpoint_leaves_a_gap_that_answers_nothing() {
+    let disk = Disk::new_initialized(1);
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=10).unwrap();
+    store.writer.append(&[create_checkpoint(99)]).unwrap();
+    store.writer.sync().unwrap();
+    for final_height in [99, 99, 110, 110] {
+        append_final_blocks(&mut store, 100..=final_height).unwrap();
+        let reader = &store.reader;
+        assert_eq!((reader.get_final_height(), reader.list_missing_ranges()), (final_height, vec![11..=99]));
+        assert!(matches!(reader.read_block(99), Err(StorageError::NotHeld { height: 99 })));
+        reader.read_finality_proof(99).unwrap().verify(&get_genesis()).unwrap();
+        let position_result = reader.find_height_by_position(get_header(50).first_position);
+        assert!(matches!(position_result, Err(StorageError::NotHeld { .. })));
+        let id_result = reader.find_id(&get_block(50).get_body().get_operations()[0].id);
+        assert!(matches!(id_result, Err(StorageError::NotHeld { .. })));
+        assert_holds_blocks(reader, 1..=10);
+        store.maintenance.seal_all().unwrap();
+        store = disk.restart(store, CrashMode::TearUnsynced);
+    }
+}
+
+#[test]
+fn backfill_works_in_any_order_with_overlaps() {
+    let ranges = [11..=30, 25..=60, 61..=61, 55..=120];
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]] {
+        for seals_first in [false, true] {
+            let disk = Disk::new_initialized(1);
+            let mut store = disk.open_store().unwrap();
+            grow_log(&mut store, 1..=12).unwrap();
+            store.writer.append(&[create_checkpoint(100)]).unwrap();
+            append_final_blocks(&mut store, 101..=105).unwrap();
+            if seals_first {
+                store.maintenance.seal_all().unwrap();
+            }
+            order.iter().for_each(|index| import_blocks(&store, ranges[*index].clone()).unwrap());
+            assert_eq!(
+                store.reader.get_ranges().iter().map(|range| range.get_heights()).collect::<Vec<_>>(),
+                [1..=105]
+            );
+            grow_log(&mut store, 106..=130).unwrap();
+            store.maintenance.seal_all().unwrap();
+            let store = disk.restart(store, CrashMode::TearUnsynced);
+            assert_holds_blocks(&store.reader, 1..=130);
+            assert_finds_ids(&store.reader, 1..=130);
+        }
+    }
+}
+
+#[test]
+fn import_needs_no_certificate_below_a_known_header() {
+    let mut store = Disk::new_initialized(1).open_store().unwrap();
+    store.writer.append(&[create_checkpoint(20)]).unwrap();
+    for heights in [11..=20, 1..=10] {
+        store.maintenance.import_history(&heights.map(get_block).collect::<Vec<_>>(), &[]).unwrap();
+    }
+    assert_holds_blocks(&store.reader, 1..=20);
+}
+
+#[test]
+fn import_refuses_blocks_that_are_not_proven_final() {
+    let mut store = Disk::new_initialized(1).open_store().unwrap();
+    store.writer.append(&[create_checkpoint(3), Record::Block(get_block(4))]).unwrap();
+    let rival = build_block(&get_header(2), 1);
+    let rival_vote = CLUSTER.certify_header(rival.get_header()).vote;
+    let forged = Certificate::new(rival_vote, get_certificate(3).get_signatures().to_vec());
+    let cases = [
+        (vec![get_block(1)], vec![]),
+        (vec![get_block(4)], vec![]),
+        (vec![get_block(1), get_block(3)], vec![get_certificate(3)]),
+        (vec![rival.clone()], vec![]),
+        (vec![rival.clone()], vec![get_certificate(3)]),
+        (vec![rival], vec![forged]),
+    ];
+    for (blocks, certificates) in cases {
+        let result = store.maintenance.import_history(&blocks, &certificates);
+        assert!(matches!(result, Err(StorageError::InvalidArgument(_))), "{blocks:?}");
+    }
+    assert_eq!(store.reader.get_ranges(), []);
+}

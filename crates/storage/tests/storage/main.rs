@@ -1,0 +1,10 @@
+//! Tests of the storage crate through its public API.
+
+mod crashes;
+mod damage;
+mod fixture;
+mod history;
+mod journal;
+mod real_disk;
+mod retention;
+mod snapshots;
