@@ -1,6 +1,9 @@
 //! Faults for tests. This module is absent from the normal build.
 
+use attestlog_types::Phase;
+
 use crate::rules::Rule;
+use crate::{Action, Message, Recipients};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FaultConfig {
@@ -24,4 +27,58 @@ pub enum CrashStage {
     Proposal,
     LockCertificate,
     FinalityCertificate,
+}
+
+/// Rewrites the core's actions, so that the protocol code needs no branch for a crash.
+#[derive(Debug)]
+pub(crate) struct CrashInjector {
+    crash_point: Option<CrashPoint>,
+    is_armed: bool,
+    has_crashed: bool,
+}
+
+impl CrashInjector {
+    pub fn new(crash_point: Option<CrashPoint>) -> Self {
+        Self { crash_point, is_armed: false, has_crashed: false }
+    }
+
+    pub fn record_built_block(&mut self, height: u64) {
+        self.is_armed |= self.crash_point.is_some_and(|point| point.height == height);
+    }
+
+    pub fn filter_actions(&mut self, actions: &mut Vec<Action>) {
+        if self.has_crashed {
+            return actions.clear();
+        }
+        let Some(point) = self.crash_point.filter(|_| self.is_armed) else { return };
+        let last_message = actions.iter().enumerate().find_map(|(index, action)| match action {
+            Action::Send { message, .. } | Action::Disseminate(message) if point.matches_message(message) => {
+                Some((index, message.clone()))
+            }
+            _ => None,
+        });
+        let Some((index, message)) = last_message else { return };
+        actions.truncate(index);
+        let send_message =
+            |verifier| Action::Send { to: Recipients::Node(verifier), message: message.clone() };
+        actions.extend((0..point.recipient_count).map(send_message));
+        actions.push(Action::Crash);
+        self.has_crashed = true;
+    }
+}
+
+impl CrashPoint {
+    fn matches_message(&self, message: &Message) -> bool {
+        let (stage, height) = match message {
+            Message::Proposal { proposal, .. } => (CrashStage::Proposal, proposal.height),
+            Message::Certificate(certificate) | Message::EndTerm { lock: Some(certificate), .. } => {
+                match certificate.vote.phase {
+                    Phase::Attest => (CrashStage::LockCertificate, certificate.vote.height),
+                    Phase::Commit => (CrashStage::FinalityCertificate, certificate.vote.height),
+                }
+            }
+            _ => return false,
+        };
+        stage == self.stage && height >= self.height
+    }
 }

@@ -3,20 +3,28 @@
 //! A driver passes each [`Input`] to [`Core::handle_input`] and performs the returned [`Action`]s in order.
 //! Verifiers, sequencers and observers all run the same [`Core`]. Whether a verifier may sign is decided
 //! in [`rules`] alone.
-#![allow(dead_code)]
 
+mod block_tree;
+mod clock;
 mod config;
 mod core;
+mod cutting;
 mod evidence;
 mod execution;
+mod executor_queue;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 mod handover;
 mod interface;
 mod message;
+mod outbox;
+mod peers;
+mod proposal_store;
 mod report;
 pub mod rules;
+mod safety_store;
 mod signed;
+mod tally;
 
 pub use self::core::Core;
 pub use config::{CoreConfig, StateSyncThreshold};
@@ -26,4 +34,5 @@ pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, Timeo
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
 pub use message::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, TrafficClass};
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
+pub use safety_store::create_recovery_records;
 pub use signed::{Dissent, HandshakeReply, Proposal};

@@ -58,12 +58,13 @@ pub enum Message {
         tips: Vec<Proposal>,
     },
 
-    /// Sequencers send this periodically, and a node that finds itself behind replies with its own.
+    /// Sequencers send this periodically, and a node that finds itself behind requests certificates.
     Heartbeat {
         view: u64,
         certified_height: u64,
     },
-    /// The answer to a stale message.
+    CertificatesRequest,
+    /// The answer to a request or to a stale message.
     Certificates(Box<Certificates>),
     HandshakeRequest {
         nonce: [u8; 32],

@@ -1,47 +1,224 @@
-//! The state machine's public methods. Their bodies follow in the next commit.
+//! The state machine. An input updates the state, and `Core::advance` then does whatever the state permits.
+
+mod blocks;
+mod carry_over;
+mod certificates;
+mod divergence;
+mod equivocation;
+mod execution;
+mod fetch;
+mod replay;
+mod restart;
+mod status;
+mod term;
+mod timeouts;
+mod verifier;
+mod view;
+mod votes;
 
 use std::sync::Arc;
 
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Certificate, Genesis, NodeIndex, SigningKey};
+use attestlog_types::{Genesis, Hash, NodeIndex, Role, SigningKey};
 
-use crate::{Action, CoreConfig, CoreStatus, Input, Time};
+use crate::block_tree::{BlockId, BlockTree};
+use crate::clock::Clock;
+use crate::executor_queue::ExecutorQueue;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::proposal_store::ProposalStore;
+use crate::rules::SigningRules;
+use crate::{Action, CoreConfig, Input, Message, Recipients, Report, StateSyncReason, Time};
 
-pub struct Core;
+pub struct Core {
+    config: CoreConfig,
+    genesis: Arc<Genesis>,
+    node: NodeIndex,
+    role: Role,
+    key: SigningKey,
+    clock: Clock,
+    outbox: Outbox,
+    peers: Peers,
+
+    /// Tracks the view, its base and the restart fence for every role. Only verifiers sign through it.
+    rules: SigningRules<Hash>,
+    certificates: certificates::CertificateStore,
+    view: view::ViewState,
+    handshake: restart::Handshake,
+
+    tree: BlockTree,
+    proposals: ProposalStore,
+    executor: ExecutorQueue,
+    fetcher: fetch::Fetcher,
+    replay: replay::Replay,
+    state_sync: Option<StateSyncReason>,
+    /// The sizes of `tree` at which to collect garbage next.
+    collection_threshold: usize,
+    last_finalized_us: u64,
+
+    verifier: verifier::VerifierState,
+    sequencer: term::SequencerState,
+    votes: votes::VoteCollector,
+    timeouts: timeouts::TimeoutCollector,
+    divergence: divergence::DivergenceState,
+    equivocation: equivocation::EquivocationDetector,
+
+    #[cfg(feature = "fault-injection")]
+    crash_injector: crate::faults::CrashInjector,
+}
 
 impl Core {
+    /// The executor starts at `recovered.final_header`. `nonce` must be unpredictable and never reused.
+    /// Panics unless `node` is a node of `genesis`.
     pub fn new(
-        _config: CoreConfig,
-        _genesis: Arc<Genesis>,
-        _node: NodeIndex,
-        _key: SigningKey,
-        _recovered: RecoveredState,
-        _nonce: [u8; 32],
-        _now: Time,
+        config: CoreConfig,
+        genesis: Arc<Genesis>,
+        node: NodeIndex,
+        key: SigningKey,
+        recovered: RecoveredState,
+        nonce: [u8; 32],
+        now: Time,
     ) -> Self {
-        Self
+        let mut core = Self {
+            node,
+            role: genesis.get_node(node).role,
+            key,
+            clock: Clock::new(now),
+            outbox: Outbox::default(),
+            peers: Peers::new(genesis.nodes.len(), config.silence_timeout_us),
+            rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
+            certificates: Default::default(),
+            view: view::ViewState::new(now.monotonic_us),
+            handshake: restart::Handshake::new(nonce),
+            tree: BlockTree::new(recovered.final_header),
+            proposals: ProposalStore::default(),
+            executor: ExecutorQueue::default(),
+            fetcher: Default::default(),
+            replay: replay::Replay::new(node),
+            state_sync: None,
+            collection_threshold: 0,
+            last_finalized_us: now.monotonic_us,
+            verifier: Default::default(),
+            sequencer: term::SequencerState::new(&config),
+            votes: votes::VoteCollector::new(&genesis),
+            timeouts: Default::default(),
+            divergence: Default::default(),
+            equivocation: Default::default(),
+            #[cfg(feature = "fault-injection")]
+            crash_injector: crate::faults::CrashInjector::new(config.faults.crash_point),
+            config,
+            genesis,
+        };
+        core.restore_state(recovered);
+        core
     }
 
-    pub fn handle_input(&mut self, _now: Time, _input: Input, _actions: &mut Vec<Action>) {
-        unimplemented!()
+    /// Applies `input`, and appends to `actions` what the driver must do, in order.
+    pub fn handle_input(&mut self, now: Time, input: Input, actions: &mut Vec<Action>) {
+        self.clock.set_time(now);
+        self.dispatch_input(input);
+        self.advance();
+        #[cfg(feature = "fault-injection")]
+        self.crash_injector.filter_actions(&mut self.outbox.actions);
+        actions.append(&mut self.outbox.actions);
     }
 
-    /// Returns the monotonic time of the next `Input::Tick`. It may be in the past.
+    /// Returns the monotonic time of the next `Input::Tick`. It is in the past only before the first input.
     pub fn get_next_deadline_us(&self) -> u64 {
-        unimplemented!()
+        self.clock.get_next_deadline_us()
     }
 
-    pub fn get_status(&self) -> CoreStatus {
-        unimplemented!()
+    fn dispatch_input(&mut self, input: Input) {
+        match input {
+            Input::Message { from, message } if self.is_peer(from) && message.check_limits().is_ok() => {
+                self.peers.record_message(from, self.clock.get_now_us());
+                self.dispatch_message(from, message);
+            }
+            Input::PeerConnected(peer) if self.is_peer(peer) => self.handle_connection(peer),
+            Input::PeerDisconnected(peer) if self.is_peer(peer) => {
+                self.peers.record_disconnection(peer);
+                self.replay.cancel_request(peer);
+            }
+            Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
+            Input::Persisted { sequence } => self.outbox.release_messages(sequence),
+            Input::Executed(result) => self.handle_execution_result(result),
+            Input::PendingOperations(count) => self.sequencer.pending_operations = count,
+            Input::StateInstalled { header, certificate } => self.handle_state_installed(header, certificate),
+            Input::StateDamaged => {
+                self.start_state_sync(StateSyncReason::Diverged, self.tree.get_final_height())
+            }
+            Input::EndTerm => self.sequencer.is_shutting_down = true,
+        }
     }
 
-    /// Returns the highest finality certificate seen, which may be above the final height.
-    pub fn get_highest_finality(&self) -> Option<&Certificate> {
-        unimplemented!()
+    fn dispatch_message(&mut self, from: NodeIndex, message: Message) {
+        let is_to_sequencer = self.role == Role::Sequencer && self.genesis.is_verifier(from);
+        match message {
+            Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),
+            Message::Certificate(certificate) => self.accept_certificate(&certificate),
+            Message::TermEnding { view } => self.handle_term_ending(from, view),
+            Message::EndTerm { view, lock } => self.handle_end_term(from, view, lock),
+            Message::BlockingTimeouts(timeouts) => self.handle_blocking_timeouts(&timeouts),
+            Message::Handover(handover) => self.accept_handover(from, handover),
+            Message::TipsRequest { view } => self.handle_tips_request(from, view),
+            Message::Heartbeat { view, certified_height } => {
+                self.handle_heartbeat(from, view, certified_height)
+            }
+            Message::CertificatesRequest => self.send_certificates(Recipients::Node(from)),
+            Message::Certificates(certificates) => self.accept_certificates(from, *certificates),
+            Message::HandshakeRequest { nonce } => self.handle_handshake_request(from, nonce),
+            Message::HandshakeReply(reply) => self.handle_handshake_reply(from, *reply),
+            Message::BlockRequest { height, block_hash } => {
+                self.handle_block_request(from, BlockId { height, hash: block_hash });
+            }
+            Message::Block(block) => self.handle_fetched_block(block),
+            Message::FinalBlocksRequest { from_height, max_blocks } => {
+                self.handle_final_blocks_request(from, from_height, max_blocks);
+            }
+            Message::FinalBlocks { blocks, proof } => self.handle_final_blocks(from, blocks, &proof),
+            Message::BlocksUnavailable { from_height, final_height } => {
+                self.replay.record_unavailable(from, from_height, final_height, self.clock.get_now_us());
+            }
+            Message::Evidence(evidence) => self.handle_evidence(*evidence),
+            Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
+            Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
+            Message::Tips { view, tips } if is_to_sequencer => self.record_report(from, view, tips),
+            Message::Dissent(dissent) if is_to_sequencer => self.handle_dissent(from, *dissent),
+            Message::Vote { .. } | Message::Timeout(_) | Message::Tips { .. } | Message::Dissent(_) => {}
+        }
     }
 
-    /// On a sequencer, returns the height of each verifier's last vote in this sequencer's terms.
-    pub fn get_last_vote_heights(&self) -> &[u64] {
-        unimplemented!()
+    fn advance(&mut self) {
+        self.advance_handshake();
+        if self.role == Role::Sequencer {
+            self.advance_investigation();
+            self.advance_term();
+            self.send_heartbeat();
+        }
+        self.finalize_blocks();
+        self.schedule_execution();
+        if self.role == Role::Verifier {
+            self.advance_verifier();
+        }
+        self.advance_fetcher();
+        self.advance_replay();
+        self.resend_when_stalled();
+        self.collect_garbage();
+    }
+
+    fn is_peer(&self, node: NodeIndex) -> bool {
+        node != self.node && self.genesis.get_nodes().contains(&node)
+    }
+
+    fn get_view_sequencer(&self) -> NodeIndex {
+        self.genesis.get_view_sequencer(self.rules.get_view())
+    }
+
+    fn sum_stake(&self, verifiers: impl IntoIterator<Item = NodeIndex>) -> u64 {
+        verifiers.into_iter().map(|verifier| self.genesis.get_stake(verifier)).sum()
+    }
+
+    fn emit_report(&mut self, report: Report) {
+        self.outbox.actions.push(Action::Report(report));
     }
 }

@@ -1,0 +1,148 @@
+//! Verifies and adopts certificates, which are the only way to enter a view or raise a lock.
+
+use std::collections::VecDeque;
+
+use attestlog_types::{Certificate, NodeIndex, Phase, Role};
+
+use super::Core;
+use crate::handover::get_view_block;
+use crate::{Certificates, HandoverCertificate, Message, Recipients};
+
+const MAX_CACHED_CERTIFICATES: usize = 32;
+
+#[derive(Debug, Default)]
+pub(super) struct CertificateStore {
+    pub highest: Certificates,
+    /// Recently verified certificates, so that none is verified twice.
+    verified: VecDeque<Certificate>,
+}
+
+impl CertificateStore {
+    fn remember_verified(&mut self, certificate: &Certificate) {
+        if self.verified.len() == MAX_CACHED_CERTIFICATES {
+            self.verified.pop_front();
+        }
+        self.verified.push_back(certificate.clone());
+    }
+}
+
+impl Core {
+    /// Returns the highest finality certificate seen, which may be above the final height.
+    pub fn get_highest_finality(&self) -> Option<&Certificate> {
+        self.certificates.highest.finality.as_ref()
+    }
+
+    pub(super) fn get_certified_height(&self) -> u64 {
+        self.get_highest_finality().map_or(0, |certificate| certificate.vote.height)
+    }
+
+    /// Returns the certificate that opened the current view, unless the lock already proves that.
+    pub(super) fn get_opening_handover(&self) -> Option<&HandoverCertificate> {
+        let is_needed = self.rules.get_lock().view < self.rules.get_view();
+        self.certificates.highest.handover.as_ref().filter(|_| is_needed)
+    }
+
+    pub(super) fn get_highest_certificates(&self) -> Certificates {
+        let Certificates { lock, finality, .. } = &self.certificates.highest;
+        Certificates {
+            handover: self.get_opening_handover().cloned(),
+            lock: lock.clone(),
+            finality: finality.clone(),
+        }
+    }
+
+    pub(super) fn send_certificates(&mut self, to: Recipients) {
+        self.outbox.send(to, Message::Certificates(Box::new(self.get_highest_certificates())));
+    }
+
+    /// Returns a verified certificate of the same vote. It can be an earlier one, so the caller must not
+    /// store or relay the argument.
+    pub(super) fn verify_certificate(&mut self, certificate: &Certificate) -> Option<Certificate> {
+        let store = &mut self.certificates;
+        let mut known = store.highest.lock.iter().chain(store.verified.iter().rev());
+        if let Some(known) = known.find(|known| known.vote == certificate.vote) {
+            return Some(known.clone());
+        }
+        certificate.verify(&self.genesis).ok()?;
+        store.remember_verified(certificate);
+        Some(certificate.clone())
+    }
+
+    pub(super) fn accept_certificates(&mut self, from: NodeIndex, certificates: Certificates) {
+        if let Some(handover) = certificates.handover {
+            self.accept_handover(from, handover);
+        }
+        for certificate in certificates.finality.iter().chain(&certificates.lock) {
+            self.accept_certificate(certificate);
+        }
+    }
+
+    /// Verifies `certificate` only if it would raise the lock or the certified height.
+    pub(super) fn accept_certificate(&mut self, certificate: &Certificate) {
+        self.detect_amnesia_in_certificate(certificate);
+        let vote = &certificate.vote;
+        let is_news = get_view_block(vote).get_rank() > self.rules.get_lock().get_rank()
+            || (vote.phase == Phase::Commit && vote.height > self.get_certified_height());
+        if is_news && let Some(verified) = self.verify_certificate(certificate) {
+            self.adopt_certificate(&verified);
+        }
+    }
+
+    /// Adopts a certificate that this node assembled from verified votes.
+    pub(super) fn adopt_own_certificate(&mut self, certificate: &Certificate) {
+        self.certificates.remember_verified(certificate);
+        self.adopt_certificate(certificate);
+    }
+
+    /// `certificate` is verified, or comes from the local disk.
+    pub(super) fn adopt_certificate(&mut self, certificate: &Certificate) {
+        let lock = get_view_block(&certificate.vote);
+        let phase = certificate.vote.phase;
+        if lock.get_rank() > self.rules.get_lock().get_rank() {
+            self.certificates.highest.lock = Some(certificate.clone());
+            self.change_rules(|rules| rules.observe_lock(lock));
+            self.record_lock_progress();
+            if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {
+                self.verifier.queue_commit(lock);
+            }
+        }
+        if phase == Phase::Commit {
+            self.tree.insert_certificate(certificate);
+            if lock.block.height > self.get_certified_height() {
+                self.certificates.highest.finality = Some(certificate.clone());
+                self.record_finality_progress(lock.view);
+            }
+        }
+    }
+
+    pub(super) fn accept_handover(&mut self, from: NodeIndex, mut handover: HandoverCertificate) {
+        self.detect_amnesia_in_handover(&handover);
+        let view = self.rules.get_view();
+        // Sequencers may gather different quorums with different bases. The view's own sequencer builds on
+        // the base of its certificate, so that one replaces any other.
+        let changes_base = handover.get_next_view() == view
+            && from == self.get_view_sequencer()
+            && self.rules.get_lock().view < view
+            && handover.get_base(&self.genesis).block != self.rules.get_base();
+        if !(handover.get_next_view() > view || changes_base) || !handover.has_valid_timeouts(&self.genesis) {
+            return;
+        }
+        if let Some(lock) = &handover.lock {
+            let Some(verified) = self.verify_certificate(lock) else { return };
+            handover.lock = Some(verified);
+        }
+        self.adopt_handover(handover);
+    }
+
+    /// `handover` is verified, or comes from the local disk.
+    pub(super) fn adopt_handover(&mut self, handover: HandoverCertificate) {
+        if let Some(lock) = &handover.lock {
+            self.adopt_certificate(lock);
+        }
+        if handover.get_next_view() >= self.rules.get_view() {
+            let (ended_view, base) = (handover.timeouts.view, handover.get_base(&self.genesis));
+            self.certificates.highest.handover = Some(handover);
+            self.change_rules(|rules| rules.observe_handover(ended_view, base));
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! Dissent: a verifier signs it, and each sequencer compares it with its own trace of the block.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use attestlog_types::{Block, Hash, NodeIndex, Role};
+
+use super::Core;
+use crate::block_tree::{BlockId, get_block_id, get_parent_id};
+use crate::{
+    Action, DifferingEntry, Dissent, DivergenceCause, DivergenceReport, ExecutionRequest, ExecutionRoots,
+    ExecutionTrace, Message, Recipients, Report, ResultSupport,
+};
+
+const MAX_QUARANTINED_ENVELOPES: usize = 1024;
+/// A trace runs on the plain path, so a faulty verifier must not be able to cause one for every block.
+const MINORITY_INVESTIGATION_INTERVAL_US: u64 = 1_000_000;
+/// Gathers the dissent of several verifiers into one report.
+const REPORT_DELAY_US: u64 = 100_000;
+
+#[derive(Debug)]
+enum TraceState {
+    AwaitingParent,
+    Requested,
+    /// `None` if the executor could not trace the block.
+    Finished(Option<ExecutionTrace>),
+}
+
+#[derive(Debug)]
+struct Investigation {
+    block: Arc<Block>,
+    is_built_locally: bool,
+    started_us: u64,
+    trace: TraceState,
+    reported_stake: u64,
+    report_us: u64,
+    quarantined_envelope: Option<Hash>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct DivergenceState {
+    /// On a verifier: its latest dissent, and the view in which it was last sent.
+    own_dissent: Option<(Box<Dissent>, u64)>,
+    /// The latest block that local execution did not reproduce.
+    last_mismatch: Option<BlockId>,
+    /// On a sequencer: the latest dissent of each verifier.
+    dissents: BTreeMap<NodeIndex, Dissent>,
+    investigation: Option<Investigation>,
+    /// Envelope hashes with their expiry times, oldest first.
+    quarantine: VecDeque<(Hash, u64)>,
+    pub has_tuned_path_fault: bool,
+}
+
+fn get_dissented_block(dissent: &Dissent) -> BlockId {
+    BlockId { height: dissent.height, hash: dissent.block_hash }
+}
+
+impl DivergenceState {
+    pub fn list_quarantined_envelopes(&mut self, now_us: u64) -> Vec<Hash> {
+        while self.quarantine.pop_front_if(|(_, expiry_us)| *expiry_us <= now_us).is_some() {}
+        self.quarantine.iter().map(|(envelope, _)| *envelope).collect()
+    }
+
+    pub fn record_trace(&mut self, id: BlockId, trace: Option<ExecutionTrace>) {
+        if let Some(investigation) =
+            self.investigation.as_mut().filter(|current| get_block_id(&current.block) == id)
+        {
+            investigation.trace = TraceState::Finished(trace);
+        }
+    }
+
+    fn iter_traces(&self, id: BlockId) -> impl Iterator<Item = (NodeIndex, &ExecutionTrace)> {
+        let dissents = self.dissents.iter().filter(move |(_, dissent)| get_dissented_block(dissent) == id);
+        dissents.map(|(verifier, dissent)| (*verifier, &dissent.trace))
+    }
+}
+
+impl Core {
+    pub(super) fn report_tuned_path_fault(
+        &mut self,
+        block: &Block,
+        tuned: &ExecutionTrace,
+        plain: &ExecutionTrace,
+    ) {
+        self.divergence.has_tuned_path_fault = true;
+        let results = [(self.node, tuned.roots)];
+        let report = self.create_report(
+            DivergenceCause::TunedPath,
+            block,
+            plain.find_first_difference(tuned),
+            results,
+        );
+        self.emit_report(Report::Divergence(report));
+    }
+
+    pub(super) fn handle_mismatch(&mut self, block: &Block, is_final: bool, trace: ExecutionTrace) {
+        let id = get_block_id(block);
+        let cause =
+            if is_final { DivergenceCause::FinalBlockMismatch } else { DivergenceCause::LocalMismatch };
+        self.emit_report(Report::Divergence(self.create_report(
+            cause,
+            block,
+            None,
+            [(self.node, trace.roots)],
+        )));
+        let is_repeated = self.divergence.last_mismatch.replace(id) == Some(id);
+        if self.role == Role::Verifier && !is_repeated {
+            let dissent = Box::new(Dissent::sign(&self.genesis, &self.key, id.height, id.hash, trace));
+            self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+            self.divergence.own_dissent = Some((dissent, self.rules.get_view()));
+        }
+    }
+
+    /// A sequencer that proposes the block again has missed the dissent.
+    pub(super) fn repeat_dissent_for_view(&mut self) {
+        let view = self.rules.get_view();
+        if let Some((dissent, sent_view)) = &mut self.divergence.own_dissent
+            && *sent_view < view
+            && self
+                .proposals
+                .find_proposal(view, dissent.height)
+                .is_some_and(|it| it.block_hash == dissent.block_hash)
+        {
+            *sent_view = view;
+            self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+        }
+    }
+
+    pub(super) fn resend_dissent(&mut self, sequencer: NodeIndex) {
+        if let Some((dissent, _)) = &self.divergence.own_dissent
+            && dissent.height > self.tree.get_final_height()
+        {
+            self.outbox.send(Recipients::Node(sequencer), Message::Dissent(dissent.clone()));
+        }
+    }
+
+    fn sum_dissenting_stake(&self, id: BlockId) -> u64 {
+        self.sum_stake(self.divergence.iter_traces(id).map(|(verifier, _)| verifier))
+    }
+
+    /// Returns the height and the known dissenting stake of a divergence that no final block has passed.
+    pub(super) fn find_open_divergence(&self) -> Option<(u64, u64)> {
+        let investigated = self.divergence.investigation.as_ref().map(|current| get_block_id(&current.block));
+        let mut ids = investigated.into_iter().chain(self.divergence.last_mismatch);
+        let id = ids.find(|id| id.height > self.tree.get_final_height())?;
+        Some((id.height, self.sum_dissenting_stake(id) + self.genesis.get_stake(self.node)))
+    }
+
+    pub(super) fn handle_dissent(&mut self, from: NodeIndex, dissent: Dissent) {
+        let id = get_dissented_block(&dissent);
+        let is_known =
+            self.divergence.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
+        if !is_known && dissent.verify(&self.genesis, from).is_err() {
+            return;
+        }
+        if !is_known {
+            self.divergence.dissents.insert(from, dissent);
+        }
+        let is_blocking = self.genesis.is_blocking(self.sum_dissenting_stake(id));
+        if let Some(node) = self.tree.get_node_mut(id) {
+            node.has_blocking_dissent |= is_blocking;
+        }
+        let now_us = self.clock.get_now_us();
+        let can_start = self.divergence.investigation.as_ref().is_none_or(|current| {
+            get_block_id(&current.block) != id
+                && (is_blocking || now_us >= current.started_us + MINORITY_INVESTIGATION_INTERVAL_US)
+        });
+        if can_start && let Some(block) = self.tree.find_block(id) {
+            self.divergence.investigation = Some(Investigation {
+                block: block.clone(),
+                is_built_locally: self.tree.get_node(id).is_some_and(|node| node.is_built_locally),
+                started_us: now_us,
+                trace: TraceState::AwaitingParent,
+                reported_stake: 0,
+                report_us: now_us + REPORT_DELAY_US,
+                quarantined_envelope: None,
+            });
+        }
+    }
+
+    pub(super) fn advance_investigation(&mut self) {
+        let Some(mut investigation) = self.divergence.investigation.take() else { return };
+        let (id, parent) = (get_block_id(&investigation.block), get_parent_id(&investigation.block));
+        match investigation.trace {
+            TraceState::AwaitingParent if self.is_applied(parent) || self.tree.is_final(parent) => {
+                if self.state_sync.is_none() {
+                    investigation.trace = TraceState::Requested;
+                    self.executor.push_trace(id);
+                    let request = ExecutionRequest::Trace { block: investigation.block.clone() };
+                    self.outbox.actions.push(Action::Execute(request));
+                }
+            }
+            TraceState::AwaitingParent | TraceState::Requested => {}
+            TraceState::Finished(_) => self.evaluate_dissent(&mut investigation),
+        }
+        self.divergence.investigation = Some(investigation);
+    }
+
+    /// Quarantines and reports when dissent becomes blocking, and reports further dissent after a delay.
+    fn evaluate_dissent(&mut self, investigation: &mut Investigation) {
+        let TraceState::Finished(own_trace) = &investigation.trace else { return };
+        let (block, id) = (&investigation.block, get_block_id(&investigation.block));
+        let stake = self.sum_dissenting_stake(id);
+        let is_blocking = self.genesis.is_blocking(stake);
+        let is_urgent = is_blocking && investigation.quarantined_envelope.is_none();
+        if stake <= investigation.reported_stake
+            || !(is_urgent || self.clock.poll_deadline(investigation.report_us))
+        {
+            return;
+        }
+        let differences =
+            own_trace.as_ref().map(|trace| self.list_first_differences(id, trace)).unwrap_or_default();
+        let blocking_index = self.find_blocking_difference(&differences);
+        if is_urgent && let Some(entry) = blocking_index.and_then(|index| DifferingEntry::new(block, index)) {
+            investigation.quarantined_envelope = Some(entry.envelope_hash);
+            self.quarantine_envelope(entry.envelope_hash);
+        }
+        let own_roots = own_trace.as_ref().map(|trace| trace.roots);
+        self.divergence.has_tuned_path_fault |= investigation.is_built_locally
+            && own_roots.is_some_and(|roots| roots != block.get_header().into());
+
+        let cause =
+            if is_blocking { DivergenceCause::BlockingDissent } else { DivergenceCause::MinorityDissent };
+        let first_index = blocking_index.or(differences.first().map(|(index, _)| *index));
+        let dissents = self.divergence.iter_traces(id).map(|(verifier, trace)| (verifier, trace.roots));
+        let results = dissents.chain(own_roots.map(|roots| (self.node, roots)));
+        let mut report = self.create_report(cause, block, first_index, results);
+        report.quarantined_envelope = investigation.quarantined_envelope;
+        self.emit_report(Report::Divergence(report));
+        investigation.reported_stake = stake;
+        investigation.report_us = self.clock.get_now_us() + REPORT_DELAY_US;
+    }
+
+    /// Returns, in ascending order, the index at which each dissenter first differs from `own_trace`.
+    fn list_first_differences(&self, id: BlockId, own_trace: &ExecutionTrace) -> Vec<(usize, NodeIndex)> {
+        let mut differences: Vec<_> = (self.divergence.iter_traces(id))
+            .filter_map(|(verifier, trace)| Some((own_trace.find_first_difference(trace)?, verifier)))
+            .collect();
+        differences.sort_unstable();
+        differences
+    }
+
+    /// Returns the first index by which a blocking set differs, so that faulty stake alone names none.
+    fn find_blocking_difference(&self, differences: &[(usize, NodeIndex)]) -> Option<usize> {
+        let mut stake = 0;
+        differences.iter().find_map(|(index, verifier)| {
+            stake += self.genesis.get_stake(*verifier);
+            self.genesis.is_blocking(stake).then_some(*index)
+        })
+    }
+
+    fn quarantine_envelope(&mut self, envelope_hash: Hash) {
+        let quarantine = &mut self.divergence.quarantine;
+        if quarantine.len() == MAX_QUARANTINED_ENVELOPES {
+            quarantine.pop_front();
+        }
+        quarantine.push_back((envelope_hash, self.clock.get_now_us() + self.config.quarantine_us));
+    }
+
+    /// Groups `node_results` by result. Signers of a certificate for `block` support the header's result.
+    fn create_report(
+        &self,
+        cause: DivergenceCause,
+        block: &Block,
+        first_index: Option<usize>,
+        node_results: impl IntoIterator<Item = (NodeIndex, ExecutionRoots)>,
+    ) -> Box<DivergenceReport> {
+        let (id, header_roots) = (get_block_id(block), ExecutionRoots::from(block.get_header()));
+        let signers = self.list_attesters(id).into_iter().map(|verifier| (verifier, header_roots));
+        let mut results = vec![ResultSupport { roots: header_roots, nodes: Vec::new(), stake: 0 }];
+        for (node, roots) in BTreeMap::from_iter(signers.chain(node_results)) {
+            let index = results.iter().position(|result| result.roots == roots).unwrap_or_else(|| {
+                results.push(ResultSupport { roots, nodes: Vec::new(), stake: 0 });
+                results.len() - 1
+            });
+            results[index].nodes.push(node);
+            results[index].stake += self.genesis.get_stake(node);
+        }
+        Box::new(DivergenceReport {
+            cause,
+            height: id.height,
+            block_hash: id.hash,
+            first_difference: first_index.and_then(|index| DifferingEntry::new(block, index)),
+            results,
+            total_stake: self.genesis.get_total_stake(),
+            quarantined_envelope: None,
+        })
+    }
+
+    /// Returns the verifiers known to have reproduced `id`: the signers of the highest lock if it covers
+    /// `id`, and on the view's sequencer those whose attestation has arrived.
+    fn list_attesters(&self, id: BlockId) -> Vec<NodeIndex> {
+        let is_locked = self.tree.is_final(id) || self.tree.is_descendant(self.rules.get_lock().block, id);
+        match &self.certificates.highest.lock {
+            Some(lock) if is_locked => lock.iter_signers().collect(),
+            _ => self.equivocation.list_recent_voters(id.hash),
+        }
+    }
+}

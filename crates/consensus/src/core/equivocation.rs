@@ -1,0 +1,67 @@
+//! Finds, verifies and spreads evidence of equivocation.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use attestlog_types::{Hash, NodeIndex, Role, Signature, Vote};
+
+use super::Core;
+use crate::{Evidence, Message, Recipients, Report};
+
+const MAX_VOTES_PER_VERIFIER: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct EquivocationDetector {
+    /// On a sequencer, the latest votes of each verifier, unverified.
+    recent_votes: BTreeMap<NodeIndex, VecDeque<(Vote, Signature)>>,
+    /// By offender, the highest view with evidence. This allows one report for each offender and view.
+    reported_views: BTreeMap<NodeIndex, u64>,
+}
+
+impl EquivocationDetector {
+    pub fn has_equivocated(&self, node: NodeIndex, view: u64) -> bool {
+        self.reported_views.get(&node) == Some(&view)
+    }
+
+    pub fn list_recent_voters(&self, block_hash: Hash) -> Vec<NodeIndex> {
+        let voters = self
+            .recent_votes
+            .iter()
+            .filter(|(_, votes)| votes.iter().any(|(vote, _)| vote.block_hash == block_hash));
+        voters.map(|(verifier, _)| *verifier).collect()
+    }
+}
+
+impl Core {
+    pub(super) fn detect_vote_equivocation(&mut self, verifier: NodeIndex, vote: Vote, signature: Signature) {
+        let votes = self.equivocation.recent_votes.entry(verifier).or_default();
+        match votes.iter().find(|(known, _)| Vote { block_hash: vote.block_hash, ..*known } == vote) {
+            Some((known, _)) if *known == vote => {}
+            Some(&rival) => {
+                self.handle_evidence(Evidence::Votes { verifier, votes: [rival, (vote, signature)] })
+            }
+            None => {
+                if votes.len() == MAX_VOTES_PER_VERIFIER {
+                    votes.pop_front();
+                }
+                votes.push_back((vote, signature));
+            }
+        }
+    }
+
+    pub(super) fn handle_evidence(&mut self, evidence: Evidence) {
+        let (offender, view) = (evidence.get_offender(&self.genesis), evidence.get_view());
+        let is_news = self.equivocation.reported_views.get(&offender).is_none_or(|reported| view > *reported);
+        if !is_news
+            || view > self.rules.get_view().saturating_add(1)
+            || evidence.verify(&self.genesis).is_err()
+        {
+            return;
+        }
+        self.equivocation.reported_views.insert(offender, view);
+        let evidence = Box::new(evidence);
+        // Only sequencers have a link to every node.
+        let to = if self.role == Role::Sequencer { Recipients::All } else { Recipients::Sequencers };
+        self.outbox.send(to, Message::Evidence(evidence.clone()));
+        self.emit_report(Report::Equivocation { offender, view, evidence });
+    }
+}

@@ -1,0 +1,162 @@
+//! Keeps the executor on the best known chain, and finalizes what is both executed and certified.
+
+use std::sync::Arc;
+
+use attestlog_types::record::Record;
+use attestlog_types::{Block, Certificate, Header, Role};
+
+use super::Core;
+use crate::block_tree::{BlockId, Verdict, get_block_id};
+use crate::executor_queue::Request;
+use crate::handover::get_view_block;
+use crate::rules::Rule;
+use crate::{Action, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposal, Report, StateSyncReason};
+
+/// Enough to keep the executor busy during replay, and few enough that a change of fork takes effect soon.
+const MAX_EXECUTION_REQUESTS: usize = 32;
+
+impl Core {
+    pub(super) fn schedule_execution(&mut self) {
+        if self.state_sync.is_some() || self.executor.is_building() {
+            return;
+        }
+        for id in self.plan_chain() {
+            let Some(node) = self.tree.get_node(id) else { return };
+            let is_certified = self.tree.is_certified(id);
+            let check_signatures = !is_certified && self.must_check_signatures(id);
+            if self.executor.find_link(id).is_some_and(|link| link.checks_signatures || !check_signatures) {
+                continue;
+            }
+            if node.verdict == Verdict::Failed || self.executor.get_request_count() >= MAX_EXECUTION_REQUESTS
+            {
+                return;
+            }
+            let request = ExecutionRequest::Execute { block: node.block.clone(), check_signatures };
+            self.executor.push_execute(id, is_certified, check_signatures);
+            self.outbox.actions.push(Action::Execute(request));
+        }
+    }
+
+    /// Other roles publish a block only under a certificate, whose signers checked its signatures.
+    fn must_check_signatures(&self, id: BlockId) -> bool {
+        self.role == Role::Verifier
+            || (self.get_carry_over_target().is_some() && id.height > self.rules.get_base().height)
+    }
+
+    /// Returns the blocks that the executor should hold: the certified ones, then the speculative ones.
+    fn plan_chain(&self) -> Vec<BlockId> {
+        let final_block = self.tree.get_final_block();
+        let max_length = self.executor.get_chain_length() + MAX_EXECUTION_REQUESTS;
+        let mut chain: Vec<_> = (final_block.height + 1..)
+            .take(max_length)
+            .map_while(|height| self.tree.get_certified_node(height))
+            .map(|node| get_block_id(&node.block))
+            .collect();
+        if chain.len() < max_length {
+            let certified_tip = chain.last().copied().unwrap_or(final_block);
+            let base = self.rules.get_base();
+            let proposed_tips = (self.iter_current_proposals().rev().map(Proposal::get_block))
+                .filter(|id| self.tree.is_descendant(*id, base) || !self.rules.is_enforced(Rule::A2));
+            let mut tips = self.get_carry_over_target().into_iter().chain(proposed_tips).chain([base]);
+            let path = tips.find_map(|tip| self.tree.get_path(certified_tip, tip));
+            chain.extend(path.into_iter().flatten().map(|node| get_block_id(&node.block)));
+        }
+        chain
+    }
+
+    pub(super) fn is_applied(&self, id: BlockId) -> bool {
+        self.state_sync.is_none() && (id == self.tree.get_final_block() || self.executor.is_applied(id))
+    }
+
+    pub(super) fn handle_execution_result(&mut self, result: ExecutionResult) {
+        match (self.executor.pop_request(), result) {
+            (Some(Request::Abandoned), _) => {}
+            (Some(Request::Execute { id, was_certified }), ExecutionResult::Executed(outcome)) => {
+                self.handle_outcome(id, was_certified, outcome);
+            }
+            (Some(Request::Build { view }), ExecutionResult::Built(block)) => {
+                self.handle_built_block(view, block)
+            }
+            (Some(Request::Trace { id }), ExecutionResult::Traced(trace)) => {
+                self.divergence.record_trace(id, trace)
+            }
+            (request, result) => panic!("the executor answered the request {request:?} with {result:?}"),
+        }
+    }
+
+    fn handle_outcome(&mut self, id: BlockId, was_certified: bool, outcome: ExecutionOutcome) {
+        self.view.activity_us = self.clock.get_now_us();
+        let has_matched =
+            matches!(outcome, ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. });
+        if !has_matched && !self.executor.remove_failed_block(id) {
+            return;
+        }
+        let is_certified = self.tree.is_certified(id);
+        let Some(node) = self.tree.get_node_mut(id) else { return };
+        node.verdict = match has_matched {
+            true => Verdict::Matched,
+            false if is_certified && !was_certified => Verdict::Unexecuted,
+            false => Verdict::Failed,
+        };
+        let block = node.block.clone();
+        match outcome {
+            ExecutionOutcome::Matched | ExecutionOutcome::ParentUnavailable => {}
+            ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace } => {
+                self.report_tuned_path_fault(&block, &tuned_trace, &plain_trace);
+            }
+            ExecutionOutcome::Mismatched(trace) => self.handle_mismatch(&block, was_certified, trace),
+            ExecutionOutcome::Invalid { reason } => {
+                self.emit_report(Report::InvalidBlock { height: id.height, block_hash: id.hash, reason });
+            }
+        }
+        if !has_matched && was_certified {
+            self.start_state_sync(StateSyncReason::Diverged, id.height);
+        }
+    }
+
+    pub(super) fn finalize_blocks(&mut self) {
+        let final_block = self.tree.get_final_block();
+        let max_height = final_block.height + self.executor.get_chain_length() as u64;
+        let finalizable = self.tree.iter_certificates(max_height).find_map(|certificate| {
+            let id = get_view_block(&certificate.vote).block;
+            let path = self.executor.is_applied(id).then(|| self.tree.get_path(final_block, id))??;
+            let blocks: Vec<Arc<Block>> = path.into_iter().map(|node| node.block.clone()).collect();
+            Some((id, blocks, certificate.clone()))
+        });
+        let Some((id, blocks, certificate)) = finalizable else { return };
+
+        // A quorum has synced the blocks, and the restart handshake finds them again, so no sync is needed.
+        let mut records = Vec::new();
+        self.tree.persist_chain(id, &mut records);
+        records.push(Record::Finality(certificate.clone()));
+        self.outbox.append_records(records);
+
+        self.tree.finalize_blocks(&blocks);
+        self.executor.remove_final_links(id.height);
+        self.last_finalized_us = self.clock.get_now_us();
+        self.outbox.actions.push(Action::Finalize { blocks, certificate });
+    }
+
+    pub(super) fn start_state_sync(&mut self, reason: StateSyncReason, min_height: u64) {
+        if self.state_sync.is_none() {
+            self.state_sync = Some(reason);
+            self.executor.abandon_requests();
+            self.divergence = Default::default();
+            self.outbox.actions.push(Action::StartStateSync { reason, min_height });
+        }
+    }
+
+    pub(super) fn handle_state_installed(&mut self, header: Header, certificate: Certificate) {
+        let final_height = self.tree.get_final_height();
+        let reason = self.state_sync.take().unwrap_or(StateSyncReason::Behind);
+        if header.height < final_height {
+            // Continuing from here would make reads go backwards.
+            return self.start_state_sync(reason, final_height);
+        }
+        self.executor.abandon_requests();
+        self.tree.install_checkpoint(header);
+        self.replay.reset_progress();
+        self.last_finalized_us = self.clock.get_now_us();
+        self.accept_certificate(&certificate);
+    }
+}

@@ -1,0 +1,124 @@
+//! Fetches single blocks by hash: the missing ancestors of a base, a proposal or a reported tip.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use attestlog_types::{Block, NodeIndex};
+
+use super::Core;
+use crate::block_tree::{BlockId, RETAINED_DEPTH, get_block_id, get_parent_id};
+use crate::{Message, Recipients};
+
+#[derive(Debug, Default)]
+pub(super) struct Fetcher {
+    fetches: BTreeMap<BlockId, Fetch>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fetch {
+    missed_us: u64,
+    next_request_us: u64,
+    request_count: usize,
+}
+
+impl Core {
+    pub(super) fn is_block_expected(&self, id: BlockId) -> bool {
+        self.fetcher.fetches.contains_key(&id) || self.tree.is_certified(id)
+    }
+
+    pub(super) fn advance_fetcher(&mut self) {
+        let missing_blocks = self.list_missing_blocks();
+        self.fetcher.fetches.retain(|id, _| missing_blocks.contains_key(id));
+        let now_us = self.clock.get_now_us();
+        // The whole cluster waits for a sequencer that is preparing its term.
+        let is_urgent = self.get_carry_over_target().is_some();
+        let (retry_us, peer_count) =
+            if is_urgent { (self.config.fetch_delay_us / 4, 2) } else { (self.config.fetch_delay_us / 2, 1) };
+        for (id, holders) in missing_blocks {
+            let new_fetch = Fetch { missed_us: now_us, next_request_us: now_us, request_count: 0 };
+            let mut fetch = self.fetcher.fetches.get(&id).copied().unwrap_or(new_fetch);
+            let delay_us = if is_urgent { 0 } else { self.get_fetch_delay_us(id) };
+            if self.clock.poll_deadline(fetch.missed_us + delay_us)
+                && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
+            {
+                let peers = self.list_fetch_peers(holders);
+                for peer in peers.iter().cycle().skip(fetch.request_count).take(peer_count.min(peers.len())) {
+                    let request = Message::BlockRequest { height: id.height, block_hash: id.hash };
+                    self.outbox.send(Recipients::Node(*peer), request);
+                }
+                fetch.request_count = (fetch.request_count + peer_count) % peers.len().max(1);
+            }
+            self.fetcher.fetches.insert(id, fetch);
+        }
+    }
+
+    /// Returns each missing block with the nodes that are known to hold it.
+    fn list_missing_blocks(&self) -> BTreeMap<BlockId, Vec<NodeIndex>> {
+        let mut missing_blocks = BTreeMap::<BlockId, Vec<NodeIndex>>::new();
+        let max_height = self.tree.get_final_height() + RETAINED_DEPTH;
+        let mut add_chain = |tip: BlockId, holders: &mut dyn Iterator<Item = NodeIndex>| {
+            if self.state_sync.is_none()
+                && tip.height <= max_height
+                && let Some(id) = self.tree.find_missing_ancestor(tip)
+            {
+                missing_blocks.entry(id).or_default().extend(holders);
+            }
+        };
+        let lock = self.certificates.highest.lock.iter();
+        add_chain(self.rules.get_base(), &mut lock.flat_map(|lock| lock.iter_signers()));
+        if let Some(proposal) = self.iter_current_proposals().next_back() {
+            add_chain(proposal.get_block(), &mut std::iter::once(self.get_view_sequencer()));
+        }
+        for (tip, reporters) in self.iter_carry_over_tips() {
+            add_chain(tip, &mut reporters.iter().copied());
+        }
+        missing_blocks
+    }
+
+    /// A block is usually missing only because it is still in transit, and a request would double that load.
+    pub(super) fn get_transit_delay_us(&self, height: u64) -> u64 {
+        self.config.fetch_delay_us / if self.tree.has_block_above(height) { 4 } else { 1 }
+    }
+
+    fn get_fetch_delay_us(&self, id: BlockId) -> u64 {
+        // Replay fetches certified blocks, unless no peer has seen the certificate.
+        let replay_us = if id.height <= self.get_certified_height() { self.config.fetch_delay_us } else { 0 };
+        self.get_transit_delay_us(id.height) + replay_us
+    }
+
+    /// Orders the peers to ask: connected holders, other connected verifiers, then the remaining holders.
+    fn list_fetch_peers(&self, mut holders: Vec<NodeIndex>) -> Vec<NodeIndex> {
+        let offset = usize::from(self.node) % holders.len().max(1);
+        holders.rotate_left(offset);
+        let others = self
+            .genesis
+            .get_verifiers()
+            .filter(|peer| self.peers.is_connected(*peer) && !holders.contains(peer));
+        let mut peers: Vec<_> =
+            holders.iter().copied().chain(others).filter(|peer| *peer != self.node).collect();
+        peers.sort_by_key(|peer| !self.peers.is_connected(*peer));
+        peers
+    }
+
+    pub(super) fn handle_block_request(&mut self, from: NodeIndex, id: BlockId) {
+        if let Some(block) = self.tree.find_block(id) {
+            self.outbox.send(Recipients::Node(from), Message::Block(block.clone()));
+        } else if id.height <= self.tree.get_final_height() {
+            // The finality certificate makes the peer switch to replay.
+            self.send_certificates(Recipients::Node(from));
+        }
+    }
+
+    pub(super) fn handle_fetched_block(&mut self, block: Arc<Block>) {
+        let id = get_block_id(&block);
+        if !self.is_block_expected(id) {
+            return;
+        }
+        // The parent was sent before this block, so it is not in transit either.
+        if let Some(fetch) = self.fetcher.fetches.remove(&id) {
+            let parent_fetch = Fetch { next_request_us: 0, request_count: 0, ..fetch };
+            self.fetcher.fetches.entry(get_parent_id(&block)).or_insert(parent_fetch);
+        }
+        self.tree.insert_block(block);
+    }
+}

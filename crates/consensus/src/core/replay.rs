@@ -1,0 +1,293 @@
+//! Catches up by fetching ranges of final blocks from many peers at once. Only certificates are believed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use attestlog_types::{Block, FinalityProof, NodeIndex};
+
+use super::Core;
+use crate::block_tree::{REPLAY_WINDOW_BLOCKS, Verdict, get_block_id, get_parent_id};
+use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients, StateSyncReason};
+
+/// A gap longer than this is not explained by blocks in transit.
+const MAX_TRANSIT_BLOCKS: u64 = 16;
+/// Finding the gaps takes time in proportion to the buffered blocks, so it does not follow every input.
+const SCAN_INTERVAL_US: u64 = 5_000;
+/// How long a peer gets no request after it lacked a range, and after it timed out or lied.
+const LACKING_PEER_DELAY_US: u64 = 50_000;
+const FAULTY_PEER_DELAY_US: u64 = 5_000_000;
+
+#[derive(Debug)]
+struct RangeRequest {
+    heights: Range<u64>,
+    deadline_us: u64,
+}
+
+/// The lowest missing height, which execution waits for.
+#[derive(Debug)]
+struct FirstGap {
+    height: u64,
+    since_us: u64,
+    failed_peers: BTreeSet<NodeIndex>,
+    /// A peer claimed to be past `height` without holding it.
+    is_pruned: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Replay {
+    /// At most one request for each peer.
+    requests: BTreeMap<NodeIndex, RangeRequest>,
+    retry_times_us: BTreeMap<NodeIndex, u64>,
+    first_gap: Option<FirstGap>,
+    last_peer: NodeIndex,
+    /// The range length that fills one reply, judged from the last reply.
+    range_length: u64,
+    scan_us: u64,
+}
+
+impl Replay {
+    pub fn new(node: NodeIndex) -> Self {
+        Self {
+            requests: BTreeMap::new(),
+            retry_times_us: BTreeMap::new(),
+            first_gap: None,
+            last_peer: node,
+            range_length: 32,
+            scan_us: 0,
+        }
+    }
+
+    pub fn reset_progress(&mut self) {
+        self.requests.clear();
+        self.first_gap = None;
+    }
+
+    pub fn cancel_request(&mut self, peer: NodeIndex) {
+        self.fail_request(peer, 0);
+    }
+
+    pub fn record_unavailable(&mut self, peer: NodeIndex, from_height: u64, final_height: u64, now_us: u64) {
+        if self.requests.get(&peer).is_some_and(|request| request.heights.start == from_height) {
+            self.fail_request(peer, now_us + LACKING_PEER_DELAY_US);
+            if let Some(gap) = self.first_gap.as_mut().filter(|gap| gap.height == from_height) {
+                gap.is_pruned |= final_height >= from_height;
+            }
+        }
+    }
+
+    fn fail_request(&mut self, peer: NodeIndex, retry_us: u64) {
+        let Some(request) = self.requests.remove(&peer) else { return };
+        self.retry_times_us.insert(peer, retry_us);
+        self.scan_us = 0;
+        if let Some(gap) = self.first_gap.as_mut().filter(|gap| request.heights.contains(&gap.height)) {
+            gap.failed_peers.insert(peer);
+        }
+    }
+
+    fn expire_requests(&mut self, now_us: u64) {
+        let expired = self.requests.iter().filter(|(_, request)| request.deadline_us <= now_us);
+        for peer in expired.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.fail_request(peer, now_us + FAULTY_PEER_DELAY_US);
+        }
+    }
+
+    /// Returns the first part of `heights` that no request covers.
+    fn find_unrequested(&self, mut heights: Range<u64>) -> Option<Range<u64>> {
+        let requested = || self.requests.values().map(|request| &request.heights);
+        while let Some(covering) = requested().find(|range| range.contains(&heights.start)) {
+            heights.start = covering.end;
+        }
+        let next_start = requested().map(|range| range.start).filter(|start| *start > heights.start).min();
+        let end = heights.end.min(next_start.unwrap_or(u64::MAX)).min(heights.start + self.range_length);
+        (heights.start < end).then_some(heights.start..end)
+    }
+}
+
+impl Core {
+    pub(super) fn advance_replay(&mut self) {
+        if self.state_sync.is_some() || self.get_certified_height() <= self.tree.get_final_height() {
+            return self.replay.reset_progress();
+        }
+        // On the good path the only certified blocks above the final one are those being executed.
+        let next_height = self.tree.get_final_height() + 1;
+        let is_executing_only = self.get_certified_height() < next_height + MAX_TRANSIT_BLOCKS
+            && (next_height..=self.get_certified_height())
+                .all(|height| self.tree.get_certified_node(height).is_some());
+        if is_executing_only || !self.clock.poll_periodic(&mut self.replay.scan_us, SCAN_INTERVAL_US) {
+            return;
+        }
+        if self.is_state_sync_cheaper() {
+            return self.start_state_sync(StateSyncReason::Behind, next_height);
+        }
+        self.replay.expire_requests(self.clock.get_now_us());
+        let gaps = self.list_gaps();
+        if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
+            self.request_gaps(gaps);
+        }
+    }
+
+    fn is_state_sync_cheaper(&self) -> bool {
+        let (Some(threshold), Some(node)) =
+            (self.config.state_sync_threshold, self.tree.iter_certified_nodes().next_back())
+        else {
+            return false;
+        };
+        let (certified_header, final_header) = (node.block.get_header(), self.tree.get_final_header());
+        let entry_count = certified_header.get_end_position().saturating_sub(final_header.get_end_position());
+        threshold.is_exceeded(
+            certified_header.height - final_header.height,
+            entry_count,
+            self.genesis.account_count,
+        )
+    }
+
+    /// Returns the missing certified heights, up to where the buffer of unexecuted blocks is full.
+    fn list_gaps(&self) -> Vec<Range<u64>> {
+        let mut next_height = self.tree.get_final_height() + 1;
+        let end_height = (self.get_certified_height() + 1).min(next_height + REPLAY_WINDOW_BLOCKS);
+        let (mut gaps, mut entry_count) = (Vec::new(), 0);
+        for node in self.tree.iter_certified_nodes().take_while(|node| node.block.get_height() < end_height) {
+            let header = node.block.get_header();
+            gaps.extend((next_height < header.height).then_some(next_height..header.height));
+            next_height = header.height + 1;
+            if node.verdict != Verdict::Matched {
+                entry_count += u64::from(header.entry_count);
+            }
+            if entry_count > self.config.max_replay_buffer_entries {
+                return gaps;
+            }
+        }
+        gaps.extend((next_height < end_height).then_some(next_height..end_height));
+        gaps
+    }
+
+    /// Returns whether the gap at `height` has lasted too long for the block to be in transit.
+    fn poll_first_gap(&mut self, height: u64) -> bool {
+        let is_urgent = !self.is_ready()
+            || self.get_carry_over_target().is_some()
+            || self.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
+        let delay_us = if is_urgent { 0 } else { self.get_transit_delay_us(height) };
+        self.replay.first_gap.take_if(|gap| gap.height != height);
+        let since_us = self.clock.get_now_us();
+        let new_gap = FirstGap { height, since_us, failed_peers: BTreeSet::new(), is_pruned: false };
+        self.clock.poll_deadline(self.replay.first_gap.get_or_insert(new_gap).since_us + delay_us)
+    }
+
+    fn request_gaps(&mut self, gaps: Vec<Range<u64>>) {
+        let first_height = gaps[0].start;
+        for gap in gaps {
+            while let Some(heights) = self.replay.find_unrequested(gap.clone()) {
+                let peer = if heights.start == first_height {
+                    self.choose_peer_for_first_gap()
+                } else {
+                    let has_room = self.replay.requests.len() < self.config.max_replay_requests;
+                    self.iter_idle_peers().find(|peer| has_room && self.is_preferred_peer(*peer))
+                };
+                let Some(peer) = peer else { return };
+                self.request_range(peer, heights);
+            }
+        }
+    }
+
+    /// Iterates round-robin over the verifiers and sequencers that have no request.
+    fn iter_idle_peers(&self) -> impl Iterator<Item = NodeIndex> {
+        let peer_count = self.genesis.get_sequencers().end;
+        let peers = (1..=peer_count).map(move |offset| (self.replay.last_peer + offset) % peer_count);
+        peers.filter(|peer| *peer != self.node && !self.replay.requests.contains_key(peer))
+    }
+
+    /// Spares the view's sequencer, whose bandwidth the live blocks need.
+    fn is_preferred_peer(&self, peer: NodeIndex) -> bool {
+        self.peers.is_connected(peer)
+            && peer != self.get_view_sequencer()
+            && self.replay.retry_times_us.get(&peer).is_none_or(|time| *time <= self.clock.get_now_us())
+    }
+
+    /// Tries every connected peer in turn. If all fail, starts a state sync or begins again.
+    fn choose_peer_for_first_gap(&mut self) -> Option<NodeIndex> {
+        let gap = self.replay.first_gap.as_ref()?;
+        let untried_peers = || self.iter_idle_peers().filter(|peer| !gap.failed_peers.contains(peer));
+        let peer = (untried_peers().find(|peer| self.is_preferred_peer(*peer)))
+            .or_else(|| untried_peers().find(|peer| self.peers.is_connected(*peer)));
+        if peer.is_some() || !self.replay.requests.is_empty() {
+            return peer;
+        }
+        if gap.is_pruned {
+            self.start_state_sync(StateSyncReason::Behind, gap.height);
+            return None;
+        }
+        // Links between verifiers are dialled on demand, so an unconnected peer may be reachable.
+        let unconnected_peer = untried_peers().next();
+        self.replay.first_gap.as_mut()?.failed_peers.clear();
+        self.replay.scan_us = self.clock.get_now_us() + LACKING_PEER_DELAY_US;
+        unconnected_peer
+    }
+
+    fn request_range(&mut self, peer: NodeIndex, heights: Range<u64>) {
+        let is_near_tip = self.get_certified_height() < heights.start + MAX_TRANSIT_BLOCKS;
+        let timeout_us = if is_near_tip { self.config.fetch_delay_us } else { self.config.replay_timeout_us };
+        let request = Message::FinalBlocksRequest {
+            from_height: heights.start,
+            max_blocks: (heights.end - heights.start) as u32,
+        };
+        self.outbox.send(Recipients::Node(peer), request);
+        self.replay.last_peer = peer;
+        self.replay
+            .requests
+            .insert(peer, RangeRequest { heights, deadline_us: self.clock.get_now_us() + timeout_us });
+    }
+
+    pub(super) fn handle_final_blocks_request(&mut self, to: NodeIndex, from_height: u64, max_blocks: u32) {
+        let final_height = self.tree.get_final_height();
+        if (1..=final_height).contains(&from_height) {
+            let max_blocks = max_blocks.clamp(1, MAX_FINAL_BLOCKS);
+            self.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
+        } else {
+            self.outbox.send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
+        }
+    }
+
+    /// A reply that arrives after its deadline is still used, so that a slow link makes progress.
+    pub(super) fn handle_final_blocks(
+        &mut self,
+        from: NodeIndex,
+        blocks: Vec<Arc<Block>>,
+        proof: &FinalityProof,
+    ) {
+        let (Some(first_block), Some(last_block)) = (blocks.first(), blocks.last()) else { return };
+        let (first_height, last_id) = (first_block.get_height(), get_block_id(last_block));
+        let final_height = self.tree.get_final_height();
+        let is_useful = self.state_sync.is_none()
+            && last_id.height > final_height
+            && first_height <= final_height + REPLAY_WINDOW_BLOCKS;
+        if is_useful && !self.verify_final_blocks(&blocks, proof) {
+            return self.replay.fail_request(from, self.clock.get_now_us() + FAULTY_PEER_DELAY_US);
+        }
+        if self.replay.requests.get(&from).is_some_and(|request| request.heights.start == first_height) {
+            self.replay.requests.remove(&from);
+            self.replay.scan_us = 0;
+        }
+        if is_useful {
+            let byte_count: usize = blocks.iter().map(|block| block.as_bytes().len()).sum();
+            let range_length = MAX_FINAL_BLOCKS_BYTES * blocks.len() / byte_count;
+            self.replay.range_length = (range_length as u64).clamp(1, MAX_FINAL_BLOCKS.into());
+            self.tree.mark_certified(last_id);
+            for block in blocks.into_iter().rev() {
+                self.tree.insert_block(block);
+            }
+        }
+    }
+
+    /// Checks that `proof` covers `blocks`, and adopts its certificate.
+    fn verify_final_blocks(&mut self, blocks: &[Arc<Block>], proof: &FinalityProof) -> bool {
+        // Executed blocks stay in memory until the certified descendant arrives, so it must be in the window.
+        let is_linked = (proof.descendants.len() as u64) < REPLAY_WINDOW_BLOCKS / 2
+            && blocks.last().is_some_and(|block| *block.get_header() == proof.header)
+            && blocks.windows(2).all(|pair| get_parent_id(&pair[1]) == get_block_id(&pair[0]))
+            && proof.check_links(&self.genesis).is_ok();
+        let Some(certificate) = proof.certificate.as_ref().filter(|_| is_linked) else { return false };
+        self.detect_amnesia_in_certificate(certificate);
+        self.verify_certificate(certificate).inspect(|verified| self.adopt_certificate(verified)).is_some()
+    }
+}

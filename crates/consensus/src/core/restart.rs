@@ -1,0 +1,163 @@
+//! Recovery from disk, the restart handshake and amnesia.
+
+use std::collections::BTreeSet;
+
+use attestlog_types::record::{DiskCondition, RecoveredState};
+use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role};
+
+use super::Core;
+use crate::handover::get_view_block;
+use crate::rules::{OwnSignature, SigningRules};
+use crate::safety_store::{SafetyWriter, StoredSafety};
+use crate::{HandoverCertificate, HandshakeReply, Message, Recipients, Report};
+
+const NONCE_DOMAIN: Domain = Domain::new("attestlog/1/next-nonce");
+
+#[derive(Debug)]
+pub(super) struct Handshake {
+    nonce: [u8; 32],
+    replied_verifiers: BTreeSet<NodeIndex>,
+    request_us: u64,
+    /// The height of the lock adopted by the completed handshake. Reads are served from this height on.
+    ready_height: Option<u64>,
+}
+
+impl Handshake {
+    pub fn new(nonce: [u8; 32]) -> Self {
+        Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0, ready_height: None }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.ready_height.is_some()
+    }
+}
+
+impl Core {
+    pub(super) fn restore_state(&mut self, recovered: RecoveredState) {
+        let decoded = StoredSafety::decode(&recovered.safety);
+        let amnesia_reason = match (recovered.disk, &decoded) {
+            (DiskCondition::Empty, _) => Some("the data directory is empty".to_owned()),
+            (DiskCondition::Damaged, _) => Some("synced data is missing or corrupt".to_owned()),
+            (DiskCondition::Restored, _) => Some("the data directory was restored from a backup".to_owned()),
+            (DiskCondition::Intact, Err(error)) => Some(format!("the vote record does not decode: {error}")),
+            (DiskCondition::Intact, Ok(_)) => None,
+        };
+        let stored = decoded.unwrap_or_default();
+        self.verifier.writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
+        self.verifier.tips = stored.votes.tips;
+        self.rules = SigningRules::new(self.genesis.get_header().compute_hash(), stored.votes.record);
+        #[cfg(feature = "fault-injection")]
+        self.rules.disable_rule(self.config.faults.disabled_rule);
+
+        for block in recovered.unfinalized_blocks {
+            if let Some(node) = self.tree.insert_block(block) {
+                node.is_persisted = true;
+            }
+        }
+        for certificate in recovered.final_certificate.iter().chain(&stored.lock) {
+            self.adopt_certificate(certificate);
+        }
+        if let Some(handover) = stored.handover {
+            self.adopt_handover(handover);
+        }
+        match (self.role, amnesia_reason) {
+            (Role::Verifier, Some(reason)) => self.declare_amnesia(reason),
+            (Role::Sequencer, _) => self.replace_term(),
+            _ => {}
+        }
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.state_sync.is_none()
+            && self.handshake.ready_height.is_some_and(|height| self.tree.get_final_height() >= height)
+    }
+
+    fn can_answer_handshake(&self) -> bool {
+        self.role == Role::Verifier && !self.rules.get_record().is_amnesiac
+    }
+
+    pub(super) fn get_handshake_stake(&self) -> u64 {
+        let own_reply = self.can_answer_handshake().then_some(self.node);
+        self.sum_stake(self.handshake.replied_verifiers.iter().copied().chain(own_reply))
+    }
+
+    pub(super) fn advance_handshake(&mut self) {
+        if self.handshake.is_complete() {
+            return;
+        }
+        if self.genesis.is_quorum(self.get_handshake_stake()) {
+            self.rules.complete_handshake();
+            self.handshake.ready_height = Some(self.rules.get_lock().block.height);
+            self.view.failed_view_count = 0;
+        } else if self.clock.poll_periodic(&mut self.handshake.request_us, self.config.resend_interval_us) {
+            self.genesis.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
+        }
+    }
+
+    pub(super) fn request_handshake(&mut self, peer: NodeIndex) {
+        let is_awaited = !self.handshake.is_complete()
+            && peer != self.node
+            && self.genesis.is_verifier(peer)
+            && !self.handshake.replied_verifiers.contains(&peer);
+        if is_awaited {
+            self.outbox
+                .send(Recipients::Node(peer), Message::HandshakeRequest { nonce: self.handshake.nonce });
+        }
+    }
+
+    pub(super) fn handle_handshake_request(&mut self, from: NodeIndex, nonce: [u8; 32]) {
+        if self.can_answer_handshake() {
+            let reply =
+                HandshakeReply::sign(&self.genesis, &self.key, nonce, self.get_highest_certificates());
+            self.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
+        }
+    }
+
+    pub(super) fn handle_handshake_reply(&mut self, from: NodeIndex, reply: HandshakeReply) {
+        let is_counted = !self.handshake.is_complete()
+            && reply.nonce == self.handshake.nonce
+            && self.genesis.is_verifier(from)
+            && reply.verify(&self.genesis, from).is_ok();
+        if is_counted {
+            self.handshake.replied_verifiers.insert(from);
+        }
+        // A late reply can still expose an old disk.
+        self.accept_certificates(from, reply.certificates);
+    }
+
+    pub(super) fn detect_amnesia_in_certificate(&mut self, certificate: &Certificate) {
+        let rank = get_view_block(&certificate.vote).get_rank();
+        let signature = match certificate.vote.phase {
+            Phase::Attest => OwnSignature::Attest(rank),
+            Phase::Commit => OwnSignature::Commit(rank),
+        };
+        if self.rules.is_unrecorded(signature)
+            && certificate.iter_signers().any(|signer| signer == self.node)
+            && certificate.verify(&self.genesis).is_ok()
+        {
+            self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
+        }
+    }
+
+    pub(super) fn detect_amnesia_in_handover(&mut self, handover: &HandoverCertificate) {
+        let timeouts = &handover.timeouts;
+        let signature = OwnSignature::Timeout { view: timeouts.view };
+        if self.rules.is_unrecorded(signature)
+            && timeouts.signatures.iter().any(|signature| signature.verifier == self.node)
+            && timeouts.verify(&self.genesis).is_ok()
+        {
+            self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
+        }
+        if let Some(lock) = &handover.lock {
+            self.detect_amnesia_in_certificate(lock);
+        }
+    }
+
+    fn declare_amnesia(&mut self, reason: String) {
+        self.rules.declare_amnesia();
+        self.outbox.discard_held_messages();
+        self.verifier.reset_view();
+        self.handshake = Handshake::new(NONCE_DOMAIN.hash_bytes(&self.handshake.nonce).0);
+        self.emit_report(Report::Amnesia { reason });
+    }
+}

@@ -1,0 +1,70 @@
+//! What the driver shows to clients and operators.
+
+use attestlog_types::Role;
+
+use super::Core;
+use super::term::Stage;
+use crate::block_tree::RETAINED_DEPTH;
+use crate::{CoreStatus, StallReason};
+
+impl Core {
+    /// Returns the status as of the last input.
+    pub fn get_status(&self) -> CoreStatus {
+        let (final_height, certified_height) = (self.tree.get_final_height(), self.get_certified_height());
+        let (ready, amnesiac) = (self.is_ready(), self.rules.get_record().is_amnesiac);
+        let is_caught_up = ready && certified_height <= final_height + RETAINED_DEPTH;
+        CoreStatus {
+            view: self.rules.get_view(),
+            sequencer: self.get_view_sequencer(),
+            ready,
+            voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
+            accepting: self.role == Role::Sequencer && self.is_accepting(),
+            leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
+            amnesiac,
+            final_height,
+            certified_height,
+            stall_reason: self.find_stall_reason(),
+        }
+    }
+
+    /// Whether the first view that can still cut blocks belongs to this node.
+    fn is_accepting(&self) -> bool {
+        let is_open = |view: &u64| {
+            self.is_sequencer_live(self.genesis.get_view_sequencer(*view))
+                && !self.is_ending_on_schedule(*view)
+                && !self.has_sequencer_ended(*view)
+        };
+        let mut views = (self.rules.get_view()..).take(self.genesis.get_sequencers().len() + 1);
+        views.find(is_open).is_some_and(|view| {
+            self.genesis.get_view_sequencer(view) == self.node
+                && self.can_lead(view)
+                && (view == self.rules.get_view() || !self.is_far_behind())
+        })
+    }
+
+    fn find_stall_reason(&self) -> Option<StallReason> {
+        let total_stake = self.genesis.get_total_stake();
+        if !self.handshake.is_complete() {
+            return Some(StallReason::AwaitingHandshake {
+                replied_stake: self.get_handshake_stake(),
+                total_stake,
+            });
+        }
+        if let Some(reason) = self.state_sync {
+            return Some(StallReason::StateSync(reason));
+        }
+        if self.clock.get_now_us() < self.last_finalized_us + 2 * self.config.progress_timeout_us {
+            return None;
+        }
+        let certified_height = self.get_certified_height();
+        Some(if certified_height > self.tree.get_final_height() {
+            StallReason::AwaitingBlocks { certified_height }
+        } else if let Some((height, dissenting_stake)) = self.find_open_divergence() {
+            StallReason::Divergence { height, dissenting_stake, total_stake }
+        } else if self.has_live_sequencer() {
+            StallReason::NoQuorum { view: self.rules.get_view() }
+        } else {
+            StallReason::NoSequencer
+        })
+    }
+}

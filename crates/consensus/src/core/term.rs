@@ -1,0 +1,321 @@
+//! A sequencer's term: it carries over what was signed, cuts blocks, and hands over.
+
+use std::sync::Arc;
+
+use attestlog_types::{Block, Certificate, Phase, Vote};
+
+use super::Core;
+use super::carry_over::CarryOver;
+use crate::block_tree::{BlockId, RETAINED_DEPTH, Verdict, get_block_id};
+use crate::cutting::{self, OperationLimit, Pipeline};
+use crate::handover::get_lock_rank;
+use crate::{Action, CoreConfig, ExecutionRequest, Message, Proposal, Recipients};
+
+/// A sequencer declines its term if more certified entries than this await execution.
+const MAX_BACKLOG_ENTRIES: usize = 1 << 18;
+
+#[derive(Debug)]
+pub(super) enum Stage {
+    /// Choosing and executing the chain to propose first.
+    Preparing(CarryOver),
+    Cutting,
+    /// Waiting for the lock of the last block.
+    Ending,
+    /// Ended or declined.
+    Ended,
+}
+
+#[derive(Debug)]
+pub(super) struct Term {
+    pub stage: Stage,
+    follows_scheduled_handover: bool,
+    /// The parent of the next block.
+    tip: BlockId,
+    /// The blocks up to this height need no more attestations.
+    locked_height: u64,
+    tip_cut_us: u64,
+    has_built_block: bool,
+    /// The latest lock certificate, until `advance_term` knows whether it is the last of the term.
+    unsent_lock: Option<Certificate>,
+}
+
+#[derive(Debug)]
+pub(super) struct SequencerState {
+    /// Present while the current view belongs to this node.
+    pub term: Option<Term>,
+    pub pending_operations: usize,
+    pub is_shutting_down: bool,
+    pub operation_limit: OperationLimit,
+}
+
+impl SequencerState {
+    pub fn new(config: &CoreConfig) -> Self {
+        Self {
+            term: None,
+            pending_operations: 0,
+            is_shutting_down: false,
+            operation_limit: OperationLimit::new(config),
+        }
+    }
+
+    pub fn get_stage(&self) -> Option<&Stage> {
+        self.term.as_ref().map(|term| &term.stage)
+    }
+
+    pub fn record_lock(&mut self, lock: Certificate) {
+        if let Some(term) = &mut self.term {
+            term.locked_height = lock.vote.height;
+            term.unsent_lock = Some(lock);
+        }
+    }
+}
+
+impl Core {
+    /// Discards the previous view's term, and starts one if the current view belongs to this node.
+    pub(super) fn replace_term(&mut self) {
+        let previous_term = self.sequencer.term.take();
+        if previous_term.is_some_and(|term| term.has_built_block) && self.view.failed_view_count > 0 {
+            self.sequencer.operation_limit.record_failed_term();
+        }
+        let view = self.rules.get_view();
+        self.votes.reset_view(view.saturating_sub(self.genesis.get_sequencers().len() as u64));
+        if self.get_view_sequencer() != self.node {
+            return;
+        }
+        self.announce_base();
+        let base = self.rules.get_base();
+        let follows_scheduled_handover = self.is_ending_on_schedule(view - 1);
+        self.sequencer.term = Some(Term {
+            stage: Stage::Preparing(CarryOver::new(base, follows_scheduled_handover)),
+            follows_scheduled_handover,
+            tip: base,
+            locked_height: base.height,
+            tip_cut_us: 0,
+            has_built_block: false,
+            unsent_lock: None,
+        });
+        if !follows_scheduled_handover && self.can_lead(view) {
+            self.request_missing_reports();
+        }
+    }
+
+    /// Raises the base of the view's handover certificate to this node's lock, and broadcasts it.
+    fn announce_base(&mut self) {
+        let Some(mut handover) = self.get_opening_handover().cloned() else { return };
+        if get_lock_rank(handover.lock.as_ref()) < self.rules.get_lock().get_rank() {
+            handover.lock = self.certificates.highest.lock.clone();
+            self.adopt_handover(handover.clone());
+        }
+        self.outbox.send(Recipients::All, Message::Handover(handover));
+    }
+
+    /// Sequencers do not sync proposals. One that restarted may have proposed in any view up to `W + 1`,
+    /// and would equivocate there.
+    pub(super) fn can_lead(&self, view: u64) -> bool {
+        self.rules.get_fence().is_some_and(|fence| view > fence.saturating_add(1))
+            && !self.sequencer.is_shutting_down
+            && self.state_sync.is_none()
+    }
+
+    pub(super) fn is_far_behind(&self) -> bool {
+        let backlog = self.tree.iter_certified_nodes().filter(|node| node.verdict != Verdict::Matched);
+        self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
+            || backlog.map(|node| node.block.get_results().len()).sum::<usize>() > MAX_BACKLOG_ENTRIES
+    }
+
+    pub(super) fn advance_term(&mut self) {
+        // The steps need the term and the rest of the core at once. None of them changes the view.
+        let Some(mut term) = self.sequencer.term.take() else { return };
+        if !matches!(term.stage, Stage::Ended) && self.must_abandon_term(&term) {
+            self.end_term(&mut term);
+        }
+        if let Stage::Preparing(carry_over) = &mut term.stage
+            && let Some(tip) = self.advance_carry_over(carry_over)
+        {
+            self.propose_inherited_chain(&mut term, tip);
+        }
+        if matches!(term.stage, Stage::Cutting) && self.is_term_over() {
+            term.stage = Stage::Ending;
+            let view = self.rules.get_view();
+            self.handle_term_ending(self.node, view);
+            self.outbox.send(Recipients::Sequencers, Message::TermEnding { view });
+        }
+        if matches!(term.stage, Stage::Ending)
+            && self.count_unlocked_blocks(&term) == 0
+            && !self.executor.is_building()
+        {
+            self.end_term(&mut term);
+        }
+        if let Some(lock) = term.unsent_lock.take() {
+            self.outbox.send(Recipients::Verifiers, Message::Certificate(lock));
+        }
+        if matches!(term.stage, Stage::Cutting) {
+            self.cut_block(&mut term);
+        }
+        self.sequencer.term = Some(term);
+    }
+
+    /// Whether the view cannot produce another lock, so that verifiers should not wait for their timers.
+    fn must_abandon_term(&self, term: &Term) -> bool {
+        let has_node =
+            |test: fn(&crate::block_tree::TreeNode) -> bool| self.tree.iter_ancestors(term.tip).any(test);
+        if matches!(term.stage, Stage::Preparing(_)) {
+            let lacks_base = term.tip.height < self.tree.get_final_height();
+            if !self.can_lead(self.rules.get_view())
+                || self.is_far_behind()
+                || lacks_base
+                || has_node(|node| node.verdict == Verdict::Failed)
+            {
+                return true;
+            }
+        }
+        let timeouts = &self.timeouts.tally;
+        let voters = self
+            .genesis
+            .get_verifiers()
+            .filter(|verifier| self.peers.is_connected(*verifier) && !timeouts.has_signature(*verifier));
+        let unlocked_blocks =
+            self.tree.iter_ancestors(term.tip).take(self.count_unlocked_blocks(term) as usize);
+        self.state_sync.is_some()
+            || (timeouts.get_stake() > 0 && !self.genesis.is_quorum(self.sum_stake(voters)))
+            || unlocked_blocks.into_iter().any(|node| node.has_blocking_dissent)
+    }
+
+    fn is_term_over(&mut self) -> bool {
+        let Some(first_finality_us) = self.view.first_finality_us else {
+            return self.sequencer.is_shutting_down;
+        };
+        // A verifier that timed out, as a restarted one does, can vote again only in the next view.
+        let end_us = match self.timeouts.tally.get_stake() {
+            0 => first_finality_us.saturating_add(self.config.term_us),
+            _ => self.view.entered_us + self.config.min_term_us,
+        };
+        self.sequencer.is_shutting_down || self.clock.poll_deadline(end_us)
+    }
+
+    fn end_term(&mut self, term: &mut Term) {
+        term.stage = Stage::Ended;
+        let view = self.rules.get_view();
+        self.handle_end_term(self.node, view, None);
+        // The next sequencer verifies the lock while the verifiers sync their timeouts.
+        self.outbox.send(Recipients::All, Message::EndTerm { view, lock: term.unsent_lock.take() });
+    }
+
+    fn count_unlocked_blocks(&self, term: &Term) -> u64 {
+        term.tip.height.saturating_sub(term.locked_height.max(self.get_certified_height()))
+    }
+
+    /// Proposes again the blocks from the base up to `tip`, which the executor has applied.
+    fn propose_inherited_chain(&mut self, term: &mut Term, tip: BlockId) {
+        let base = term.tip;
+        let path = self.tree.get_path(base, tip).unwrap_or_default();
+        let blocks: Vec<_> = path.into_iter().map(|node| node.block.clone()).collect();
+        // After a scheduled handover the previous sequencer finalizes the base. Otherwise the base would
+        // have to wait for the next block, for which the window may have no room.
+        let unfinalized_blocks = base.height.saturating_sub(self.get_certified_height());
+        let is_base_orphaned =
+            !term.follows_scheduled_handover || cutting::is_window_full(&self.config, unfinalized_blocks);
+        if blocks.is_empty() && unfinalized_blocks > 0 && is_base_orphaned {
+            term.locked_height = base.height - 1;
+            self.propose_block(term, base, None);
+        }
+        for block in blocks {
+            self.propose_block(term, get_block_id(&block), Some(block));
+        }
+        let tip_timestamp_us = self.tree.find_header(tip).map_or(0, |header| header.timestamp_us);
+        let tip_age_us = self.clock.now.wall_us.saturating_sub(tip_timestamp_us);
+        term.tip_cut_us = self.clock.get_now_us().saturating_sub(tip_age_us);
+        term.stage = Stage::Cutting;
+    }
+
+    /// Without `block`, verifiers are expected to hold it already.
+    fn propose_block(&mut self, term: &mut Term, id: BlockId, block: Option<Arc<Block>>) {
+        let view = self.rules.get_view();
+        let proposal = Proposal::sign(&self.genesis, &self.key, view, id.height, id.hash);
+        self.proposals.insert_proposal(&self.genesis, proposal);
+        self.votes.open_tally(Vote { phase: Phase::Attest, view, height: id.height, block_hash: id.hash });
+        term.tip = id;
+        match block {
+            Some(_) => self.outbox.actions.push(Action::Disseminate(Message::Proposal { proposal, block })),
+            None => self.outbox.send(Recipients::All, Message::Proposal { proposal, block }),
+        }
+    }
+
+    fn cut_block(&mut self, term: &mut Term) {
+        // A running trace may quarantine an envelope that the block would otherwise include.
+        if self.executor.is_building() || self.executor.is_tracing() || !self.is_applied(term.tip) {
+            return;
+        }
+        let Some(parent) = self.tree.find_header(term.tip) else { return };
+        let pipeline = Pipeline {
+            unlocked_blocks: self.count_unlocked_blocks(term),
+            unfinalized_blocks: term.tip.height.saturating_sub(self.get_certified_height()),
+            pending_operations: self.sequencer.pending_operations,
+            parent_cut_us: term.tip_cut_us,
+            parent_timestamp_us: parent.timestamp_us,
+        };
+        let now = self.clock.now;
+        let cut_us = cutting::get_cut_time_us(&self.config, self.genesis.block_interval_ms, now, pipeline);
+        if !cut_us.is_some_and(|cut_us| self.clock.poll_deadline(cut_us)) {
+            return;
+        }
+        term.tip_cut_us = now.monotonic_us;
+        self.executor.push_build(self.rules.get_view(), term.tip);
+        self.outbox.actions.push(Action::Execute(ExecutionRequest::Build {
+            parent_hash: term.tip.hash,
+            timestamp_us: now.wall_us.max(pipeline.parent_timestamp_us.saturating_add(1)),
+            max_operations: self.sequencer.operation_limit.current,
+            quarantined_envelopes: self.divergence.list_quarantined_envelopes(now.monotonic_us),
+            use_plain_path: self.divergence.has_tuned_path_fault,
+        }));
+    }
+
+    /// `block` was requested in `view`, which may have ended meanwhile.
+    pub(super) fn handle_built_block(&mut self, view: u64, block: Option<Arc<Block>>) {
+        self.sequencer.pending_operations = 0;
+        if let Some(block) = &block
+            && let Some(node) = self.tree.insert_block(block.clone())
+        {
+            node.verdict = Verdict::Matched;
+            node.is_built_locally = true;
+            self.executor.append_built_block(get_block_id(block));
+        }
+        let is_current = view == self.rules.get_view();
+        let is_open = |term: &mut Term| is_current && matches!(term.stage, Stage::Cutting | Stage::Ending);
+        let Some(mut term) = self.sequencer.term.take_if(is_open) else { return };
+        match block {
+            Some(block) => {
+                #[cfg(feature = "fault-injection")]
+                if term.has_built_block || term.follows_scheduled_handover {
+                    self.crash_injector.record_built_block(block.get_height());
+                }
+                term.has_built_block = true;
+                self.propose_block(&mut term, get_block_id(&block), Some(block));
+            }
+            None => self.end_term(&mut term),
+        }
+        self.sequencer.term = Some(term);
+    }
+
+    /// Sends again whatever `to` needs in order to vote.
+    pub(super) fn resend_term(&mut self, to: Recipients) {
+        let Some(term) = &self.sequencer.term else { return };
+        let view = self.rules.get_view();
+        let first_unlocked_height = term.tip.height + 1 - self.count_unlocked_blocks(term);
+        let is_idle = self.view.first_finality_us.is_some() && term.tip.height <= self.get_certified_height();
+        match term.stage {
+            Stage::Ended => self.outbox.send(to, Message::EndTerm { view, lock: None }),
+            Stage::Preparing(_) => {
+                self.send_certificates(to);
+                self.request_missing_reports();
+            }
+            Stage::Cutting | Stage::Ending if !is_idle => {
+                self.send_certificates(to);
+                for &proposal in self.proposals.iter_view(view, first_unlocked_height) {
+                    self.outbox.send(to, Message::Proposal { proposal, block: None });
+                }
+            }
+            Stage::Cutting | Stage::Ending => {}
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Every sequencer turns timeouts into a handover certificate, and keeps the reports that come with them.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::NodeIndex;
+
+use super::Core;
+use crate::tally::Tally;
+use crate::{
+    Evidence, HandoverCertificate, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct TimeoutCollector {
+    /// The timeouts of the current view.
+    pub tally: Tally<TimeoutSignature>,
+    /// By verifier, its latest report, and the view below which the report is complete.
+    reports: BTreeMap<NodeIndex, (u64, Vec<Proposal>)>,
+}
+
+impl TimeoutCollector {
+    pub fn reset_view(&mut self) {
+        self.tally = Tally::default();
+    }
+
+    /// Iterates over the reports that cover every view below `view`. Their signatures are not verified.
+    pub fn iter_reports(&self, view: u64) -> impl Iterator<Item = (NodeIndex, &[Proposal])> {
+        let reports = self.reports.iter().filter(move |(_, (report_view, _))| *report_view >= view);
+        reports.map(|(verifier, (_, tips))| (*verifier, &tips[..]))
+    }
+}
+
+impl Core {
+    pub(super) fn handle_timeout(&mut self, from: NodeIndex, timeout: Timeout) {
+        let Timeout { view, signature, lock, handover, tips } = timeout;
+        if signature.verifier != from {
+            return;
+        }
+        if let Some(handover) = handover {
+            self.accept_handover(from, handover);
+        }
+        if let Some(lock) = lock {
+            self.accept_certificate(&lock);
+        }
+        if view > self.rules.get_view() {
+            return;
+        }
+        self.record_report(from, view.saturating_add(1), tips);
+        if view < self.rules.get_view() {
+            // Right after a handover, the timeouts beyond the quorum are late and not stale.
+            if self.clock.get_now_us() >= self.view.entered_us + self.config.resend_interval_us {
+                self.send_certificates(Recipients::Node(from));
+            }
+        } else if signature.lock_rank <= self.rules.get_lock().get_rank() {
+            // The handover certificate carries this node's lock, so a lower claim needs no proof of its own.
+            self.timeouts.tally.add_signature(&self.genesis, from, signature);
+            self.assemble_handover();
+        }
+    }
+
+    fn assemble_handover(&mut self) {
+        let genesis = self.genesis.clone();
+        let Some(timeouts) = self.collect_timeouts(|stake| genesis.is_quorum(stake)) else { return };
+        let handover = HandoverCertificate { timeouts, lock: self.certificates.highest.lock.clone() };
+        // The next view's sequencer broadcasts the certificate when its term starts.
+        if genesis.get_view_sequencer(handover.get_next_view()) != self.node {
+            self.outbox.send(Recipients::All, Message::Handover(handover.clone()));
+        }
+        self.adopt_handover(handover);
+    }
+
+    pub(super) fn relay_blocking_timeouts(&mut self) {
+        let genesis = self.genesis.clone();
+        if let Some(timeouts) = self.collect_timeouts(|stake| genesis.is_blocking(stake)) {
+            self.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(timeouts));
+        }
+    }
+
+    /// Returns the valid timeouts of the current view, if their stake satisfies `is_enough`.
+    fn collect_timeouts(&mut self, is_enough: impl Fn(u64) -> bool) -> Option<TimeoutSet> {
+        let (genesis, view, tally) = (&self.genesis, self.rules.get_view(), &mut self.timeouts.tally);
+        if is_enough(tally.get_stake()) {
+            tally.remove_invalid_signatures(genesis, |_, signature, batch| {
+                signature.add_to_batch(genesis, view, batch)
+            });
+        }
+        is_enough(tally.get_stake()).then(|| TimeoutSet {
+            view,
+            signatures: tally.iter_signatures().map(|(_, signature)| signature).collect(),
+        })
+    }
+
+    /// `tips` is complete for the views below `view`.
+    pub(super) fn record_report(&mut self, from: NodeIndex, view: u64, tips: Vec<Proposal>) {
+        let is_newer = self.timeouts.reports.get(&from).is_none_or(|(known_view, _)| view > *known_view);
+        if !is_newer || view > self.rules.get_view().saturating_add(1) {
+            return;
+        }
+        for tip in &tips {
+            if let Some(known) = self.proposals.find_proposal(tip.view, tip.height)
+                && known.block_hash != tip.block_hash
+            {
+                self.handle_evidence(Evidence::Proposals([*known, *tip]));
+            }
+        }
+        self.timeouts.reports.insert(from, (view, tips));
+    }
+}

@@ -1,0 +1,284 @@
+//! A verifier's attestations, commits and timeouts. `rules` decides what is safe; this decides when.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use attestlog_types::record::Record;
+use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
+
+use super::Core;
+use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
+use crate::rules::{Chain, Refusal, Rule, SigningRules, ViewBlock};
+use crate::safety_store::{SafetyWriter, StoredVotes};
+use crate::{MAX_REPORTED_TIPS, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature};
+
+#[derive(Debug)]
+pub(super) struct VerifierState {
+    pub writer: SafetyWriter,
+    /// The chain tips that this verifier attested, oldest first.
+    pub tips: Vec<Proposal>,
+    /// The locks of the current view whose blocks await execution.
+    pending_commits: BTreeSet<ViewBlock<Hash>>,
+    /// The votes of the current view, for retransmission.
+    sent_votes: BTreeMap<Vote, Signature>,
+    sent_timeout: Option<Box<Timeout>>,
+    has_blocking_timeouts: bool,
+}
+
+impl Default for VerifierState {
+    fn default() -> Self {
+        Self {
+            writer: SafetyWriter::new(None),
+            tips: Vec::new(),
+            pending_commits: BTreeSet::new(),
+            sent_votes: BTreeMap::new(),
+            sent_timeout: None,
+            has_blocking_timeouts: false,
+        }
+    }
+}
+
+impl VerifierState {
+    pub fn reset_view(&mut self) {
+        self.pending_commits.clear();
+        self.sent_votes.clear();
+        self.sent_timeout = None;
+        self.has_blocking_timeouts = false;
+    }
+
+    pub fn queue_commit(&mut self, lock: ViewBlock<Hash>) {
+        self.pending_commits.insert(lock);
+        if self.pending_commits.len() as u64 > MAX_ATTESTED_DEPTH {
+            self.pending_commits.pop_first();
+        }
+    }
+}
+
+/// What one input made the verifier sign. It costs one sync.
+#[derive(Default)]
+struct SignedBatch {
+    records: Vec<Record>,
+    messages: Vec<(Recipients, Message)>,
+}
+
+struct LocalChain<'a> {
+    tree: &'a BlockTree,
+    requires_match: bool,
+}
+
+impl<'a> LocalChain<'a> {
+    fn new(tree: &'a BlockTree, rules: &SigningRules<Hash>) -> Self {
+        Self { tree, requires_match: rules.is_enforced(Rule::A4) }
+    }
+}
+
+impl Chain<Hash> for LocalChain<'_> {
+    fn get_final_block(&self) -> BlockId {
+        self.tree.get_final_block()
+    }
+
+    fn is_descendant(&self, block: BlockId, ancestor: BlockId) -> bool {
+        self.tree.is_descendant(block, ancestor)
+    }
+
+    fn is_reproduced(&self, block: BlockId) -> bool {
+        let is_accepted =
+            |verdict| verdict == Verdict::Matched || (verdict == Verdict::Failed && !self.requires_match);
+        let path = self.tree.get_path(self.tree.get_final_block(), block);
+        path.map_or_else(
+            || self.tree.is_final(block),
+            |path| path.iter().all(|node| is_accepted(node.verdict)),
+        )
+    }
+}
+
+fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
+    Vote { phase, view: target.view, height: target.block.height, block_hash: target.block.hash }
+}
+
+impl Core {
+    pub(super) fn advance_verifier(&mut self) {
+        let mut batch = SignedBatch::default();
+        if self.state_sync.is_none() && !self.rules.is_fenced() {
+            self.attest_proposals(&mut batch);
+            self.commit_locks(&mut batch);
+            self.repeat_dissent_for_view();
+        }
+        if self.verifier.sent_timeout.is_none() && self.is_timeout_due() {
+            self.sign_timeout(&mut batch);
+        }
+        if !batch.messages.is_empty() || !self.verifier.writer.is_record_written(self.rules.get_record()) {
+            self.sync_and_send(batch);
+        }
+    }
+
+    fn attest_proposals(&mut self, batch: &mut SignedBatch) {
+        let lock_rank = self.rules.get_lock().get_rank();
+        let is_needed = |proposal: &&Proposal| {
+            let target = proposal.get_view_block();
+            target.get_rank() > lock_rank
+                && !self.verifier.sent_votes.contains_key(&create_vote(Phase::Attest, target))
+        };
+        let proposals: Vec<Proposal> = self.iter_current_proposals().filter(is_needed).copied().collect();
+        for proposal in proposals {
+            let target = proposal.get_view_block();
+            if !self.poll_timestamp(target.block) {
+                continue;
+            }
+            let chain = LocalChain::new(&self.tree, &self.rules);
+            if self.rules.record_attest(target, &chain).is_ok() {
+                self.record_tip(proposal);
+                self.sign_vote(Phase::Attest, target, batch);
+            }
+        }
+    }
+
+    /// A4: returns whether the block's timestamp is within the clock skew, and otherwise waits for that.
+    /// The base is exempt, because a quorum has accepted its timestamp.
+    fn poll_timestamp(&mut self, id: BlockId) -> bool {
+        let Some(header) = self.tree.find_header(id) else { return false };
+        let wait_us = self.get_timestamp_excess_us(header.timestamp_us);
+        id == self.rules.get_base()
+            || self.clock.poll_deadline(self.clock.get_now_us().saturating_add(wait_us))
+    }
+
+    /// Returns how far `timestamp_us` is beyond the latest timestamp that this node accepts now.
+    pub(super) fn get_timestamp_excess_us(&self, timestamp_us: u64) -> u64 {
+        let max_skew_us = u64::from(self.genesis.max_clock_skew_ms) * 1000;
+        timestamp_us.saturating_sub(self.clock.now.wall_us.saturating_add(max_skew_us))
+    }
+
+    fn record_tip(&mut self, proposal: Proposal) {
+        let tips = &mut self.verifier.tips;
+        tips.retain(|tip| {
+            !self.tree.is_obsolete(tip.get_block())
+                && !self.tree.is_descendant(proposal.get_block(), tip.get_block())
+        });
+        tips.push(proposal);
+        tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
+    }
+
+    fn get_report(&self) -> Vec<Proposal> {
+        self.verifier.tips.iter().filter(|tip| !self.tree.is_obsolete(tip.get_block())).copied().collect()
+    }
+
+    fn commit_locks(&mut self, batch: &mut SignedBatch) {
+        for lock in std::mem::take(&mut self.verifier.pending_commits) {
+            let chain = LocalChain::new(&self.tree, &self.rules);
+            match self.rules.record_commit(lock, &chain) {
+                Ok(()) => self.sign_vote(Phase::Commit, lock, batch),
+                Err(Refusal::NotReproduced) if lock.block.height > self.tree.get_final_height() => {
+                    self.verifier.pending_commits.insert(lock);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn sign_vote(&mut self, phase: Phase, target: ViewBlock<Hash>, batch: &mut SignedBatch) {
+        let vote = create_vote(phase, target);
+        let signature = vote.sign(&self.genesis, &self.key);
+        let final_height = self.tree.get_final_height();
+        self.verifier.sent_votes.retain(|vote, _| vote.height >= final_height);
+        self.verifier.sent_votes.insert(vote, signature);
+        self.tree.persist_chain(target.block, &mut batch.records);
+        batch.messages.push((Recipients::Node(self.get_view_sequencer()), Message::Vote { vote, signature }));
+    }
+
+    fn is_timeout_due(&mut self) -> bool {
+        let (view, sequencer) = (self.rules.get_view(), self.get_view_sequencer());
+        let is_view_hopeless = self.rules.is_fenced()
+            || self.rules.has_timed_out()
+            || self.verifier.has_blocking_timeouts
+            || self.has_sequencer_ended(view)
+            || self.equivocation.has_equivocated(sequencer, view)
+            || (!self.is_sequencer_live(sequencer) && self.has_live_sequencer());
+        let failed_cycle_count = self.view.failed_view_count / self.genesis.get_sequencers().len() as u64;
+        if is_view_hopeless {
+            // Views must not spin at the speed of the disk while every sequencer declines.
+            let delay_us = if failed_cycle_count >= 3 { self.config.resend_interval_us / 2 } else { 0 };
+            return self.clock.poll_deadline(self.view.entered_us + delay_us);
+        }
+        let term_limit_us = self.config.term_us.saturating_add(self.config.term_grace_us);
+        let term_deadline_us =
+            self.view.first_finality_us.map_or(u64::MAX, |time| time.saturating_add(term_limit_us));
+        self.clock.poll_deadline(self.get_progress_deadline_us(failed_cycle_count).min(term_deadline_us))
+    }
+
+    /// Activity without finality extends the deadline, so that overload slows the log down instead of
+    /// ending views. The extension is bounded, because a faulty sequencer can cause activity.
+    fn get_progress_deadline_us(&self, failed_cycle_count: u64) -> u64 {
+        let base_timeout_us = self.config.progress_timeout_us;
+        let timeout_us = (base_timeout_us.saturating_mul(1 << failed_cycle_count.min(16)))
+            .min(self.config.max_progress_timeout_us.max(base_timeout_us));
+        let latest_start_us = self.view.progress_us + 2 * base_timeout_us;
+        let is_executing = self.executor.get_request_count() > 0;
+        let start_us =
+            if is_executing { latest_start_us } else { self.view.activity_us.min(latest_start_us) };
+        start_us + timeout_us
+    }
+
+    fn sign_timeout(&mut self, batch: &mut SignedBatch) {
+        let Ok(lock_rank) = self.rules.record_timeout() else { return };
+        let view = self.rules.get_view();
+        let timeout = Box::new(Timeout {
+            view,
+            signature: TimeoutSignature::sign(&self.genesis, self.node, &self.key, view, lock_rank),
+            lock: self.certificates.highest.lock.clone().filter(|_| self.rules.is_enforced(Rule::C3)),
+            handover: self.get_opening_handover().cloned(),
+            tips: self.get_report(),
+        });
+        self.verifier.sent_timeout = Some(timeout.clone());
+        batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
+    }
+
+    /// A5 and C3: the blocks, the certificates and the vote record are durable before a signature leaves.
+    fn sync_and_send(&mut self, mut batch: SignedBatch) {
+        let votes = StoredVotes { record: self.rules.get_record().clone(), tips: self.verifier.tips.clone() };
+        let highest = &self.certificates.highest;
+        self.verifier.writer.append_changes(
+            votes,
+            highest.lock.as_ref(),
+            highest.handover.as_ref(),
+            &mut batch.records,
+        );
+        if !self.rules.is_enforced(Rule::SyncBeforeVote) {
+            self.outbox.append_records(batch.records);
+        } else if !batch.records.is_empty() {
+            self.outbox.sync_records(batch.records);
+        }
+        for (to, message) in batch.messages {
+            self.outbox.send_after_sync(to, message);
+        }
+    }
+
+    /// `to` names one sequencer or all of them.
+    pub(super) fn resend_signatures(&mut self, to: Recipients) {
+        let (sequencer, certified_height) = (self.get_view_sequencer(), self.get_certified_height());
+        if to.get_nodes(&self.genesis).contains(&sequencer) {
+            for (&vote, &signature) in &self.verifier.sent_votes {
+                // An attestation at the certified height answers a sequencer that missed that finality.
+                if vote.height > certified_height || self.view.first_finality_us.is_none() {
+                    self.outbox
+                        .send_after_sync(Recipients::Node(sequencer), Message::Vote { vote, signature });
+                }
+            }
+        }
+        if let Some(timeout) = &self.verifier.sent_timeout {
+            self.outbox.send_after_sync(to, Message::Timeout(timeout.clone()));
+        }
+    }
+
+    pub(super) fn handle_blocking_timeouts(&mut self, timeouts: &TimeoutSet) {
+        self.verifier.has_blocking_timeouts |= self.role == Role::Verifier
+            && timeouts.view == self.rules.get_view()
+            && !self.rules.has_timed_out()
+            && timeouts.verify(&self.genesis).is_ok_and(|stake| self.genesis.is_blocking(stake));
+    }
+
+    pub(super) fn handle_tips_request(&mut self, from: NodeIndex, view: u64) {
+        // In an earlier view the verifier could still attest a block that the report would lack.
+        if self.role == Role::Verifier && view <= self.rules.get_view() {
+            self.outbox.send(Recipients::Node(from), Message::Tips { view, tips: self.get_report() });
+        }
+    }
+}

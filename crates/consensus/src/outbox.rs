@@ -1,0 +1,55 @@
+//! Collects actions, and holds signatures back until the records behind them are durable.
+
+use std::collections::VecDeque;
+
+use attestlog_types::record::Record;
+
+use crate::{Action, Message, Recipients};
+
+/// A stalled disk must not make retransmissions pile up. A dropped message is sent again later.
+const MAX_HELD_MESSAGES: usize = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    pub actions: Vec<Action>,
+    held_messages: VecDeque<(u64, Recipients, Message)>,
+    requested_sequence: u64,
+    persisted_sequence: u64,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: Recipients, message: Message) {
+        self.actions.push(Action::Send { to, message });
+    }
+
+    pub fn append_records(&mut self, records: Vec<Record>) {
+        self.actions.push(Action::Persist { records, sync_sequence: None });
+    }
+
+    pub fn sync_records(&mut self, records: Vec<Record>) {
+        self.requested_sequence += 1;
+        self.actions.push(Action::Persist { records, sync_sequence: Some(self.requested_sequence) });
+    }
+
+    /// Sends `message` once every sync requested so far has completed.
+    pub fn send_after_sync(&mut self, to: Recipients, message: Message) {
+        if self.persisted_sequence >= self.requested_sequence {
+            self.send(to, message);
+        } else if self.held_messages.len() < MAX_HELD_MESSAGES {
+            self.held_messages.push_back((self.requested_sequence, to, message));
+        }
+    }
+
+    pub fn release_messages(&mut self, persisted_sequence: u64) {
+        self.persisted_sequence = self.persisted_sequence.max(persisted_sequence);
+        while let Some((_, to, message)) =
+            self.held_messages.pop_front_if(|(sequence, ..)| *sequence <= persisted_sequence)
+        {
+            self.send(to, message);
+        }
+    }
+
+    pub fn discard_held_messages(&mut self) {
+        self.held_messages.clear();
+    }
+}

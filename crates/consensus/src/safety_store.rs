@@ -1,0 +1,114 @@
+//! A verifier's `Record::Safety` values.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::record::Record;
+use attestlog_types::{Certificate, Hash};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::handover::get_lock_rank;
+use crate::rules::{Rank, VoteRecord};
+use crate::{HandoverCertificate, Proposal};
+
+const VOTES_KEY: u8 = 0;
+const LOCK_KEY: u8 = 1;
+const HANDOVER_KEY: u8 = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredVotes {
+    pub record: VoteRecord<Hash>,
+    pub tips: Vec<Proposal>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct StoredSafety {
+    pub votes: StoredVotes,
+    pub lock: Option<Certificate>,
+    pub handover: Option<HandoverCertificate>,
+}
+
+impl StoredSafety {
+    pub fn decode(values: &BTreeMap<u8, Bytes>) -> std::io::Result<Self> {
+        Ok(Self {
+            votes: decode_value(values, VOTES_KEY)?.unwrap_or_default(),
+            lock: decode_value(values, LOCK_KEY)?,
+            handover: decode_value(values, HANDOVER_KEY)?,
+        })
+    }
+}
+
+fn decode_value<T: BorshDeserialize>(values: &BTreeMap<u8, Bytes>, key: u8) -> std::io::Result<Option<T>> {
+    values.get(&key).map(|bytes| borsh::from_slice(bytes)).transpose()
+}
+
+fn encode_record(key: u8, value: &impl BorshSerialize) -> Record {
+    Record::Safety { key, value: borsh::to_vec(value).expect("a vector accepts every write").into() }
+}
+
+/// Remembers what was written, so that each value is written only when it changes.
+#[derive(Debug)]
+pub(crate) struct SafetyWriter {
+    /// `None` forces the next write.
+    votes: Option<StoredVotes>,
+    lock_rank: Rank,
+    handover_view: u64,
+}
+
+impl SafetyWriter {
+    /// `stored` is `None` if the disk cannot be trusted.
+    pub fn new(stored: Option<&StoredSafety>) -> Self {
+        let handover = stored.and_then(|stored| stored.handover.as_ref());
+        Self {
+            votes: stored.map(|stored| stored.votes.clone()),
+            lock_rank: get_lock_rank(stored.and_then(|stored| stored.lock.as_ref())),
+            handover_view: handover.map_or(0, HandoverCertificate::get_next_view),
+        }
+    }
+
+    pub fn is_record_written(&self, record: &VoteRecord<Hash>) -> bool {
+        self.votes.as_ref().is_some_and(|votes| votes.record == *record)
+    }
+
+    /// Appends the changed values to `records`, in an order of which every prefix is safe: amnesia is
+    /// declared before anything else is written, and ends only after the lock that ends it.
+    pub fn append_changes(
+        &mut self,
+        votes: StoredVotes,
+        lock: Option<&Certificate>,
+        handover: Option<&HandoverCertificate>,
+        records: &mut Vec<Record>,
+    ) {
+        let first_index = records.len();
+        if let Some(handover) = handover.filter(|handover| handover.get_next_view() > self.handover_view) {
+            self.handover_view = handover.get_next_view();
+            records.push(encode_record(HANDOVER_KEY, handover));
+        }
+        if let Some(lock) = lock.filter(|lock| get_lock_rank(Some(lock)) > self.lock_rank) {
+            self.lock_rank = get_lock_rank(Some(lock));
+            records.push(encode_record(LOCK_KEY, lock));
+        }
+        if self.votes.as_ref() != Some(&votes) {
+            let index = if votes.record.is_amnesiac { first_index } else { records.len() };
+            records.insert(index, encode_record(VOTES_KEY, &votes));
+            self.votes = Some(votes);
+        }
+    }
+}
+
+/// Returns the records that end a verifier's amnesia by operator decision, for when a third or more of the
+/// stake is amnesiac and no handshake can complete. The caller appends and syncs them while the node is
+/// stopped. `safety` is `RecoveredState::safety`, of which everything that decodes is kept.
+///
+/// The verifier then answers handshakes, times out of every view up to `last_view`, and votes above it.
+///
+/// # Risk
+///
+/// `last_view` must be at least the highest view in which the verifier ever signed, or it can equivocate.
+/// Even then its lock is lost: a final block that no reachable node has a certificate for can be replaced.
+pub fn create_recovery_records(safety: &BTreeMap<u8, Bytes>, last_view: u64) -> Vec<Record> {
+    let mut votes: StoredVotes = decode_value(safety, VOTES_KEY).ok().flatten().unwrap_or_default();
+    votes.record.is_amnesiac = false;
+    votes.record.forgotten_view = votes.record.forgotten_view.max(last_view);
+    vec![encode_record(VOTES_KEY, &votes)]
+}

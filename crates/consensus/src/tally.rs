@@ -1,0 +1,62 @@
+//! Gathers signatures by stake, and verifies them as one batch.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::{Genesis, NodeIndex, SignatureBatch};
+
+#[derive(Debug)]
+pub(crate) struct Tally<T> {
+    signatures: BTreeMap<NodeIndex, T>,
+    unverified: Vec<NodeIndex>,
+    stake: u64,
+}
+
+impl<T> Default for Tally<T> {
+    fn default() -> Self {
+        Self { signatures: BTreeMap::new(), unverified: Vec::new(), stake: 0 }
+    }
+}
+
+impl<T: Copy> Tally<T> {
+    /// Includes the stake of unverified signatures.
+    pub fn get_stake(&self) -> u64 {
+        self.stake
+    }
+
+    pub fn has_signature(&self, verifier: NodeIndex) -> bool {
+        self.signatures.contains_key(&verifier)
+    }
+
+    /// Iterates in ascending order of verifier.
+    pub fn iter_signatures(&self) -> impl Iterator<Item = (NodeIndex, T)> {
+        self.signatures.iter().map(|(verifier, signature)| (*verifier, *signature))
+    }
+
+    /// Keeps the first signature of each verifier, so that a corrupt copy cannot replace a valid one.
+    pub fn add_signature(&mut self, genesis: &Genesis, verifier: NodeIndex, signature: T) {
+        if !self.has_signature(verifier) {
+            self.signatures.insert(verifier, signature);
+            self.unverified.push(verifier);
+            self.stake += genesis.get_stake(verifier);
+        }
+    }
+
+    /// Verifies the new signatures, removes the invalid ones and returns their senders.
+    pub fn remove_invalid_signatures(
+        &mut self,
+        genesis: &Genesis,
+        add_to_batch: impl Fn(NodeIndex, &T, &mut SignatureBatch),
+    ) -> Vec<NodeIndex> {
+        let verifiers = std::mem::take(&mut self.unverified);
+        let mut batch = SignatureBatch::default();
+        for verifier in &verifiers {
+            add_to_batch(*verifier, &self.signatures[verifier], &mut batch);
+        }
+        let offenders: Vec<_> = batch.find_invalid().into_iter().map(|index| verifiers[index]).collect();
+        for offender in &offenders {
+            self.signatures.remove(offender);
+            self.stake -= genesis.get_stake(*offender);
+        }
+        offenders
+    }
+}

@@ -1,0 +1,133 @@
+//! No faults.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use attestlog_consensus::{CoreConfig, Input, Message};
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{GenesisNode, Role};
+
+use crate::cluster::{Cluster, MS, SECOND};
+
+#[test]
+fn rotation_loses_no_transfer_and_adds_little_latency() {
+    let mut cluster = Cluster::start_default(7);
+    cluster.run_for(300 * MS);
+    cluster.load_interval_us = Some(MS);
+    let (first_amount, first_view) = (cluster.get_next_amount(), cluster.get_view());
+    cluster.run_for(9 * SECOND);
+    let end_amount = cluster.get_next_amount();
+    cluster.run_for(50 * MS);
+
+    assert_eq!(cluster.get_view(), first_view + 4);
+    let mut latencies_us: Vec<_> =
+        (first_amount..end_amount).map(|amount| cluster.latencies_us[&amount]).collect();
+    latencies_us.sort_unstable();
+    let get_percentile = |per_mille: usize| latencies_us[(latencies_us.len() - 1) * per_mille / 1000];
+    println!("p50, p99, p99.9, max: {:?} us", [500, 990, 999, 1000].map(get_percentile));
+    assert!(get_percentile(990) < 8 * MS && get_percentile(1000) < 12 * MS);
+    assert!(cluster.nodes.iter().all(|node| node.reports.is_empty()));
+}
+
+#[test]
+fn good_path_needs_no_recovery_message_and_two_syncs_for_each_block() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(500 * MS);
+    let unexpected_messages = Rc::new(RefCell::new(Vec::new()));
+    let recorded_messages = unexpected_messages.clone();
+    cluster.filter = Box::new(move |_, _, message| {
+        match message {
+            Message::Proposal { block: Some(_), .. } | Message::Vote { .. } | Message::Certificate(_) => {}
+            Message::TermEnding { .. }
+            | Message::EndTerm { .. }
+            | Message::Timeout(_)
+            | Message::Handover(_) => {}
+            Message::Heartbeat { .. } => {}
+            _ => recorded_messages.borrow_mut().push(message.clone()),
+        }
+        true
+    });
+    let (height, view, sync_count) =
+        (cluster.get_height(), cluster.get_view(), cluster.nodes[0].sync_count as u64);
+    cluster.run_for(5 * SECOND);
+
+    assert_eq!(*unexpected_messages.borrow(), []);
+    let expected_sync_count = 2 * (cluster.get_height() - height + 1) + (cluster.get_view() - view);
+    assert!(cluster.nodes[0].sync_count as u64 - sync_count <= expected_sync_count);
+    assert!(cluster.nodes[4..].iter().all(|sequencer| sequencer.sync_count == 0));
+    let sequencer = cluster.get_sequencer(0);
+    let vote_heights = cluster.get_process(sequencer).core.get_last_vote_heights().to_vec();
+    assert!(vote_heights.iter().all(|vote_height| vote_height + 1 >= cluster.get_height()));
+}
+
+#[test]
+fn idle_cluster_cuts_a_block_every_200_ms() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.load_interval_us = None;
+    cluster.run_for(SECOND);
+    let (start_us, height) = (cluster.now_us, cluster.get_height());
+    cluster.run_for(10 * SECOND);
+    assert!((49..=51).contains(&(cluster.get_height() - height)));
+    assert!(cluster.get_longest_gap_us(start_us) < 210 * MS);
+}
+
+#[test]
+fn fixed_cadence_holds_across_handovers() {
+    let keys = TestCluster::with_changes(&[1; 4], 4, 1, |genesis| genesis.block_interval_ms = Some(200));
+    let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+    let (height, view) = (cluster.get_height() as usize, cluster.get_view());
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_view() >= view + 4);
+    for pair in cluster.final_headers[height + 1..].windows(2) {
+        let spacing_us = pair[1].timestamp_us - pair[0].timestamp_us;
+        assert!(spacing_us.abs_diff(200 * MS) < 5 * MS, "height {}: spacing {spacing_us} us", pair[1].height);
+    }
+}
+
+#[test]
+fn small_and_uneven_clusters_with_an_observer_make_progress() {
+    for (stakes, sequencer_count) in [(&[1][..], 1), (&[1, 1], 2), (&[9, 1, 1, 1], 1), (&[5, 3, 1, 1, 1], 3)]
+    {
+        let keys = TestCluster::with_changes(stakes, sequencer_count, 1, |genesis| {
+            let public_key = derive_test_key("observer-0").get_public_key();
+            genesis.nodes.push(GenesisNode {
+                name: "observer-0".into(),
+                role: Role::Observer,
+                stake: 0,
+                public_key,
+            });
+        });
+        let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+        let start_us = cluster.now_us;
+        cluster.run_for(5 * SECOND);
+        cluster.wait_until_healthy(100 * MS);
+        assert!(cluster.get_longest_gap_us(start_us) < 30 * MS, "stakes {stakes:?}");
+    }
+}
+
+#[test]
+fn clean_shutdown_hands_over_at_once() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(SECOND);
+    let (sequencer, start_us) = (cluster.get_sequencer(0), cluster.now_us);
+    cluster.apply_input(sequencer, Input::EndTerm);
+    cluster.wait_until(10 * MS, |cluster| !cluster.get_status(sequencer).leading);
+    cluster.run_for(9 * SECOND);
+    assert!(!cluster.get_status(sequencer).accepting);
+    assert!(cluster.get_longest_gap_us(start_us) < 30 * MS);
+}
+
+#[test]
+fn overload_slows_the_log_without_failed_views() {
+    let config = CoreConfig { max_block_operations: 100, ..CoreConfig::default() };
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
+    cluster.run_for(300 * MS);
+    // A full block takes 300 ms to execute, and the offered load is three times the capacity.
+    cluster.execution_us_per_entry = 3 * MS;
+    cluster.load_interval_us = Some(MS);
+    let (start_us, view, final_count) = (cluster.now_us, cluster.get_view(), cluster.latencies_us.len());
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.get_view() <= view + 10);
+    assert!(cluster.get_longest_gap_us(start_us) < SECOND);
+    assert!(cluster.latencies_us.len() - final_count > 5_000);
+}
