@@ -1,1 +1,37 @@
+//! The Rust client. It trusts only the genesis, and no single node.
+//!
+//! - [`Reader`] makes verified reads, with failover and a height that never decreases.
+//! - [`Submitter`] batches, signs and sends operations, and verifies their receipts.
+//!
+//! ```no_run
+//! # async fn pay() -> anyhow::Result<()> {
+//! use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig, generate_id};
+//! use attestlog_config::ClusterDirectory;
+//! use attestlog_types::Operation;
+//!
+//! let directory = ClusterDirectory::open("cluster")?;
+//! let reader = Reader::from_directory(&directory)?;
+//! let key = directory.load_submitter_key(0)?;
+//! let submitter = Submitter::start(&reader, key, SubmitterConfig::default()).await?;
+//!
+//! let transfer = Operation::new_transfer(generate_id(), 1, 2, 250);
+//! if let [Outcome::Committed(receipt)] = &submitter.submit(vec![transfer]).await?[..] {
+//!     println!("final at position {}", receipt.get_position());
+//! }
+//! # Ok(())
+//! # }
+//! ```
 
+mod clock;
+mod cluster;
+mod error;
+mod finality_verifier;
+mod outcome;
+mod reader;
+mod submitter;
+
+pub use clock::{generate_id, get_unix_time_us};
+pub use error::{NodeError, ReadError, SubmitError};
+pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
+pub use reader::{AccountRead, BlockBatch, BlockStream, HistoryPage, Reader, VerifiedManifest};
+pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};

@@ -1,0 +1,56 @@
+//! What the readers and submitters of one process share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use attestlog_network::{ClientConnection, FrameReader, connect_client};
+use attestlog_types::wire::ServerMessage;
+use attestlog_types::{FinalityProof, Genesis, NodeIndex, VerifyError};
+
+use crate::NodeError;
+use crate::finality_verifier::FinalityVerifier;
+
+pub(crate) struct Cluster {
+    pub genesis: Arc<Genesis>,
+    /// Client-port addresses, by node index.
+    addresses: Vec<String>,
+    token: String,
+    verifier: FinalityVerifier,
+    floor_height: AtomicU64,
+}
+
+impl Cluster {
+    pub fn new(genesis: Arc<Genesis>, addresses: Vec<String>, token: String) -> Self {
+        Self { genesis, addresses, token, verifier: Default::default(), floor_height: AtomicU64::new(0) }
+    }
+
+    pub async fn connect_node(&self, node: NodeIndex) -> Result<ClientConnection, NodeError> {
+        let address = &self.addresses[usize::from(node)];
+        let node_key = self.genesis.get_node(node).public_key;
+        connect_client(address, node_key, self.genesis.get_cluster_id(), &self.token)
+            .await
+            .map_err(|error| NodeError::from_connect_error(address, &error))
+    }
+
+    /// Verifies `proof` and raises the floor height to its header. Afterwards `proof` holds a valid
+    /// certificate, which may be another than it arrived with.
+    pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+        self.verifier.verify_proof(&self.genesis, proof)?;
+        self.raise_floor_height(proof.header.height);
+        Ok(())
+    }
+
+    pub fn get_floor_height(&self) -> u64 {
+        self.floor_height.load(Ordering::SeqCst)
+    }
+
+    pub fn raise_floor_height(&self, height: u64) {
+        self.floor_height.fetch_max(height, Ordering::SeqCst);
+    }
+}
+
+/// Cancel safe.
+pub(crate) async fn read_message(reader: &mut FrameReader) -> Result<ServerMessage, NodeError> {
+    let frame = reader.read_frame().await.map_err(|error| NodeError::Unreachable(error.to_string()))?;
+    borsh::from_slice(&frame).map_err(|error| NodeError::InvalidReply(error.to_string()))
+}

@@ -1,0 +1,102 @@
+//! Errors of reads and submissions.
+
+use std::time::Duration;
+
+use attestlog_network::{ConnectError, Rejection};
+use attestlog_types::wire::QueryError;
+use attestlog_types::{DecodeError, VerifyError};
+
+/// Why one node gave no usable answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NodeError {
+    #[error("{0}")]
+    Unreachable(String),
+    /// The token, the node key or the cluster id is wrong.
+    #[error("{0}")]
+    ConnectionRejected(String),
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// The node is faulty.
+    #[error("invalid reply: {0}")]
+    InvalidReply(String),
+}
+
+impl NodeError {
+    pub(crate) fn from_connect_error(address: &str, error: &ConnectError) -> Self {
+        let message = format!("cannot connect to {address}: {error}");
+        match error {
+            ConnectError::Rejected(Rejection::TooManyConnections { .. }) => Self::Unreachable(message),
+            ConnectError::Rejected(_) | ConnectError::WrongKey { .. } => Self::ConnectionRejected(message),
+            _ => Self::Unreachable(message),
+        }
+    }
+
+    /// Returns whether the same node may answer if it is asked again soon.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Query(QueryError::NotReady | QueryError::Overloaded))
+    }
+}
+
+impl From<VerifyError> for NodeError {
+    fn from(error: VerifyError) -> Self {
+        Self::InvalidReply(error.to_string())
+    }
+}
+
+impl From<DecodeError> for NodeError {
+    fn from(error: DecodeError) -> Self {
+        Self::InvalidReply(error.to_string())
+    }
+}
+
+/// Why a read has no verified answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// A blocking set of verifiers, or the pinned node, says that the log does not hold it yet.
+    #[error("{0}")]
+    NotFound(String),
+    /// A blocking set of verifiers, or the pinned node, says that the query is invalid.
+    #[error("{0}")]
+    InvalidQuery(String),
+    /// Every node failed; this is the most informative failure.
+    #[error("{node}: {error}")]
+    Node { node: String, error: NodeError },
+    #[error("no node answered within {0:?}")]
+    Timeout(Duration),
+    #[error("the answer has no proof, and verifiers with a third of the stake did not confirm it")]
+    Unconfirmed,
+    #[error("only observers answer this query, and the genesis lists none")]
+    NoObserver,
+}
+
+/// For a server that answers queries through a [`Reader`](crate::Reader).
+impl From<ReadError> for QueryError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::NotFound(message) => Self::NotFound(message),
+            ReadError::InvalidQuery(message) => Self::Invalid(message),
+            ReadError::Node {
+                error: NodeError::Query(error @ (Self::HeightNotReached { .. } | Self::Overloaded)),
+                ..
+            } => error,
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+/// Why a call sent nothing. An earlier call may still have sent the same ids.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the submitter is at its limit of {limit} operations in flight")]
+    Overloaded { limit: u32 },
+    #[error("signer {0} is not in the ledger's signer table")]
+    UnknownSigner(String),
+    #[error("signer {0} is revoked")]
+    RevokedSigner(String),
+    #[error("the envelope's signature is invalid: it was altered, forged or signed for another cluster")]
+    InvalidSignature,
+    #[error("cannot read the signer table: {0}")]
+    Read(#[from] ReadError),
+}

@@ -1,0 +1,85 @@
+//! Verifies finality proofs, checking the signatures for each block once.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use attestlog_types::{Certificate, FinalityProof, Genesis, Hash, VerifyError};
+use parking_lot::Mutex;
+
+/// Many seconds of blocks at the highest block rate.
+const CACHED_BLOCK_COUNT: usize = 1024;
+
+/// Locked while its certificate is verified, so that concurrent callers wait instead of repeating it.
+type Slot = Arc<Mutex<Option<Certificate>>>;
+
+#[derive(Default)]
+pub(crate) struct FinalityVerifier {
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    slots: HashMap<Hash, Slot>,
+    insertion_order: VecDeque<Hash>,
+}
+
+impl FinalityVerifier {
+    /// If the block has a cached certificate, that one replaces the certificate in `proof`: the proof
+    /// may end up in a portable receipt, so it must not keep signatures that nobody has checked.
+    pub fn verify_proof(&self, genesis: &Genesis, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+        proof.check_links(genesis)?;
+        let Some(certificate) = &mut proof.certificate else { return Ok(()) };
+        let slot = self.get_slot(certificate.vote.block_hash);
+        let mut cached = slot.lock();
+        match &*cached {
+            Some(verified) if verified == certificate => {}
+            Some(verified) => *certificate = verified.clone(),
+            None => {
+                certificate.verify(genesis)?;
+                *cached = Some(certificate.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn get_slot(&self, block_hash: Hash) -> Slot {
+        let mut cache = self.cache.lock();
+        if let Some(slot) = cache.slots.get(&block_hash) {
+            return slot.clone();
+        }
+        if cache.slots.len() == CACHED_BLOCK_COUNT
+            && let Some(oldest) = cache.insertion_order.pop_front()
+        {
+            cache.slots.remove(&oldest);
+        }
+        cache.insertion_order.push_back(block_hash);
+        cache.slots.entry(block_hash).or_default().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
+
+    use super::*;
+
+    #[test]
+    fn invalid_certificate_is_refused_or_replaced_but_never_kept() {
+        let cluster = TestCluster::new(&[1; 4], 1, 1);
+        let block = build_unexecuted_block(cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &[]);
+        let header = *block.get_header();
+        let certificate = cluster.certify_header(&header);
+        let minority_certificate = cluster.sign_certificate(certificate.vote, [0]);
+        let valid = FinalityProof { header, descendants: Vec::new(), certificate: Some(certificate) };
+        let mut invalid = FinalityProof { certificate: Some(minority_certificate), ..valid.clone() };
+        let verifier = FinalityVerifier::default();
+
+        assert!(verifier.verify_proof(&cluster.genesis, &mut invalid).is_err());
+        assert_eq!(verifier.verify_proof(&cluster.genesis, &mut valid.clone()), Ok(()));
+        assert_eq!(verifier.verify_proof(&cluster.genesis, &mut invalid), Ok(()));
+        assert_eq!(invalid, valid);
+
+        invalid.header.entry_count += 1;
+        assert!(verifier.verify_proof(&cluster.genesis, &mut invalid).is_err());
+    }
+}

@@ -1,0 +1,132 @@
+//! What a client learns about an operation.
+
+use std::sync::Arc;
+
+use attestlog_types::wire::{LoggedEntry, Refusal};
+use attestlog_types::{Entry, Header, Operation, RangeReceipt, ResultCode};
+
+/// A verified log entry. Cloning is cheap: the entries of one envelope share their proof.
+#[derive(Clone)]
+pub struct Receipt {
+    range: Arc<RangeReceipt>,
+    index: usize,
+}
+
+impl Receipt {
+    /// `range` must have been verified, and hold an entry at `index`.
+    pub(crate) fn new(range: Arc<RangeReceipt>, index: usize) -> Self {
+        Self { range, index }
+    }
+
+    pub fn get_entry(&self) -> &Entry {
+        &self.range.entries[self.index]
+    }
+
+    pub fn get_position(&self) -> u64 {
+        self.range.get_first_position() + self.index as u64
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.get_header().height
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.range.finality.header
+    }
+
+    /// Returns the shared receipt of the entry's neighbors, and the entry's index among them.
+    pub fn get_range(&self) -> (&Arc<RangeReceipt>, usize) {
+        (&self.range, self.index)
+    }
+
+    pub fn to_logged_entry(&self) -> LoggedEntry {
+        let Header { height, timestamp_us, .. } = *self.get_header();
+        LoggedEntry { position: self.get_position(), height, timestamp_us, entry: *self.get_entry() }
+    }
+
+    /// Returns a receipt for this entry alone, which anyone with the genesis can verify. It rehashes
+    /// the entry's envelope.
+    pub fn to_portable(&self) -> RangeReceipt {
+        self.range.extract_entry(self.index).expect("the range proof was verified")
+    }
+}
+
+impl std::fmt::Debug for Receipt {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (position, height) = (self.get_position(), self.get_height());
+        write!(formatter, "Receipt(position {position}, height {height}, {:?})", self.get_entry())
+    }
+}
+
+/// The answer for one submitted operation. All but `Pending` are final.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Committed(Receipt),
+    Rejected {
+        reason: ResultCode,
+        receipt: Receipt,
+    },
+    /// The id belongs to an earlier entry with other content. This operation changed nothing.
+    Conflict(Receipt),
+    /// The id has no outcome in the log, and never can.
+    Expired,
+    /// The operation may still take effect. Submit the same id again, or look it up.
+    Pending(PendingCause),
+}
+
+impl Outcome {
+    /// `receipt` holds the outcome of `operation.id`.
+    pub(crate) fn from_receipt(operation: &Operation, receipt: Receipt) -> Self {
+        let entry = receipt.get_entry();
+        match entry.result {
+            _ if entry.operation != *operation => Self::Conflict(receipt),
+            ResultCode::Committed => Self::Committed(receipt),
+            reason => Self::Rejected { reason, receipt },
+        }
+    }
+
+    /// Returns `committed`, `rejected`, `conflict`, `expired` or `pending`.
+    pub fn get_status(&self) -> &'static str {
+        match self {
+            Self::Committed(_) => "committed",
+            Self::Rejected { .. } => "rejected",
+            Self::Conflict(_) => "conflict",
+            Self::Expired => "expired",
+            Self::Pending(_) => "pending",
+        }
+    }
+
+    pub fn get_receipt(&self) -> Option<&Receipt> {
+        match self {
+            Self::Committed(receipt) | Self::Rejected { receipt, .. } | Self::Conflict(receipt) => {
+                Some(receipt)
+            }
+            Self::Expired | Self::Pending(_) => None,
+        }
+    }
+}
+
+/// The last thing that happened to a pending operation. It is a diagnosis, and proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PendingCause {
+    #[error("no sequencer was accepting envelopes")]
+    NoSequencer,
+    #[error("no receipt arrived in time")]
+    NoReceipt,
+    #[error("a sequencer refused the envelope: {0}")]
+    Refused(Refusal),
+    #[error("the time of an id is in the future")]
+    FutureId,
+    #[error("a lookup found neither the first outcome nor proof that the id has expired")]
+    LookupInconclusive,
+}
+
+/// What the log says about an id.
+#[derive(Clone, Debug)]
+pub enum LookupResult {
+    /// The id's outcome: committed or rejected.
+    Found(Receipt),
+    /// Verifiers with a third of the stake signed that the id has no outcome and never can.
+    Expired,
+    Pending,
+}

@@ -1,0 +1,151 @@
+//! Verified reads.
+
+mod block_stream;
+mod chain;
+mod connection;
+mod failover;
+mod lookup;
+mod state;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use attestlog_config::{Addresses, ClusterDirectory};
+use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply};
+use attestlog_types::{Genesis, NodeIndex};
+use tokio::time::{Instant, timeout};
+
+pub use block_stream::{BlockBatch, BlockStream};
+pub use lookup::HistoryPage;
+pub use state::{AccountRead, VerifiedManifest};
+
+use crate::cluster::Cluster;
+use crate::{NodeError, ReadError};
+use connection::NodeConnection;
+use failover::Verdict;
+
+/// Long enough for a node to report that `min_height` was not reached.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 500);
+
+/// Reads from a cluster. Each answer is checked against a finality certificate or, where no proof
+/// exists, confirmed by verifiers with a third of the stake.
+///
+/// Clones, and the submitters started from them, share connections, verified certificates and the
+/// floor height: the highest height verified so far, below which no read is answered.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+    pinned_node: Option<NodeIndex>,
+    min_height: u64,
+    timeout: Duration,
+}
+
+struct Shared {
+    cluster: Arc<Cluster>,
+    /// By node index.
+    connections: Vec<NodeConnection>,
+    rotation: AtomicUsize,
+    /// When every node was last asked for its height because an answer looked stale.
+    last_refresh: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Reader {
+    /// Connections open on first use. Fails if `addresses` lacks a node of `genesis`.
+    pub fn new(genesis: Arc<Genesis>, addresses: &Addresses, token: &str) -> anyhow::Result<Self> {
+        let client_addresses = genesis.nodes.iter().map(|node| Ok(addresses.get(&node.name)?.client.clone()));
+        let client_addresses = client_addresses.collect::<anyhow::Result<_>>()?;
+        let nodes = genesis.get_nodes();
+        let cluster = Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()));
+        let shared = Shared {
+            connections: nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect(),
+            cluster,
+            rotation: AtomicUsize::new(rand::random::<u16>().into()),
+            last_refresh: Default::default(),
+        };
+        Ok(Self { shared: Arc::new(shared), pinned_node: None, min_height: 0, timeout: DEFAULT_TIMEOUT })
+    }
+
+    pub fn from_directory(directory: &ClusterDirectory) -> anyhow::Result<Self> {
+        Self::new(directory.load_genesis()?, &directory.load_addresses()?, &directory.load_token()?)
+    }
+
+    /// Returns a reader that asks only `node`. It still verifies proofs, but believes that node about
+    /// unknown accounts, signers and blocks. Panics if `node` is not in the genesis.
+    pub fn with_pinned_node(&self, node: NodeIndex) -> Self {
+        assert!(self.get_genesis().get_nodes().contains(&node), "node index {node} is not in the genesis");
+        Self { pinned_node: Some(node), ..self.clone() }
+    }
+
+    /// Returns a reader whose reads also wait for `min_height`, which need not be final yet.
+    pub fn with_min_height(&self, min_height: u64) -> Self {
+        Self { min_height, ..self.clone() }
+    }
+
+    /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        &self.shared.cluster.genesis
+    }
+
+    pub fn get_floor_height(&self) -> u64 {
+        self.shared.cluster.get_floor_height()
+    }
+
+    /// Restores a floor height saved earlier. `height` must be final, or every read waits for it.
+    pub fn raise_floor_height(&self, height: u64) {
+        self.shared.cluster.raise_floor_height(height);
+    }
+
+    /// Returns the reply of `node`, **unverified** and without regard to the floor height.
+    /// Panics if `node` is not in the genesis.
+    pub async fn query_node(&self, node: NodeIndex, query: Query) -> Result<QueryReply, ReadError> {
+        timeout(self.timeout, self.get_connection(node).send_query(self.min_height, query))
+            .await
+            .map_err(|_| ReadError::Timeout(self.timeout))?
+            .map_err(|error| self.make_node_error(node, error))
+    }
+
+    /// Returns the first reply of any node, **unverified**. For `Query::Status` and `Query::Reports`.
+    pub async fn query_any_node(&self, query: Query) -> Result<QueryReply, ReadError> {
+        self.query_nodes(self.get_min_height(), query, None, |_, reply| Ok(Verdict::Accept(reply))).await
+    }
+
+    /// Returns what `node` says about itself, **unverified**.
+    pub async fn read_status(&self, node: NodeIndex) -> Result<NodeStatus, ReadError> {
+        match self.query_node(node, Query::Status).await?.answer {
+            Answer::Status(status) => Ok(*status),
+            _ => Err(self.make_node_error(node, make_mismatch_error())),
+        }
+    }
+
+    pub(crate) fn get_cluster(&self) -> &Arc<Cluster> {
+        &self.shared.cluster
+    }
+
+    fn get_connection(&self, node: NodeIndex) -> &NodeConnection {
+        &self.shared.connections[usize::from(node)]
+    }
+
+    fn get_min_height(&self) -> u64 {
+        self.min_height.max(self.get_floor_height())
+    }
+}
+
+fn make_mismatch_error() -> NodeError {
+    NodeError::InvalidReply("the answer does not match the query".into())
+}
+
+fn check_match(is_match: bool) -> Result<(), NodeError> {
+    if is_match { Ok(()) } else { Err(make_mismatch_error()) }
+}
+
+fn check_min_height(height: u64, min_height: u64) -> Result<(), NodeError> {
+    if height >= min_height {
+        return Ok(());
+    }
+    Err(NodeError::InvalidReply(format!("height {height} is below min_height {min_height}")))
+}

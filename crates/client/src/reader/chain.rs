@@ -1,0 +1,127 @@
+//! Reads of headers, and the search for the latest height.
+
+use std::time::Duration;
+
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
+use attestlog_types::{FinalityProof, Header, NodeIndex};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, timeout_at};
+
+use super::failover::Verdict;
+use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use crate::{NodeError, ReadError, get_unix_time_us};
+
+/// How long `read_latest_finality` waits for the other nodes after the first valid answer.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A live log has a block every 200 ms, so a much older head suggests a node that is cut off or lies.
+const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
+
+impl Reader {
+    /// Returns a final header with its proof. `BlockSelector::Latest` is one node's head, at or above
+    /// the floor height.
+    pub async fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof, ReadError> {
+        match selector {
+            BlockSelector::TimeUs(time_us) => self.read_finality_at_time(time_us).await,
+            BlockSelector::Latest => {
+                let read = || async { Ok(self.query_finality(selector).await?.1) };
+                self.read_fresh(read, |proof| Some(&proof.header)).await
+            }
+            _ => Ok(self.query_finality(selector).await?.1),
+        }
+    }
+
+    /// Asks every node and returns the highest head. Use it where the result must include everything
+    /// that other clients have been told is final.
+    pub async fn read_latest_finality(&self) -> Result<FinalityProof, ReadError> {
+        let selector = BlockSelector::Latest;
+        let (_, mut latest) = self.query_finality(selector).await?;
+        let nodes = self.get_genesis().get_nodes().filter(|_| self.pinned_node.is_none());
+        let mut replies: FuturesUnordered<_> =
+            nodes.map(|node| self.get_connection(node).send_query(0, Query::Finality(selector))).collect();
+        let deadline = Instant::now() + STRAGGLER_TIMEOUT;
+        while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
+            let min_height = latest.header.height + 1;
+            if let Ok(proof) = reply.and_then(|reply| self.check_finality(selector, min_height, reply)) {
+                latest = proof;
+            }
+        }
+        Ok(latest)
+    }
+
+    /// Runs `read`, and again if its answer is old and some node proves a later height. The floor height
+    /// alone cannot expose a stale node to a client that has seen nothing recently.
+    pub(super) async fn read_fresh<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn() -> F,
+        get_header: impl Fn(&T) -> Option<&Header>,
+    ) -> Result<T, ReadError> {
+        let value = read().await?;
+        let oldest_fresh_us = get_unix_time_us().saturating_sub(MAX_HEAD_AGE.as_micros() as u64);
+        let stale_header = get_header(&value).filter(|header| header.timestamp_us < oldest_fresh_us);
+        let Some(height) = stale_header.map(|header| header.height) else { return Ok(value) };
+        self.refresh_floor_height().await;
+        if self.get_floor_height() > height { read().await } else { Ok(value) }
+    }
+
+    /// Asks every node at most once in `MAX_HEAD_AGE`, since all answers are old while the log is stalled.
+    async fn refresh_floor_height(&self) {
+        let mut last_refresh = self.shared.last_refresh.lock().await;
+        if self.pinned_node.is_none() && last_refresh.is_none_or(|time| time.elapsed() > MAX_HEAD_AGE) {
+            // On failure the caller keeps its answer, which is valid.
+            let _ = self.read_latest_finality().await;
+            *last_refresh = Some(Instant::now());
+        }
+    }
+
+    /// Only the next header shows that a block is the last one at or before `time_us`.
+    async fn read_finality_at_time(&self, time_us: u64) -> Result<FinalityProof, ReadError> {
+        let mut remaining_attempts = self.get_attempt_limit();
+        loop {
+            let (node, proof) = self.query_finality(BlockSelector::TimeUs(time_us)).await?;
+            let next_header = match proof.descendants.first() {
+                Some(header) => *header,
+                None => self.query_finality(BlockSelector::Height(proof.header.height + 1)).await?.1.header,
+            };
+            if next_header.timestamp_us > time_us {
+                return Ok(proof);
+            }
+            self.get_connection(node).demote_node();
+            remaining_attempts -= 1;
+            if remaining_attempts == 0 {
+                return Err(self.make_node_error(node, make_mismatch_error()));
+            }
+        }
+    }
+
+    /// How often to repeat a read whose answer proved false only afterwards.
+    pub(super) fn get_attempt_limit(&self) -> usize {
+        if self.pinned_node.is_some() { 1 } else { self.get_genesis().nodes.len() }
+    }
+
+    async fn query_finality(&self, selector: BlockSelector) -> Result<(NodeIndex, FinalityProof), ReadError> {
+        let min_height = self.get_min_height();
+        let judge =
+            |node, reply| Ok(Verdict::Accept((node, self.check_finality(selector, min_height, reply)?)));
+        self.query_nodes(min_height, Query::Finality(selector), None, judge).await
+    }
+
+    fn check_finality(
+        &self,
+        selector: BlockSelector,
+        min_height: u64,
+        reply: QueryReply,
+    ) -> Result<FinalityProof, NodeError> {
+        let Answer::Finality(mut proof) = reply.answer else { return Err(make_mismatch_error()) };
+        let header = &proof.header;
+        match selector {
+            BlockSelector::Latest => check_min_height(header.height, min_height),
+            BlockSelector::Height(height) => check_match(header.height == height),
+            BlockSelector::Position(position) => {
+                check_match((header.first_position..header.get_end_position()).contains(&position))
+            }
+            BlockSelector::TimeUs(time_us) => check_match(header.timestamp_us <= time_us),
+        }?;
+        self.get_cluster().verify_finality(&mut proof)?;
+        Ok(*proof)
+    }
+}

@@ -1,0 +1,231 @@
+//! Sends one query to as many nodes as it takes to get an answer that can be believed.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use attestlog_types::wire::{Query, QueryError, QueryReply};
+use attestlog_types::{NodeIndex, Role};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep_until};
+
+use super::Reader;
+use crate::{NodeError, ReadError};
+
+/// How long a node may take before another is asked too. Each further hedge waits twice as long.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// The same for large replies, and for long polls: an idle log still has a block every 200 ms.
+const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
+
+/// What a caller makes of a reply that it could not fault.
+pub(super) enum Verdict<T> {
+    Accept(T),
+    /// The reply says nothing yet; ask another node.
+    AskAnother,
+    /// The reply has no proof; ask verifiers with a third of the stake, and then more.
+    AskVerifiers,
+}
+
+/// The progress of one read.
+struct Attempt<'a> {
+    reader: &'a Reader,
+    /// Nodes still to ask, best first.
+    candidates: VecDeque<NodeIndex>,
+    /// Nodes asked since the last hedge that have not answered.
+    awaited: Vec<NodeIndex>,
+    /// Nodes to ask again, unless some node has given a definite answer.
+    transient_failures: Vec<NodeIndex>,
+    has_definite_answer: bool,
+    /// The stake that has given unproven answers, once there is one.
+    claim_stake: Option<u64>,
+    not_found_stake: u64,
+    invalid_query_stake: u64,
+    error: Option<ReadError>,
+}
+
+impl Reader {
+    /// Passes replies to `judge` until it accepts one. `judge` sees each node at most once.
+    pub(super) async fn query_nodes<T>(
+        &self,
+        min_height: u64,
+        query: Query,
+        first_choice: Option<NodeIndex>,
+        mut judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
+    ) -> Result<T, ReadError> {
+        let mut attempt = Attempt::new(self, self.order_nodes(&query, first_choice)?);
+        let deadline = Instant::now() + self.timeout;
+        let mut hedge_delay = get_hedge_delay(&query);
+        let mut hedge_time = Instant::now() + hedge_delay;
+        let mut replies = FuturesUnordered::new();
+        loop {
+            while let Some(node) = attempt.select_next_node() {
+                let reply = self.get_connection(node).send_query(min_height, query.clone());
+                replies.push(async move { (node, reply.await) });
+            }
+            if replies.is_empty() && !attempt.can_retry() {
+                return Err(attempt.into_error());
+            }
+            tokio::select! {
+                biased;
+                Some((node, reply)) = replies.next() => {
+                    let verdict = reply.and_then(|reply| judge(node, reply));
+                    if let Some(result) = attempt.handle_verdict(node, verdict) {
+                        return result;
+                    }
+                }
+                () = sleep_until(hedge_time.min(deadline)) => {
+                    if hedge_time >= deadline {
+                        return Err(attempt.into_error());
+                    }
+                    attempt.start_hedge();
+                    hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
+                    hedge_time = Instant::now() + hedge_delay;
+                }
+            }
+        }
+    }
+
+    /// Returns whether `stake` makes an unproven answer believable. A pinned reader believes its node.
+    pub(super) fn is_confirmed(&self, stake: u64) -> bool {
+        self.pinned_node.is_some() || self.get_genesis().is_blocking(stake)
+    }
+
+    pub(super) fn make_node_error(&self, node: NodeIndex, error: NodeError) -> ReadError {
+        ReadError::Node { node: self.get_genesis().get_node(node).name.clone(), error }
+    }
+
+    /// Rotates over verifiers and observers. Sequencers, which are on the write path, come after them,
+    /// and demoted nodes last.
+    fn order_nodes(
+        &self,
+        query: &Query,
+        first_choice: Option<NodeIndex>,
+    ) -> Result<Vec<NodeIndex>, ReadError> {
+        if let Some(node) = self.pinned_node {
+            return Ok(vec![node]);
+        }
+        let genesis = self.get_genesis();
+        let needs_observer = matches!(query, Query::AccountHistory { .. });
+        let (verifiers, sequencers) =
+            if needs_observer { (0..0, 0..0) } else { (genesis.get_verifiers(), genesis.get_sequencers()) };
+        let now = Instant::now();
+        let is_healthy = |node: &NodeIndex| !self.get_connection(*node).is_demoted(now);
+        let (mut nodes, mut demoted): (Vec<_>, Vec<_>) =
+            verifiers.chain(genesis.get_observers()).partition(is_healthy);
+        let rotation = self.shared.rotation.fetch_add(1, Ordering::Relaxed);
+        let preferred_index = nodes.iter().position(|node| Some(*node) == first_choice);
+        for (list, index) in [(&mut nodes, preferred_index.unwrap_or(rotation)), (&mut demoted, rotation)] {
+            let first_index = index.checked_rem(list.len()).unwrap_or(0);
+            list.rotate_left(first_index);
+        }
+        for node in sequencers {
+            if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
+        }
+        nodes.append(&mut demoted);
+        if nodes.is_empty() { Err(ReadError::NoObserver) } else { Ok(nodes) }
+    }
+}
+
+fn get_hedge_delay(query: &Query) -> Duration {
+    match query {
+        Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. } => BULK_HEDGE_DELAY,
+        _ => HEDGE_DELAY,
+    }
+}
+
+impl<'a> Attempt<'a> {
+    fn new(reader: &'a Reader, candidates: Vec<NodeIndex>) -> Self {
+        Self {
+            reader,
+            candidates: candidates.into(),
+            awaited: Vec::new(),
+            transient_failures: Vec::new(),
+            has_definite_answer: false,
+            claim_stake: None,
+            not_found_stake: 0,
+            invalid_query_stake: 0,
+            error: None,
+        }
+    }
+
+    fn select_next_node(&mut self) -> Option<NodeIndex> {
+        let genesis = self.reader.get_genesis();
+        let awaited_stake: u64 = self.awaited.iter().map(|node| genesis.get_stake(*node)).sum();
+        let needs_stake = self.claim_stake.is_some_and(|stake| !genesis.is_blocking(stake + awaited_stake));
+        let verifier_index =
+            || self.candidates.iter().position(|node| genesis.get_node(*node).role == Role::Verifier);
+        let index = needs_stake.then(verifier_index).flatten().or(self.awaited.is_empty().then_some(0))?;
+        self.candidates.remove(index).inspect(|node| self.awaited.push(*node))
+    }
+
+    /// Stops counting on the awaited nodes. Their replies are still used if they arrive.
+    fn start_hedge(&mut self) {
+        for node in self.awaited.drain(..) {
+            self.reader.get_connection(node).demote_node();
+        }
+        if self.candidates.is_empty() && self.can_retry() {
+            self.candidates.extend(self.transient_failures.drain(..));
+        }
+    }
+
+    fn can_retry(&self) -> bool {
+        !self.has_definite_answer && !self.transient_failures.is_empty()
+    }
+
+    fn handle_verdict<T>(
+        &mut self,
+        node: NodeIndex,
+        verdict: Result<Verdict<T>, NodeError>,
+    ) -> Option<Result<T, ReadError>> {
+        self.awaited.retain(|awaited| *awaited != node);
+        self.has_definite_answer |= !verdict.as_ref().is_err_and(NodeError::is_transient);
+        let stake = self.reader.get_genesis().get_stake(node);
+        match verdict {
+            Ok(Verdict::Accept(value)) => return Some(Ok(value)),
+            Ok(Verdict::AskAnother) => return None,
+            Ok(Verdict::AskVerifiers) => {}
+            Err(NodeError::Query(QueryError::NotFound(message))) => {
+                self.not_found_stake += stake;
+                if self.reader.is_confirmed(self.not_found_stake) {
+                    return Some(Err(ReadError::NotFound(message)));
+                }
+            }
+            Err(NodeError::Query(QueryError::Invalid(message))) => {
+                self.invalid_query_stake += stake;
+                if self.reader.is_confirmed(self.invalid_query_stake) {
+                    return Some(Err(ReadError::InvalidQuery(message)));
+                }
+            }
+            Err(error) => {
+                self.record_failure(node, error);
+                return None;
+            }
+        }
+        *self.claim_stake.get_or_insert(0) += stake;
+        None
+    }
+
+    fn record_failure(&mut self, node: NodeIndex, error: NodeError) {
+        if matches!(error, NodeError::InvalidReply(_)) {
+            tracing::warn!("{}", self.reader.make_node_error(node, error.clone()));
+        }
+        // A node that lacks old data is still good for other reads.
+        if !matches!(error, NodeError::Query(QueryError::Unavailable(_))) {
+            self.reader.get_connection(node).demote_node();
+        }
+        if error.is_transient() {
+            self.transient_failures.push(node);
+        }
+        if self.error.is_none() || !error.is_transient() {
+            self.error = Some(self.reader.make_node_error(node, error));
+        }
+    }
+
+    fn into_error(self) -> ReadError {
+        match self.claim_stake {
+            Some(_) => ReadError::Unconfirmed,
+            None => self.error.unwrap_or(ReadError::Timeout(self.reader.timeout)),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Reads of accounts, signers and whole states.
+
+use std::cmp::min;
+
+use attestlog_types::state::{BalanceProof, StateChunk, StateManifest};
+use attestlog_types::wire::{Answer, Query, QueryReply};
+use attestlog_types::{Account, FinalityProof, NodeIndex, PublicKey, Signer, SignerIndex};
+
+use super::failover::Verdict;
+use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use crate::{NodeError, ReadError};
+
+/// An account at a final height.
+#[derive(Clone, Debug)]
+pub struct AccountRead {
+    pub height: u64,
+    /// `None` if the account did not exist at `height`.
+    pub proof: Option<BalanceProof>,
+}
+
+impl AccountRead {
+    pub fn get_account(&self) -> Option<&Account> {
+        self.proof.as_ref().map(|proof| proof.account.get_account())
+    }
+}
+
+/// A manifest that matches the state root of `finality.header`.
+#[derive(Clone, Debug)]
+pub struct VerifiedManifest {
+    pub manifest: StateManifest,
+    pub finality: FinalityProof,
+    /// The node that served it, and therefore retains that state.
+    pub node: NodeIndex,
+}
+
+impl Reader {
+    pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
+        let read = || self.query_account(id);
+        self.read_fresh(read, |read| read.proof.as_ref().map(|proof| &proof.finality.header)).await
+    }
+
+    async fn query_account(&self, id: u64) -> Result<AccountRead, ReadError> {
+        let min_height = self.get_min_height();
+        // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked it.
+        let (mut absent_stake, mut absent_height) = (0, u64::MAX);
+        let judge = |node, reply: QueryReply| match reply.answer {
+            Answer::Account { proof: Some(mut proof), .. } => {
+                let height = proof.finality.header.height;
+                check_min_height(height, min_height)?;
+                check_match(proof.check_inclusion()?.id == id)?;
+                self.get_cluster().verify_finality(&mut proof.finality)?;
+                Ok(Verdict::Accept(AccountRead { height, proof: Some(*proof) }))
+            }
+            Answer::Account { account: None, proof: None } => {
+                check_min_height(reply.height, min_height)?;
+                absent_stake += self.get_genesis().get_stake(node);
+                absent_height = min(absent_height, reply.height);
+                if !self.is_confirmed(absent_stake) {
+                    return Ok(Verdict::AskVerifiers);
+                }
+                if self.pinned_node.is_none() {
+                    self.raise_floor_height(absent_height);
+                }
+                Ok(Verdict::Accept(AccountRead { height: absent_height, proof: None }))
+            }
+            _ => Err(make_mismatch_error()),
+        };
+        self.query_nodes(min_height, Query::Account { id, with_proof: true }, None, judge).await
+    }
+
+    /// Returns the signer with `public_key`, or `None` if the ledger has none.
+    pub async fn find_signer(
+        &self,
+        public_key: PublicKey,
+    ) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
+        let mut claims = Vec::new();
+        let judge = |node, reply: QueryReply| {
+            let Answer::Signer(signer) = reply.answer else { return Err(make_mismatch_error()) };
+            claims.push((signer, self.get_genesis().get_stake(node)));
+            let stake = claims.iter().filter(|(claim, _)| *claim == signer).map(|(_, stake)| stake).sum();
+            Ok(if self.is_confirmed(stake) { Verdict::Accept(signer) } else { Verdict::AskVerifiers })
+        };
+        self.query_nodes(self.get_min_height(), Query::Signer { public_key }, None, judge).await
+    }
+
+    /// Returns the manifest of the state at a recent `height`, or at a node's head.
+    pub async fn read_manifest(&self, height: Option<u64>) -> Result<VerifiedManifest, ReadError> {
+        let read = || self.query_manifest(height);
+        self.read_fresh(read, |manifest| height.is_none().then_some(&manifest.finality.header)).await
+    }
+
+    async fn query_manifest(&self, height: Option<u64>) -> Result<VerifiedManifest, ReadError> {
+        let min_height = self.get_min_height();
+        let judge = |node, reply: QueryReply| {
+            let Answer::StateManifest { manifest, mut finality } = reply.answer else {
+                return Err(make_mismatch_error());
+            };
+            match height {
+                Some(height) => check_match(finality.header.height == height),
+                None => check_min_height(finality.header.height, min_height),
+            }?;
+            if !manifest.matches_state_root(&finality.header.state_root) {
+                return Err(NodeError::InvalidReply("the manifest does not match state_root".into()));
+            }
+            self.get_cluster().verify_finality(&mut finality)?;
+            Ok(Verdict::Accept(VerifiedManifest { manifest, finality: *finality, node }))
+        };
+        self.query_nodes(min_height, Query::StateManifest { height }, None, judge).await
+    }
+
+    /// Returns the chunk `index` of `state`. Call it concurrently for throughput.
+    pub async fn read_chunk(&self, state: &VerifiedManifest, index: u32) -> Result<StateChunk, ReadError> {
+        let height = state.finality.header.height;
+        let judge = |_, reply: QueryReply| {
+            let Answer::StateChunk(bytes) = reply.answer else { return Err(make_mismatch_error()) };
+            let chunk = StateChunk::decode(&bytes)?;
+            if chunk.index != index || !state.manifest.matches_chunk(&chunk) {
+                let message = format!("chunk {index} does not match the manifest of height {height}");
+                return Err(NodeError::InvalidReply(message));
+            }
+            Ok(Verdict::Accept(chunk))
+        };
+        self.query_nodes(height, Query::StateChunk { height, index }, Some(state.node), judge).await
+    }
+}

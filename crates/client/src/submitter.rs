@@ -1,0 +1,232 @@
+//! Submission of operations. This file is the handle; `engine` is the task behind it.
+
+mod connection;
+mod engine;
+mod recovery;
+mod router;
+mod submission;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, SignerIndex, SigningKey};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::{Outcome, Reader, SubmitError};
+use engine::Engine;
+use submission::{Content, Submission, split_groups};
+
+/// How long a signer table that lacks a signer is believed before it is read again.
+const SIGNER_TABLE_MAX_AGE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub struct SubmitterConfig {
+    /// How long the first operation of an envelope waits for others. It does not wait if no envelope
+    /// was signed within the last `linger`.
+    pub linger: Duration,
+    /// The most operations in one envelope. A larger linked group gets an envelope of its own.
+    pub max_envelope_operations: usize,
+    /// The most operations in unfinished submissions. Beyond it, a call returns `Overloaded`.
+    pub max_in_flight_operations: u32,
+    /// How long a submission is retried before its unresolved operations are reported as pending.
+    pub timeout: Duration,
+}
+
+impl Default for SubmitterConfig {
+    fn default() -> Self {
+        Self {
+            linger: Duration::from_millis(1),
+            max_envelope_operations: 2048,
+            max_in_flight_operations: 500_000,
+            timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Totals since the submitter started, and its current connectivity.
+#[derive(Clone, Debug, Default)]
+pub struct SubmitterStatistics {
+    pub envelope_count: u64,
+    /// Operations in those envelopes.
+    pub operation_count: u64,
+    /// Operations that a sequencer refused, once for each refusal.
+    pub refused_count: u64,
+    /// Operations sent after the first time, once for each further send.
+    pub resent_count: u64,
+    /// Ids looked up, once for each lookup.
+    pub lookup_count: u64,
+    pub has_accepting_sequencer: bool,
+    pub last_connection_error: Option<String>,
+}
+
+/// Signs operations with one key and gets them into the log exactly once.
+///
+/// Clones share one batch and one connection to each sequencer. When the last clone is dropped, all
+/// unresolved operations are reported as pending.
+#[derive(Clone)]
+pub struct Submitter {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    reader: Reader,
+    config: SubmitterConfig,
+    signer: SignerIndex,
+    /// Bounded by `in_flight`.
+    submissions: mpsc::UnboundedSender<Submission>,
+    in_flight: Arc<Semaphore>,
+    statistics: Arc<Mutex<SubmitterStatistics>>,
+    is_accepting: watch::Receiver<bool>,
+    /// The verified signer table with the time of reading, once an envelope needed more than the genesis.
+    signer_table: tokio::sync::Mutex<Option<(Instant, Vec<Signer>)>>,
+}
+
+impl Submitter {
+    /// Starts connecting to the sequencers and returns. Only a `key` that is not in the genesis needs
+    /// the cluster to be reachable.
+    pub async fn start(
+        reader: &Reader,
+        key: SigningKey,
+        config: SubmitterConfig,
+    ) -> Result<Self, SubmitError> {
+        let public_key = key.get_public_key();
+        let signer = match reader.get_genesis().find_signer(&public_key) {
+            Some(index) => index,
+            None => match reader.find_signer(public_key).await? {
+                Some((index, signer)) if !signer.revoked => index,
+                Some(_) => return Err(SubmitError::RevokedSigner(public_key.to_string())),
+                None => return Err(SubmitError::UnknownSigner(public_key.to_string())),
+            },
+        };
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        let engine = Engine::new(reader.clone(), signer, key, config);
+        let (statistics, is_accepting) = engine.subscribe_to_state();
+        tokio::spawn(engine.run(receiver));
+        let shared = Shared {
+            reader: reader.clone(),
+            config,
+            signer,
+            submissions,
+            in_flight: Arc::new(Semaphore::new(config.max_in_flight_operations as usize)),
+            statistics,
+            is_accepting,
+            signer_table: Default::default(),
+        };
+        Ok(Self { shared: Arc::new(shared) })
+    }
+
+    /// Returns the outcomes of `operations`, in order. Dropping the future does not withdraw them.
+    pub async fn submit(&self, operations: Vec<Operation>) -> Result<Vec<Outcome>, SubmitError> {
+        check_operations(&operations)?;
+        self.collect_outcomes(Content::Unsigned(operations.into())).await
+    }
+
+    /// Like [`submit`](Self::submit) for an envelope signed elsewhere, by any signer.
+    pub async fn submit_envelope(&self, envelope: Envelope) -> Result<Vec<Outcome>, SubmitError> {
+        let signer = self.resolve_signer(envelope.get_signer()).await?;
+        let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
+        signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;
+        self.collect_outcomes(Content::Signed(envelope)).await
+    }
+
+    /// Queues `operations` and returns; any thread may call it. Unless it fails, `on_outcome` is called
+    /// exactly once with each index and its outcome, in any order. It runs on the submitter's task, so
+    /// it must not block.
+    pub fn submit_with_callback(
+        &self,
+        operations: Vec<Operation>,
+        on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
+    ) -> Result<(), SubmitError> {
+        check_operations(&operations)?;
+        self.queue_submission(Content::Unsigned(operations.into()), on_outcome)
+    }
+
+    /// Waits until a sequencer accepts envelopes. Submitting does not require it.
+    pub async fn wait_until_accepting(&self) {
+        // The sender lives as long as this handle, unless the runtime shuts down.
+        let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
+    }
+
+    pub fn get_signer_index(&self) -> SignerIndex {
+        self.shared.signer
+    }
+
+    pub fn get_in_flight_count(&self) -> usize {
+        self.shared.config.max_in_flight_operations as usize - self.shared.in_flight.available_permits()
+    }
+
+    pub fn get_statistics(&self) -> SubmitterStatistics {
+        self.shared.statistics.lock().clone()
+    }
+
+    async fn collect_outcomes(&self, content: Content) -> Result<Vec<Outcome>, SubmitError> {
+        let operation_count = content.get_operations().len();
+        let (sender, receiver) = oneshot::channel();
+        let mut sender = Some(sender);
+        let mut outcomes = Vec::with_capacity(operation_count);
+        self.queue_submission(content, move |index, outcome| {
+            outcomes.push((index, outcome));
+            if let Some(sender) = sender.take_if(|_| outcomes.len() == operation_count) {
+                let _ = sender.send(std::mem::take(&mut outcomes));
+            }
+        })?;
+        // The sender is dropped unused only if there are no operations.
+        let mut outcomes = receiver.await.unwrap_or_default();
+        outcomes.sort_unstable_by_key(|(index, _)| *index);
+        Ok(outcomes.into_iter().map(|(_, outcome)| outcome).collect())
+    }
+
+    fn queue_submission(
+        &self,
+        content: Content,
+        on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
+    ) -> Result<(), SubmitError> {
+        let SubmitterConfig { max_in_flight_operations: limit, timeout, .. } = self.shared.config;
+        let operation_count = content.get_operations().len();
+        if operation_count > limit as usize {
+            let message = format!("{operation_count} operations exceed max_in_flight_operations of {limit}");
+            return Err(SubmitError::Invalid(message));
+        }
+        let permit = self.shared.in_flight.clone().try_acquire_many_owned(operation_count as u32);
+        let permit = permit.map_err(|_| SubmitError::Overloaded { limit })?;
+        if operation_count > 0 {
+            let submission = Submission::new(content, Instant::now() + timeout, Box::new(on_outcome), permit);
+            // If the runtime has shut down, dropping the submission reports it as pending.
+            let _ = self.shared.submissions.send(submission);
+        }
+        Ok(())
+    }
+
+    /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since
+    /// that sequencer may lie and include the envelope.
+    async fn resolve_signer(&self, index: SignerIndex) -> Result<Signer, SubmitError> {
+        if let Some(signer) = self.shared.reader.get_genesis().signers.get(usize::from(index)) {
+            return Ok(*signer);
+        }
+        let mut table = self.shared.signer_table.lock().await;
+        let is_usable = |(time, signers): &(Instant, Vec<Signer>)| {
+            usize::from(index) < signers.len() || time.elapsed() < SIGNER_TABLE_MAX_AGE
+        };
+        if !table.as_ref().is_some_and(is_usable) {
+            let signers = self.shared.reader.read_manifest(None).await?.manifest.signers;
+            *table = Some((Instant::now(), signers));
+        }
+        let signer = table.as_ref().and_then(|(_, signers)| signers.get(usize::from(index)));
+        signer.copied().ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
+    }
+}
+
+/// Refuses what could not be signed, so that it never shares an envelope with another submission.
+fn check_operations(operations: &[Operation]) -> Result<(), SubmitError> {
+    if let Some(last) = operations.last().filter(|last| last.linked) {
+        return Err(SubmitError::Invalid(format!("operation {} is linked but is the last", last.id)));
+    }
+    if let Some(group) = split_groups(operations).find(|group| group.len() > MAX_ENVELOPE_OPERATIONS) {
+        let message =
+            format!("a linked group has {} operations, over {MAX_ENVELOPE_OPERATIONS}", group.len());
+        return Err(SubmitError::Invalid(message));
+    }
+    operations.iter().try_for_each(Operation::check_fields).map_err(|error| SubmitError::Invalid(error.0))
+}

@@ -1,0 +1,204 @@
+//! The slow path, for operations that a receipt did not settle: repeated, old and future ids.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use attestlog_types::wire::MAX_LOOKUP_IDS;
+use attestlog_types::{Genesis, Operation};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::router::RequestId;
+use super::submission::{Part, SubmissionTable};
+use crate::{LookupResult, Outcome, PendingCause, Reader, get_unix_time_us};
+
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Whether a group can enter a block, judged by the local clock. That clock only schedules work: it
+/// never decides an outcome.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Timing {
+    Current,
+    /// Every id is older than the window.
+    Past,
+    /// Some id is valid only after this delay. Sent earlier, it would make the rest of its group fail.
+    Future(Duration),
+}
+
+pub(super) fn classify_timing<'a>(
+    genesis: &Genesis,
+    now_us: u64,
+    operations: impl Iterator<Item = &'a Operation>,
+) -> Timing {
+    // Ids are ordered by their time first.
+    let Some(newest_id) = operations.map(|operation| operation.id).max() else { return Timing::Past };
+    let window_us = genesis.get_id_window_us(&newest_id);
+    // Leaves room for a sequencer whose clock is behind, but never delays an id of the current time.
+    let margin_us = u64::from(genesis.max_clock_skew_ms.min(genesis.id_window_before_ms)) * 1000;
+    match (window_us.start() + margin_us).checked_sub(now_us) {
+        Some(delay_us) if delay_us > 0 => Timing::Future(Duration::from_micros(delay_us)),
+        _ if now_us > *window_us.end() => Timing::Past,
+        _ => Timing::Current,
+    }
+}
+
+/// Parts whose outcomes are to be looked up.
+pub(super) struct Lookup {
+    pub parts: Vec<Part>,
+    /// The envelope of `parts`, if it is still routed and therefore needs no resending here.
+    pub request_id: Option<RequestId>,
+}
+
+enum Step {
+    LookUp(Lookup),
+    Resend(Part),
+}
+
+pub(super) struct LookupBatch {
+    lookups: Vec<Lookup>,
+    /// The submission id and index of each id that was asked for, with the result.
+    results: Vec<((u64, usize), LookupResult)>,
+}
+
+pub(super) struct Recovery {
+    reader: Reader,
+    queued: VecDeque<Lookup>,
+    running: JoinSet<LookupBatch>,
+    /// The second part of the key makes it unique.
+    timers: BTreeMap<(Instant, u64), Step>,
+    timer_count: u64,
+}
+
+impl Recovery {
+    pub fn new(reader: Reader) -> Self {
+        Self {
+            reader,
+            queued: VecDeque::new(),
+            running: JoinSet::new(),
+            timers: BTreeMap::new(),
+            timer_count: 0,
+        }
+    }
+
+    pub fn queue_lookup(&mut self, parts: Vec<Part>, request_id: Option<RequestId>) {
+        self.queued.push_back(Lookup { parts, request_id });
+    }
+
+    /// Holds `part` for `delay`. If its submission times out before that, it is reported as pending now.
+    pub fn hold_future_part(&mut self, part: Part, delay: Duration, submissions: &mut SubmissionTable) {
+        let resend_time = Instant::now().checked_add(delay);
+        submissions.update(part.submission_id, |submission| {
+            submission.cause = PendingCause::FutureId;
+            match resend_time.filter(|time| *time < submission.deadline) {
+                Some(time) => self.schedule_step(time, Step::Resend(part)),
+                None => part.range.for_each(|index| {
+                    submission.resolve_operation(index, Outcome::Pending(PendingCause::FutureId));
+                }),
+            }
+        });
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.timers.first_key_value().map(|((time, _), _)| *time)
+    }
+
+    /// Runs the timers up to `now`, stopping at each part that is due to be sent again.
+    pub fn pop_due_resend(&mut self, now: Instant) -> Option<Part> {
+        while self.get_next_deadline()? <= now {
+            match self.timers.pop_first()?.1 {
+                Step::LookUp(lookup) => self.queued.push_back(lookup),
+                Step::Resend(part) => return Some(part),
+            }
+        }
+        None
+    }
+
+    /// Starts queued lookups, many to a query. Returns the number of ids asked for.
+    pub fn start_lookups(&mut self, submissions: &SubmissionTable) -> usize {
+        let mut id_count = 0;
+        while !self.queued.is_empty() && self.running.len() < MAX_CONCURRENT_LOOKUPS {
+            let (mut lookups, mut origins, mut ids) = (Vec::new(), Vec::new(), Vec::new());
+            while ids.len() < MAX_LOOKUP_IDS
+                && let Some(lookup) = self.queued.pop_front()
+            {
+                for part in &lookup.parts {
+                    let submission = submissions.get_unresolved(part).into_iter();
+                    for (index, operation) in
+                        submission.flat_map(|found| found.iter_unresolved(part.range.clone()))
+                    {
+                        origins.push((part.submission_id, index));
+                        ids.push(operation.id);
+                    }
+                }
+                lookups.push(lookup);
+            }
+            id_count += ids.len();
+            let reader = self.reader.clone();
+            self.running.spawn(async move {
+                let results = reader.lookup_ids(&ids).await;
+                let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}"));
+                LookupBatch {
+                    lookups,
+                    results: origins.into_iter().zip(results.unwrap_or_default()).collect(),
+                }
+            });
+        }
+        id_count
+    }
+
+    /// Returns `None` at once if no lookup is running. Cancel safe.
+    pub async fn wait_for_batch(&mut self) -> Option<LookupBatch> {
+        self.running.join_next().await?.ok()
+    }
+
+    /// Reports what `batch` proves and schedules the rest. Returns the envelopes that are now resolved.
+    pub fn apply_batch(&mut self, batch: LookupBatch, submissions: &mut SubmissionTable) -> Vec<RequestId> {
+        for ((submission_id, index), result) in batch.results {
+            submissions.update(submission_id, |submission| match result {
+                LookupResult::Found(receipt) => {
+                    let outcome = Outcome::from_receipt(&submission.content.get_operations()[index], receipt);
+                    submission.resolve_operation(index, outcome);
+                }
+                LookupResult::Expired => submission.resolve_operation(index, Outcome::Expired),
+                LookupResult::Pending => {}
+            });
+        }
+        let mut resolved_envelopes = Vec::new();
+        for mut lookup in batch.lookups {
+            lookup.parts.retain(|part| submissions.get_unresolved(part).is_some());
+            if lookup.parts.is_empty() {
+                resolved_envelopes.extend(lookup.request_id);
+            } else {
+                self.schedule_retry(lookup, submissions);
+            }
+        }
+        resolved_envelopes
+    }
+
+    fn schedule_retry(&mut self, mut lookup: Lookup, submissions: &mut SubmissionTable) {
+        let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(lookup.parts[0].lookup_count));
+        let time = Instant::now() + delay.min(MAX_RETRY_DELAY);
+        lookup.parts.iter_mut().for_each(|part| part.lookup_count += 1);
+        if lookup.request_id.is_some() {
+            return self.schedule_step(time, Step::LookUp(lookup));
+        }
+        submissions.set_cause(&lookup.parts, &PendingCause::LookupInconclusive);
+        for part in lookup.parts {
+            let submission = submissions.get_unresolved(&part).into_iter();
+            let unresolved = submission.flat_map(|submission| submission.iter_unresolved(part.range.clone()));
+            let operations = unresolved.map(|(_, operation)| operation);
+            let step = match classify_timing(self.reader.get_genesis(), get_unix_time_us(), operations) {
+                Timing::Past => Step::LookUp(Lookup { parts: vec![part], request_id: None }),
+                Timing::Current | Timing::Future(_) => Step::Resend(part),
+            };
+            self.schedule_step(time, step);
+        }
+    }
+
+    fn schedule_step(&mut self, time: Instant, step: Step) {
+        self.timer_count += 1;
+        self.timers.insert((time, self.timer_count), step);
+    }
+}

@@ -1,0 +1,166 @@
+//! The operations of unfinished calls, and the delivery of their outcomes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use attestlog_types::{Envelope, Operation};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+use crate::{Outcome, PendingCause};
+
+/// Returns the index ranges of the linked groups. An unlinked operation is a group of one.
+pub(super) fn split_groups(operations: &[Operation]) -> impl Iterator<Item = Range<usize>> + '_ {
+    let mut end = 0;
+    operations.split_inclusive(|operation| !operation.linked).map(move |group| {
+        end += group.len();
+        end - group.len()..end
+    })
+}
+
+/// Cloning is cheap.
+#[derive(Clone)]
+pub(super) enum Content {
+    Unsigned(Arc<Vec<Operation>>),
+    Signed(Envelope),
+}
+
+impl Content {
+    pub fn get_operations(&self) -> &[Operation] {
+        match self {
+            Self::Unsigned(operations) => operations,
+            Self::Signed(envelope) => envelope.get_operations(),
+        }
+    }
+
+    /// Splits `range`, which holds whole groups, into the smallest pieces that can be sent alone.
+    pub fn split_units(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> + '_ {
+        let (groups, whole) = match self {
+            Self::Unsigned(operations) => (&operations[range.clone()], None),
+            Self::Signed(envelope) => (&[][..], Some(0..envelope.get_operations().len())),
+        };
+        split_groups(groups).map(move |group| range.start + group.start..range.start + group.end).chain(whole)
+    }
+}
+
+/// One call. Dropping it reports its unresolved operations as pending, so each gets exactly one outcome.
+pub(super) struct Submission {
+    pub content: Content,
+    pub deadline: Instant,
+    pub cause: PendingCause,
+    is_resolved: Vec<bool>,
+    unresolved_count: usize,
+    on_outcome: Box<dyn FnMut(usize, Outcome) + Send>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Submission {
+    pub fn new(
+        content: Content,
+        deadline: Instant,
+        on_outcome: Box<dyn FnMut(usize, Outcome) + Send>,
+        permit: OwnedSemaphorePermit,
+    ) -> Self {
+        let unresolved_count = content.get_operations().len();
+        let (is_resolved, cause) = (vec![false; unresolved_count], PendingCause::NoSequencer);
+        Self { content, deadline, cause, is_resolved, unresolved_count, on_outcome, permit: Some(permit) }
+    }
+
+    /// Reports `outcome`, unless the operation at `index` has one already.
+    pub fn resolve_operation(&mut self, index: usize, outcome: Outcome) {
+        if std::mem::replace(&mut self.is_resolved[index], true) {
+            return;
+        }
+        self.unresolved_count -= 1;
+        // A caller that has all its outcomes must find the capacity free again.
+        self.permit.take_if(|_| self.unresolved_count == 0);
+        (self.on_outcome)(index, outcome);
+    }
+
+    pub fn iter_unresolved(&self, range: Range<usize>) -> impl Iterator<Item = (usize, &Operation)> {
+        range
+            .filter(|index| !self.is_resolved[*index])
+            .map(|index| (index, &self.content.get_operations()[index]))
+    }
+
+    pub fn has_unresolved(&self, range: Range<usize>) -> bool {
+        self.is_resolved[range].contains(&false)
+    }
+}
+
+impl Drop for Submission {
+    fn drop(&mut self) {
+        if self.unresolved_count > 0 && !std::thread::panicking() {
+            for index in 0..self.is_resolved.len() {
+                self.resolve_operation(index, Outcome::Pending(self.cause.clone()));
+            }
+        }
+    }
+}
+
+/// Whole groups of one submission.
+#[derive(Clone)]
+pub(super) struct Part {
+    pub submission_id: u64,
+    pub range: Range<usize>,
+    /// The lookups that it has been through, which sets the delay before the next step.
+    pub lookup_count: u32,
+}
+
+/// Ids rise with arrival and all submissions have one timeout, so the first is the next to time out.
+#[derive(Default)]
+pub(super) struct SubmissionTable {
+    submissions: BTreeMap<u64, Submission>,
+    next_id: u64,
+}
+
+impl SubmissionTable {
+    /// Returns the part that covers all of `submission`.
+    pub fn insert(&mut self, submission: Submission) -> Part {
+        let part =
+            Part { submission_id: self.next_id, range: 0..submission.unresolved_count, lookup_count: 0 };
+        self.submissions.insert(self.next_id, submission);
+        self.next_id += 1;
+        part
+    }
+
+    /// Returns the submission of `part` if `part` has an unresolved operation.
+    pub fn get_unresolved(&self, part: &Part) -> Option<&Submission> {
+        self.submissions
+            .get(&part.submission_id)
+            .filter(|submission| submission.has_unresolved(part.range.clone()))
+    }
+
+    /// Applies `change` to a submission if it is unfinished, and removes it once it is finished.
+    pub fn update(&mut self, submission_id: u64, change: impl FnOnce(&mut Submission)) {
+        let Some(submission) = self.submissions.get_mut(&submission_id) else { return };
+        change(submission);
+        if submission.unresolved_count == 0 {
+            self.submissions.remove(&submission_id);
+        }
+    }
+
+    pub fn set_cause(&mut self, parts: &[Part], cause: &PendingCause) {
+        for part in parts {
+            self.update(part.submission_id, |submission| submission.cause = cause.clone());
+        }
+    }
+
+    pub fn are_resolved(&self, parts: &[Part]) -> bool {
+        parts.iter().all(|part| self.get_unresolved(part).is_none())
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.submissions.first_key_value().map(|(_, submission)| submission.deadline)
+    }
+
+    /// Returns whether any submission timed out.
+    pub fn remove_timed_out(&mut self, now: Instant) -> bool {
+        let initial_count = self.submissions.len();
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.submissions.pop_first();
+        }
+        self.submissions.len() < initial_count
+    }
+}
