@@ -1,1 +1,23 @@
+//! `attestlog bench`, an open-loop load generator that verifies every receipt, and `attestlog generate`.
+//!
+//! A pacing thread takes transfers from a workload at their scheduled times and hands them to a target.
+//! A collector thread turns the outcomes into a measurement. `docs/bench.md` defines every figure.
 
+mod accounts_file;
+mod arguments;
+mod collector;
+mod gap;
+mod history;
+mod measurement;
+mod pacer;
+mod recorder;
+mod report;
+mod run;
+mod target;
+mod workload;
+
+pub use accounts_file::{GenerateAccountsArgs, GenerateCommand, run_generate};
+pub use arguments::{BenchArgs, BenchCommand, LoadOptions};
+pub use measurement::Counts;
+pub use report::{BenchReport, ReadReport, SecondReport};
+pub use run::{measure_load, run_bench};

@@ -1,0 +1,149 @@
+//! The command line of `attestlog bench`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use attestlog_types::MAX_ENVELOPE_OPERATIONS;
+use clap::{Args, Parser, Subcommand, value_parser};
+use humantime::parse_duration;
+
+/// The longest schedule. It bounds the per-millisecond record of gaps.
+pub(crate) const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Debug, Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct BenchArgs {
+    #[command(subcommand)]
+    pub command: Option<BenchCommand>,
+    /// The cluster directory. Only genesis.json, addresses.toml and client/ are needed, and for --rate
+    /// also genesis-accounts.bin if it exists.
+    #[arg(long, required = true)]
+    pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub options: LoadOptions,
+    /// Print one JSON object.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum BenchCommand {
+    /// Combine the --histogram files of runs that several hosts made at the same time.
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+/// What load to send. Set either `rate` or `trace`.
+#[derive(Clone, Debug, Parser)]
+pub struct LoadOptions {
+    /// Generate this many transfers per second.
+    #[arg(long, required_unless_present = "trace", value_parser = value_parser!(u64).range(1..=100_000_000))]
+    pub rate: Option<u64>,
+    /// How long to generate transfers, including --warmup.
+    #[arg(long, default_value = "30s", value_parser = parse_limited_duration, conflicts_with = "trace")]
+    pub duration: Duration,
+    /// Send the transfers of this CSV file: at_us,client,debit,credit,amount,linked,retry_of.
+    #[arg(long, conflicts_with = "rate")]
+    pub trace: Option<PathBuf>,
+    /// Also send the balance reads of this CSV file: at_us,client,account.
+    #[arg(long)]
+    pub reads: Option<PathBuf>,
+    /// The number of submitters, each batching and signing by itself [default: 8, or one for each
+    /// client of the trace].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(crate::workload::MAX_CLIENTS)))]
+    pub clients: Option<u32>,
+    /// Write a CSV row for each transfer: row,id,sent_us,finished_us,status,reason,position,height.
+    #[arg(long)]
+    pub history: Option<PathBuf>,
+
+    /// Make the generated traffic repeatable. Transfer ids are new in every run.
+    #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
+    pub seed: Option<u64>,
+    /// Send a payment and its fee as separate transfers instead of a linked group.
+    #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
+    pub unlinked: bool,
+    /// The share of payments, from 0 to 1, that repeat the ids of a recent payment.
+    #[arg(long, default_value = "0", value_parser = parse_number::<1>, conflicts_with = "trace")]
+    #[arg(help_heading = "Generated traffic")]
+    pub retry_share: f64,
+    /// Balance reads for each payment.
+    #[arg(long, default_value = "0", value_parser = parse_number::<1000>)]
+    #[arg(conflicts_with_all = ["trace", "reads"], help_heading = "Generated traffic")]
+    pub reads_per_payment: f64,
+
+    /// The most transfers under one signature. A linked group is never split.
+    #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=MAX_ENVELOPE_OPERATIONS as i64))]
+    #[arg(conflicts_with = "gateway", help_heading = "Sending")]
+    pub envelope_size: u32,
+    /// How long a busy submitter collects transfers for one envelope.
+    #[arg(long, default_value = "1ms", value_parser = parse_limited_duration)]
+    #[arg(conflicts_with = "gateway", help_heading = "Sending")]
+    pub linger: Duration,
+    /// Send transfers and reads through the gateway's JSON API.
+    #[arg(long, help_heading = "Sending")]
+    pub gateway: bool,
+    /// The gateway's base URL [default: from the cluster directory].
+    #[arg(long, requires = "gateway", help_heading = "Sending")]
+    pub gateway_url: Option<String>,
+    /// A PEM certificate to trust for an https gateway.
+    #[arg(long, requires = "gateway", help_heading = "Sending")]
+    pub gateway_ca: Option<PathBuf>,
+    /// The most concurrent HTTP requests for transfers, and again for reads.
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..=16_384), help_heading = "Sending")]
+    pub gateway_connections: u32,
+    /// The most unresolved transfers. Beyond it sending waits, and the wait counts as latency.
+    #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u32).range(1..=1 << 30))]
+    #[arg(help_heading = "Sending")]
+    pub max_in_flight: u32,
+    /// How long after the last scheduled transfer to keep waiting for outcomes.
+    #[arg(long, default_value = "30s", value_parser = parse_limited_duration, help_heading = "Sending")]
+    pub drain_timeout: Duration,
+    /// Worker threads [default: the number of cores, at most 4].
+    #[arg(long, help_heading = "Sending")]
+    pub threads: Option<NonZeroUsize>,
+    /// Start at this time, in Unix seconds or RFC 3339 UTC, so that several hosts start together.
+    #[arg(long, value_parser = parse_time, help_heading = "Sending")]
+    pub start_at: Option<SystemTime>,
+
+    /// Leave transfers and reads scheduled in this first period out of the figures.
+    #[arg(long, default_value = "0s", value_parser = parse_limited_duration, help_heading = "Output")]
+    pub warmup: Duration,
+    /// Also report the rate and p99 of each second.
+    #[arg(long, help_heading = "Output")]
+    pub series: bool,
+    /// Write the counts and HDR histograms to this file, for `attestlog bench merge`.
+    #[arg(long, help_heading = "Output")]
+    pub histogram: Option<PathBuf>,
+}
+
+impl LoadOptions {
+    /// Returns the options of `--rate rate --duration duration`.
+    pub fn with_rate(rate: u64, duration: Duration) -> Self {
+        Self { rate: Some(rate), duration, ..Self::parse_from(["bench", "--rate", "1"]) }
+    }
+}
+
+fn parse_number<const MAX: u32>(text: &str) -> Result<f64> {
+    let number = text.parse()?;
+    ensure!((0.0..=MAX.into()).contains(&number), "expected a number from 0 to {MAX}");
+    Ok(number)
+}
+
+fn parse_limited_duration(text: &str) -> Result<Duration> {
+    let duration = parse_duration(text)?;
+    ensure!(duration <= MAX_DURATION, "expected at most {}", humantime::format_duration(MAX_DURATION));
+    Ok(duration)
+}
+
+fn parse_time(text: &str) -> Result<SystemTime> {
+    match text.parse::<f64>() {
+        Ok(seconds) => UNIX_EPOCH
+            .checked_add(Duration::try_from_secs_f64(seconds)?)
+            .ok_or_else(|| anyhow::anyhow!("the time is out of range")),
+        Err(_) => Ok(humantime::parse_rfc3339_weak(text)?),
+    }
+}

@@ -1,0 +1,209 @@
+//! One run from start to finish.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::iter::Peekable;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use attestlog_client::get_unix_time_us;
+use attestlog_config::ClusterDirectory;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::runtime::Runtime;
+
+use crate::collector::Collector;
+use crate::history::HistoryWriter;
+use crate::measurement::{Latencies, Measurement};
+use crate::pacer::Pacer;
+use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, TransferResult};
+use crate::target::Target;
+use crate::workload::{
+    Batch, IdSource, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload, generate_reads,
+    load_reads,
+};
+use crate::{BenchArgs, BenchCommand, BenchReport, LoadOptions};
+
+const DEFAULT_CLIENT_COUNT: u32 = 8;
+const DEFAULT_MAX_THREADS: usize = 4;
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(10);
+const HISTORY_ERROR: &str = "cannot write the --history file";
+
+/// Runs `attestlog bench`.
+pub fn run_bench(args: &BenchArgs) -> Result<()> {
+    let report = match &args.command {
+        Some(BenchCommand::Merge { files }) => merge_files(files)?,
+        None => {
+            let directory = ClusterDirectory::open(args.dir.as_ref().context("--dir is required")?)?;
+            measure_load(&directory, &args.options)?
+        }
+    };
+    let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+fn merge_files(files: &[PathBuf]) -> Result<BenchReport> {
+    let (first, others) = files.split_first().context("no files to merge")?;
+    let mut merged = Measurement::load(first)?;
+    for path in others {
+        merged
+            .merge(&Measurement::load(path)?)
+            .with_context(|| format!("cannot merge {}", path.display()))?;
+    }
+    Ok(BenchReport::new(&merged))
+}
+
+/// Sends the load and blocks until it has finished. It starts its own runtime, so it must not be called
+/// from an asynchronous task.
+pub fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<BenchReport> {
+    let mut schedule = Schedule::load(directory, options)?;
+    let (warmup_us, schedule_end_us) =
+        (options.warmup.as_micros() as u64, schedule.transfers.get_duration_us());
+    ensure!(warmup_us < schedule_end_us, "the load lasts {schedule_end_us} µs, which must exceed --warmup");
+    let client_count = schedule.transfers.get_client_count();
+
+    let runtime = create_runtime(options)?;
+    let target = runtime.block_on(Target::connect(directory, options, client_count))?;
+    let history = options.history.as_deref().map(create_file).transpose()?;
+    let history = history.map(HistoryWriter::new).transpose().context(HISTORY_ERROR)?;
+    let histogram_file = options.histogram.as_deref().map(create_file).transpose()?;
+
+    let (start_time, start_unix_us) = wait_for_start(options.start_at)?;
+    let recorder = Arc::new(Recorder::new(start_time));
+    let times = Measurement { start_unix_us, warmup_us, schedule_end_us, ..Measurement::default() };
+    let mut collector = Collector::new(times, options.series, history);
+    let deadline_us = schedule_end_us.max(schedule.last_read_us) + options.drain_timeout.as_micros() as u64;
+    let pacer = Pacer {
+        target: &target,
+        recorder: &recorder,
+        max_in_flight: options.max_in_flight.into(),
+        deadline_us,
+    };
+    let send_delays = schedule.send_load(&pacer, &mut collector);
+
+    let mut counts = target.get_counts();
+    // This records everything that is still outstanding as pending.
+    drop((target, runtime));
+    if let Some(message) = recorder.get_fatal_error() {
+        bail!("{message}");
+    }
+    collector.collect_results(&recorder).context(HISTORY_ERROR)?;
+    counts.unsent_count =
+        schedule.record_unsent(recorder.get_time_us(), &mut collector).context(HISTORY_ERROR)?;
+    counts.client_count = client_count as u64;
+    let mut measurement =
+        Measurement { send_delays, ..collector.finish_measurement().context(HISTORY_ERROR)? };
+    measurement.counts.add_counts(&counts);
+    if let Some(mut file) = histogram_file {
+        file.write_all(&serde_json::to_vec(&measurement)?).context("cannot write the --histogram file")?;
+    }
+    Ok(BenchReport::new(&measurement))
+}
+
+fn create_file(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn create_runtime(options: &LoadOptions) -> io::Result<Runtime> {
+    let default_thread_count = thread::available_parallelism()?.get().min(DEFAULT_MAX_THREADS);
+    let thread_count = options.threads.map_or(default_thread_count, |count| count.get());
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
+
+/// Returns the start on the monotonic clock and in Unix microseconds.
+fn wait_for_start(start_at: Option<SystemTime>) -> Result<(Instant, u64)> {
+    let Some(start_at) = start_at else { return Ok((Instant::now(), get_unix_time_us())) };
+    let delay = match start_at.duration_since(SystemTime::now()) {
+        Ok(delay) => delay,
+        Err(error) => bail!("--start-at was {:.1?} in the past when this host was ready", error.duration()),
+    };
+    let start_time = Instant::now() + delay;
+    thread::sleep(delay);
+    Ok((start_time, start_at.duration_since(UNIX_EPOCH)?.as_micros() as u64))
+}
+
+/// What is still to be sent.
+struct Schedule {
+    transfers: Box<dyn Workload>,
+    reads: Peekable<ReadSchedule>,
+    last_read_us: u64,
+}
+
+impl Schedule {
+    fn load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<Self> {
+        let (transfers, mut reads): (Box<dyn Workload>, ReadSchedule) = match (&options.trace, options.rate) {
+            (Some(path), None) => {
+                (Box::new(Trace::load(path, options.clients)?), Box::new(std::iter::empty()))
+            }
+            (None, Some(rate)) => {
+                let mut random = SmallRng::seed_from_u64(options.seed.unwrap_or_else(rand::random));
+                let population =
+                    Arc::new(Population::load(directory, &*directory.load_genesis()?, &mut random)?);
+                let settings = TrafficSettings {
+                    rate,
+                    duration_us: options.duration.as_micros() as u64,
+                    client_count: options.clients.unwrap_or(DEFAULT_CLIENT_COUNT) as usize,
+                    is_linked: !options.unlinked,
+                    retry_share: options.retry_share,
+                };
+                let reads =
+                    generate_reads(&settings, options.reads_per_payment, population.clone(), random.random());
+                (Box::new(Traffic::new(settings, population, random.random())), reads)
+            }
+            _ => bail!("pass either --rate or --trace"),
+        };
+        let mut last_read_us = 0;
+        if let Some(path) = &options.reads {
+            let file_reads = load_reads(path)?;
+            last_read_us = file_reads.last().map_or(0, |read| read.at_us);
+            reads = Box::new(file_reads.into_iter());
+        }
+        Ok(Self { transfers, reads: reads.peekable(), last_read_us })
+    }
+
+    /// Paces on other threads and collects on this one. Returns the pacer's delays.
+    fn send_load(&mut self, pacer: &Pacer, collector: &mut Collector) -> Latencies {
+        thread::scope(|scope| {
+            let sender = scope.spawn(|| {
+                let send_delays = thread::scope(|scope| {
+                    scope.spawn(|| pacer.send_reads(&mut self.reads));
+                    pacer.send_transfers(&mut *self.transfers)
+                });
+                pacer.wait_for_outcomes();
+                send_delays
+            });
+            while !sender.is_finished() {
+                thread::sleep(COLLECTION_INTERVAL);
+                if let Err(error) = collector.collect_results(pacer.recorder) {
+                    pacer.recorder.abort_run(format!("{HISTORY_ERROR}: {error}"));
+                }
+            }
+            sender.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// Counts what was never sent as failed at `finished_us`. Returns the number of such transfers.
+    fn record_unsent(mut self, finished_us: u64, collector: &mut Collector) -> io::Result<u64> {
+        for read in self.reads {
+            collector.add_read(FinishedRead { scheduled_us: read.at_us, finished_us, is_answered: false });
+        }
+        let (mut ids, mut batch, mut unsent_count) =
+            (IdSource::new(get_unix_time_us() / 1000), Batch::default(), 0);
+        while self.transfers.peek_payment().is_some() {
+            self.transfers.take_payment(&mut ids, &mut batch);
+            batch.operations.clear();
+            for ticket in batch.tickets.drain(..) {
+                collector.add_transfer(FinishedTransfer {
+                    ticket,
+                    finished_us,
+                    result: TransferResult::PENDING,
+                })?;
+                unsent_count += 1;
+            }
+        }
+        Ok(unsent_count)
+    }
+}

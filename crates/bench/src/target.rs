@@ -1,0 +1,115 @@
+//! Where the load goes: to the nodes through the Rust client, or to the gateway over HTTP.
+
+mod direct;
+mod gateway;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use attestlog_config::ClusterDirectory;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use crate::LoadOptions;
+use crate::measurement::Counts;
+use crate::recorder::Recorder;
+use crate::workload::{Batch, ScheduledRead};
+use direct::DirectTarget;
+use gateway::GatewayTarget;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_DIRECT_READS: usize = 16_384;
+
+#[derive(Clone)]
+enum Route {
+    Direct(Arc<DirectTarget>),
+    Gateway(Arc<GatewayTarget>),
+}
+
+/// Its methods never block. Every transfer passed to it is recorded exactly once: at the latest, as
+/// pending, when the runtime is dropped.
+pub(crate) struct Target {
+    route: Route,
+    runtime: Handle,
+    read_slots: Arc<Semaphore>,
+    read_slot_count: usize,
+}
+
+/// Records a read as failed unless it was answered, also if its task is dropped.
+struct ReadGuard {
+    recorder: Arc<Recorder>,
+    scheduled_us: u64,
+    is_answered: bool,
+}
+
+impl Drop for ReadGuard {
+    fn drop(&mut self) {
+        self.recorder.record_read(self.scheduled_us, self.is_answered);
+    }
+}
+
+impl Target {
+    /// Returns once the target can take load, so that connecting is not measured.
+    pub async fn connect(
+        directory: &ClusterDirectory,
+        options: &LoadOptions,
+        client_count: usize,
+    ) -> Result<Self> {
+        let (route, read_slot_count) = if options.gateway {
+            (
+                Route::Gateway(GatewayTarget::connect(directory, options).await?),
+                options.gateway_connections as usize,
+            )
+        } else {
+            (
+                Route::Direct(DirectTarget::connect(directory, options, client_count).await?.into()),
+                MAX_DIRECT_READS,
+            )
+        };
+        Ok(Self {
+            route,
+            runtime: Handle::current(),
+            read_slots: Semaphore::new(read_slot_count).into(),
+            read_slot_count,
+        })
+    }
+
+    pub fn send_batch(&self, client: usize, batch: Batch, recorder: &Arc<Recorder>) {
+        match &self.route {
+            Route::Direct(target) => target.send_batch(client, batch, recorder),
+            Route::Gateway(target) => target.send_batch(batch, recorder),
+        }
+    }
+
+    pub fn can_start_read(&self) -> bool {
+        self.read_slots.available_permits() > 0
+    }
+
+    pub fn has_running_reads(&self) -> bool {
+        self.read_slots.available_permits() < self.read_slot_count
+    }
+
+    /// The read fails unless `can_start_read`.
+    pub fn start_read(&self, read: ScheduledRead, recorder: &Arc<Recorder>) {
+        let mut guard =
+            ReadGuard { recorder: recorder.clone(), scheduled_us: read.at_us, is_answered: false };
+        let Ok(slot) = self.read_slots.clone().try_acquire_owned() else { return };
+        let route = self.route.clone();
+        self.runtime.spawn(async move {
+            guard.is_answered = match route {
+                Route::Direct(target) => target.read_account(read.account).await,
+                Route::Gateway(target) => target.read_account(read.account).await,
+            };
+            drop((guard, slot));
+        });
+    }
+
+    /// Returns the counts that only the target knows: refusals, resends and envelopes.
+    pub fn get_counts(&self) -> Counts {
+        match &self.route {
+            Route::Direct(target) => target.get_counts(),
+            Route::Gateway(target) => target.get_counts(),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Load through the Rust client: one submitter for each client, and one shared reader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig};
+use attestlog_config::{ClusterDirectory, SUBMITTER_COUNT};
+use tokio::time::{Instant, timeout_at};
+
+use super::CONNECT_TIMEOUT;
+use crate::LoadOptions;
+use crate::measurement::Counts;
+use crate::recorder::{Recorder, Status, TransferResult};
+use crate::workload::Batch;
+
+/// Time to prove that an id has expired, once its window has closed.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
+
+pub(super) struct DirectTarget {
+    reader: Reader,
+    submitters: Vec<Submitter>,
+}
+
+impl DirectTarget {
+    pub async fn connect(
+        directory: &ClusterDirectory,
+        options: &LoadOptions,
+        client_count: usize,
+    ) -> Result<Self> {
+        let reader = Reader::from_directory(directory)?;
+        let config = SubmitterConfig {
+            linger: options.linger,
+            max_envelope_operations: options.envelope_size as usize,
+            // The pacer enforces the limit for all clients together.
+            max_in_flight_operations: u32::MAX,
+            timeout: Duration::from_millis(reader.get_genesis().id_window_after_ms.into()) + EXPIRY_MARGIN,
+        };
+        let mut submitters = Vec::with_capacity(client_count);
+        for client in 0..client_count {
+            let key = directory.load_submitter_key(client % SUBMITTER_COUNT)?;
+            let submitter = Submitter::start(&reader, key, config).await;
+            submitters.push(submitter.with_context(|| format!("cannot start client {client}"))?);
+        }
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        for submitter in &submitters {
+            if timeout_at(deadline, submitter.wait_until_accepting()).await.is_err() {
+                let cause = submitter.get_statistics().last_connection_error;
+                let cause = cause.map(|error| format!("; {error}")).unwrap_or_default();
+                bail!("no sequencer accepted transfers within {CONNECT_TIMEOUT:?}{cause}");
+            }
+        }
+        Ok(Self { reader, submitters })
+    }
+
+    pub fn send_batch(&self, client: usize, Batch { operations, tickets }: Batch, recorder: &Arc<Recorder>) {
+        let outcome_recorder = recorder.clone();
+        let on_outcome = move |index: usize, outcome| {
+            outcome_recorder.record_transfer(client, tickets[index], convert_outcome(&outcome));
+        };
+        if let Err(error) = self.submitters[client].submit_with_callback(operations, on_outcome) {
+            recorder.abort_run(format!("client {client} cannot submit: {error}"));
+        }
+    }
+
+    pub async fn read_account(&self, account: u64) -> bool {
+        self.reader.read_account(account).await.is_ok()
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        let mut counts = Counts::default();
+        for statistics in self.submitters.iter().map(Submitter::get_statistics) {
+            counts.refused_count += statistics.refused_count;
+            counts.resent_count += statistics.resent_count;
+            counts.envelope_count += statistics.envelope_count;
+            counts.signed_count += statistics.operation_count;
+        }
+        counts
+    }
+}
+
+fn convert_outcome(outcome: &Outcome) -> TransferResult {
+    let (status, reason) = match outcome {
+        Outcome::Committed(_) => (Status::Committed, None),
+        Outcome::Rejected { reason, .. } => (Status::Rejected, Some(*reason)),
+        Outcome::Conflict(_) => (Status::Conflict, None),
+        Outcome::Expired => (Status::Expired, None),
+        Outcome::Pending(_) => (Status::Pending, None),
+    };
+    let (position, height) =
+        outcome.get_receipt().map_or((0, 0), |receipt| (receipt.get_position(), receipt.get_height()));
+    TransferResult { status, reason, position, height }
+}

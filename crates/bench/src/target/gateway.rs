@@ -1,0 +1,250 @@
+//! Load through the gateway's JSON API. The gateway verifies the receipts.
+//!
+//! Each connection carries one request at a time. Payments that come due while all are busy share the
+//! next request.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use attestlog_config::ClusterDirectory;
+use attestlog_types::{Operation, ResultCode, TransferId};
+use parking_lot::Mutex;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Client, StatusCode, Url};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+
+use super::CONNECT_TIMEOUT;
+use crate::LoadOptions;
+use crate::measurement::Counts;
+use crate::recorder::{Recorder, Status, TransferResult};
+use crate::workload::{Batch, Ticket};
+
+/// A request stops taking groups at this size.
+const REQUEST_TRANSFERS: usize = 500;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Serialize)]
+struct TransferRequest {
+    id: TransferId,
+    debit: u64,
+    credit: u64,
+    amount: u64,
+    linked: bool,
+    code: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+}
+
+#[derive(Serialize)]
+struct RequestBody {
+    transfers: Vec<TransferRequest>,
+}
+
+#[derive(Deserialize)]
+struct ResultReply<'a> {
+    id: TransferId,
+    status: Status,
+    reason: Option<&'a str>,
+    position: Option<u64>,
+    height: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct ReplyBody<'a> {
+    #[serde(borrow)]
+    results: Vec<ResultReply<'a>>,
+}
+
+/// Whole groups. A transfer keeps its ticket until it has a final answer, and is pending if dropped before.
+struct Transfers {
+    items: VecDeque<(Operation, Option<Ticket>)>,
+    recorder: Arc<Recorder>,
+}
+
+impl Transfers {
+    fn take_request(&mut self) -> Self {
+        let last_index =
+            self.items.iter().skip(REQUEST_TRANSFERS - 1).position(|(operation, _)| !operation.linked);
+        let count = last_index.map_or(self.items.len(), |index| index + REQUEST_TRANSFERS);
+        Self { items: self.items.drain(..count).collect(), recorder: self.recorder.clone() }
+    }
+
+    fn encode_request(&self) -> Vec<u8> {
+        let transfers = self.items.iter().map(
+            |&(Operation { id, debit, credit, amount, linked, code, reference, .. }, _)| {
+                let reference = (reference != [0; 16]).then(|| hex::encode(reference));
+                TransferRequest { id, debit, credit, amount, linked, code, reference }
+            },
+        );
+        serde_json::to_vec(&RequestBody { transfers: transfers.collect() })
+            .expect("the body has only string keys")
+    }
+
+    /// Records the final answers, and keeps each group that has a pending member.
+    fn apply_reply(&mut self, body: &[u8]) -> Result<()> {
+        let ReplyBody { results } = serde_json::from_slice(body)?;
+        let sent_ids = self.items.iter().map(|(operation, _)| operation.id);
+        ensure!(results.iter().map(|result| result.id).eq(sent_ids), "its ids differ from the request's");
+        for (reply, (_, ticket)) in results.iter().zip(&mut self.items) {
+            if let Some(ticket) = ticket.take_if(|_| reply.status != Status::Pending) {
+                self.recorder.record_transfer(0, ticket, reply.to_result());
+            }
+        }
+        let groups = self.items.make_contiguous().split_inclusive(|(operation, _)| !operation.linked);
+        let pending_groups = groups.filter(|group| group.iter().any(|(_, ticket)| ticket.is_some()));
+        self.items = pending_groups.flatten().copied().collect();
+        Ok(())
+    }
+}
+
+impl Drop for Transfers {
+    fn drop(&mut self) {
+        for ticket in self.items.iter().filter_map(|(_, ticket)| *ticket) {
+            self.recorder.record_transfer(0, ticket, TransferResult::PENDING);
+        }
+    }
+}
+
+impl ResultReply<'_> {
+    fn to_result(&self) -> TransferResult {
+        let mut codes = (0..=u8::MAX).map_while(|byte| borsh::from_slice::<ResultCode>(&[byte]).ok());
+        let reason = self.reason.filter(|_| self.status == Status::Rejected);
+        TransferResult {
+            status: self.status,
+            reason: reason.and_then(|reason| codes.find(|code| code.get_name() == reason)),
+            position: self.position.unwrap_or(0),
+            height: self.height.unwrap_or(0),
+        }
+    }
+}
+
+pub(super) struct GatewayTarget {
+    client: Client,
+    base_url: String,
+    transfers_url: Url,
+    runtime: Handle,
+    connections: Arc<Semaphore>,
+    /// Transfers that wait for a connection. It is not empty only while all connections are taken.
+    queue: Mutex<Option<Transfers>>,
+    counts: Mutex<Counts>,
+}
+
+impl GatewayTarget {
+    pub async fn connect(directory: &ClusterDirectory, options: &LoadOptions) -> Result<Arc<Self>> {
+        let base_url = match &options.gateway_url {
+            Some(url) => url.trim_end_matches('/').to_owned(),
+            None => directory.load_gateway_config()?.http.format_url(&directory.load_addresses()?.gateway),
+        };
+        let target = Arc::new(Self {
+            client: build_client(&directory.load_token()?, options)?,
+            transfers_url: format!("{base_url}/v1/transfers")
+                .parse()
+                .with_context(|| format!("invalid URL {base_url}"))?,
+            base_url,
+            runtime: Handle::current(),
+            connections: Semaphore::new(options.gateway_connections as usize).into(),
+            queue: Mutex::default(),
+            counts: Mutex::default(),
+        });
+        // Concurrent requests check the URL and the token, and open the connections.
+        let status_url = format!("{}/v1/status", target.base_url);
+        let requests = (0..options.gateway_connections).map(|_| target.client.get(&status_url).send());
+        let requests: JoinSet<_> =
+            requests.map(|request| async { request.await?.error_for_status()?.bytes().await }).collect();
+        if let Some(error) = requests.join_all().await.into_iter().find_map(Result::err) {
+            return Err(error).context("cannot reach the gateway");
+        }
+        Ok(target)
+    }
+
+    pub fn send_batch(self: &Arc<Self>, Batch { operations, tickets }: Batch, recorder: &Arc<Recorder>) {
+        let mut queue = self.queue.lock();
+        let queue =
+            queue.get_or_insert_with(|| Transfers { items: VecDeque::new(), recorder: recorder.clone() });
+        queue.items.extend(operations.into_iter().zip(tickets.into_iter().map(Some)));
+        while !queue.items.is_empty()
+            && let Ok(connection) = self.connections.clone().try_acquire_owned()
+        {
+            self.runtime.spawn(self.clone().use_connection(queue.take_request(), connection));
+        }
+    }
+
+    pub async fn read_account(&self, account: u64) -> bool {
+        let Ok(response) = self.client.get(format!("{}/v1/accounts/{account}", self.base_url)).send().await
+        else {
+            return false;
+        };
+        matches!(response.status(), StatusCode::OK | StatusCode::NOT_FOUND) && response.bytes().await.is_ok()
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        *self.counts.lock()
+    }
+
+    /// Sends `transfers`, and then whatever is queued.
+    async fn use_connection(self: Arc<Self>, mut transfers: Transfers, connection: OwnedSemaphorePermit) {
+        loop {
+            if let Err(error) = self.send_until_final(&mut transfers).await {
+                return transfers.recorder.abort_run(format!("{error:#}"));
+            }
+            let mut queue = self.queue.lock();
+            match queue.as_mut().filter(|queue| !queue.items.is_empty()) {
+                Some(queue) => transfers = queue.take_request(),
+                // Released under the lock, so that `send_batch` cannot queue without a task to follow.
+                None => return drop(connection),
+            }
+        }
+    }
+
+    async fn send_until_final(&self, transfers: &mut Transfers) -> Result<()> {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            match self.post_transfers(transfers.encode_request()).await {
+                Ok((StatusCode::OK, body)) => {
+                    transfers.apply_reply(&body).context("the gateway's reply is invalid")?
+                }
+                Ok((StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _)) | Err(_) => {
+                    self.counts.lock().refused_count += transfers.items.len() as u64;
+                }
+                Ok((status, body)) => {
+                    bail!("the gateway answered {status}: {}", String::from_utf8_lossy(&body))
+                }
+            }
+            if transfers.items.is_empty() {
+                return Ok(());
+            }
+            self.counts.lock().resent_count += transfers.items.len() as u64;
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    async fn post_transfers(&self, body: Vec<u8>) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
+        let request = self.client.post(self.transfers_url.clone()).header(CONTENT_TYPE, "application/json");
+        let response = request.body(body).send().await?;
+        Ok((response.status(), response.bytes().await?))
+    }
+}
+
+fn build_client(token: &str, options: &LoadOptions) -> Result<Client> {
+    let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).context("invalid token")?;
+    authorization.set_sensitive(true);
+    let mut builder = Client::builder()
+        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .timeout(REQUEST_TIMEOUT);
+    if let Some(path) = &options.gateway_ca {
+        let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        builder = builder.add_root_certificate(Certificate::from_pem(&pem)?);
+    }
+    Ok(builder.build()?)
+}
