@@ -24,7 +24,12 @@ impl<K: Ord + Clone, V: Clone> Cache<K, V> {
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {
+        let entry_count = self.entries.len() as u64;
         let entry = self.entries.get_mut(key)?;
+        // An entry in the newer half is far from eviction. Leaving it there keeps a hit short.
+        if self.use_count - entry.last_use < entry_count / 2 {
+            return Some(entry.value.clone());
+        }
         self.use_count += 1;
         self.keys_by_last_use.remove(&std::mem::replace(&mut entry.last_use, self.use_count));
         self.keys_by_last_use.insert(self.use_count, key.clone());

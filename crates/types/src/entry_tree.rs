@@ -5,10 +5,11 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zerocopy::IntoBytes;
+use zerocopy::{IntoBytes, TryFromBytes};
 
+use crate::codec::take_array;
 use crate::hash::VectorWidth;
-use crate::{Domain, Hash, Operation, ResultCode, SignerIndex};
+use crate::{DecodeError, Domain, Hash, Operation, OperationKind, ResultCode, SignerIndex, TransferId};
 
 /// One log position: an operation, who signed it and what came of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +36,29 @@ impl Entry {
         leaf[60..62].copy_from_slice(&self.signer.to_le_bytes());
         leaf[62] = self.result as u8;
         leaf
+    }
+
+    /// The inverse of [`Self::encode_leaf`].
+    #[inline]
+    pub fn decode_leaf(leaf: &[u8; 64]) -> Result<Self, DecodeError> {
+        let input = &mut &leaf[..];
+        let id = TransferId::from_bytes(take_array(input)?)?;
+        let debit = u64::from_le_bytes(take_array(input)?);
+        let credit = u64::from_le_bytes(take_array(input)?);
+        let amount = u64::from_le_bytes(take_array(input)?);
+        let reference = take_array(input)?;
+        let code = u16::from_le_bytes(take_array(input)?);
+        let [kind, linked, signer_low, signer_high, result, padding] = take_array(input)?;
+        let (Some(kind), 0 | 1, Some(result), 0) = (
+            OperationKind::try_read_from_bytes(&[kind]).ok(),
+            linked,
+            ResultCode::try_read_from_bytes(&[result]).ok(),
+            padding,
+        ) else {
+            return Err(DecodeError::new(format!("the entry of {id} has an unknown kind, flag or result")));
+        };
+        let operation = Operation { id, debit, credit, amount, reference, code, kind, linked: linked == 1 };
+        Ok(Self { operation, signer: SignerIndex::from_le_bytes([signer_low, signer_high]), result })
     }
 }
 

@@ -1,32 +1,119 @@
 //! The body section of a frame: everything in its blocks but the headers.
+//!
+//! Entries are stored by column: byte `i` of every entry's fixed-size encoding forms column `i`, and
+//! each column is compressed alone so that it gets its own entropy table. The encoding of an
+//! operation is canonical, so encoding the entries again gives the exact bytes of the block.
 
 use std::io;
 use std::sync::Arc;
 
-use attestlog_types::{Block, Header};
-use borsh::BorshDeserialize;
+use attestlog_types::{Block, Entry, Header, MAX_BLOCK_ENTRIES, Operation, Signature};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::frame::{compress_bytes, decompress_bytes};
+use super::frame::{MAX_FRAME_BYTES, compress_bytes, decompress_bytes};
+use crate::container::encode_value;
+
+/// The size of `Entry::encode_leaf`.
+const ROW_BYTES: usize = 64;
+/// Rows are transposed in tiles that fit the L1 cache.
+const TILE_ROWS: usize = 256;
+
+const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
+
+type Row = [u8; ROW_BYTES];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Bodies {
+    /// Compressed.
+    columns: [Vec<u8>; ROW_BYTES],
+    /// Compressed: each envelope's operation count, as a `u16`.
+    envelope_lengths: Vec<u8>,
+    /// Each envelope's signature. They are incompressible.
+    signatures: Vec<u8>,
+}
 
 pub(super) fn encode_bodies(blocks: &[Arc<Block>]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    for block in blocks {
-        let content = &block.as_bytes()[Header::ENCODED_BYTES..];
-        bytes.extend_from_slice(&(content.len() as u32).to_le_bytes());
-        bytes.extend_from_slice(content);
+    let (mut envelope_lengths, mut signatures) = (Vec::new(), Vec::new());
+    for body in blocks.iter().map(|block| block.get_body()) {
+        for envelope in body.get_envelopes() {
+            envelope_lengths.extend((envelope.operations.len() as u16).to_le_bytes());
+            signatures
+                .extend(&body.as_bytes()[envelope.bytes.end - size_of::<Signature>()..envelope.bytes.end]);
+        }
     }
-    compress_bytes(&bytes)
+    let columns = split_columns(blocks).map(|column| compress_bytes(&column));
+    encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures })
+}
+
+fn split_columns(blocks: &[Arc<Block>]) -> [Vec<u8>; ROW_BYTES] {
+    let row_count = blocks.iter().map(|block| block.get_results().len()).sum();
+    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count));
+    let mut rows = blocks.iter().flat_map(|block| block.iter_entries()).map(|entry| entry.encode_leaf());
+    let mut tile = Vec::with_capacity(TILE_ROWS);
+    for _ in 0..row_count.div_ceil(TILE_ROWS) {
+        tile.clear();
+        tile.extend(rows.by_ref().take(TILE_ROWS));
+        for (index, column) in columns.iter_mut().enumerate() {
+            column.extend(tile.iter().map(|row| row[index]));
+        }
+    }
+    columns
 }
 
 /// Returns the bytes of each block.
 pub(super) fn decode_bodies(section: &[u8], headers: &[Header]) -> io::Result<Vec<Bytes>> {
-    let bytes = decompress_bytes(section)?;
-    let mut input = &bytes[..];
+    let bodies: Bodies = borsh::from_slice(section)?;
+    let rows = join_columns(&bodies.columns, headers.iter().map(|header| header.entry_count as usize).sum())?;
+    let envelope_lengths = decompress_bytes(&bodies.envelope_lengths, rows.len() * size_of::<u16>())?;
+    let lengths = envelope_lengths.as_chunks().0.iter().map(|length| u16::from_le_bytes(*length));
+    let mut envelopes = lengths.zip(bodies.signatures.chunks_exact(size_of::<Signature>()));
+    let mut remaining_rows = &rows[..];
     let take_block = |header: &Header| {
-        let length = u32::deserialize(&mut input)? as usize;
-        let content = input.split_off(..length).ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok([&header.encode(), content].concat().into())
+        let rows =
+            remaining_rows.split_off(..header.entry_count as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+        encode_block(header, rows, &mut envelopes)
     };
     headers.iter().map(take_block).collect()
+}
+
+fn join_columns(compressed_columns: &[Vec<u8>; ROW_BYTES], row_count: usize) -> io::Result<Vec<Row>> {
+    let decompress_column = |compressed: &Vec<u8>| match decompress_bytes(compressed, MAX_ROWS)? {
+        column if column.len() == row_count => Ok(column),
+        column => {
+            Err(io::Error::other(format!("a column has {} entries, expected {row_count}", column.len())))
+        }
+    };
+    let columns = compressed_columns.iter().map(decompress_column).collect::<io::Result<Vec<_>>>()?;
+    let mut rows = vec![[0; ROW_BYTES]; row_count];
+    for (tile, first_row) in rows.chunks_mut(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
+        for (index, column) in (0..ROW_BYTES).zip(&columns) {
+            tile.iter_mut().zip(&column[first_row..]).for_each(|(row, byte)| row[index] = *byte);
+        }
+    }
+    Ok(rows)
+}
+
+/// `envelopes` yields the operation count and the signature of each envelope.
+fn encode_block<'a>(
+    header: &Header,
+    mut rows: &[Row],
+    envelopes: &mut impl Iterator<Item = (u16, &'a [u8])>,
+) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(Header::ENCODED_BYTES + rows.len() * Operation::MAX_ENCODED_BYTES);
+    bytes.extend_from_slice(&header.encode());
+    let mut results = Vec::with_capacity(rows.len());
+    while let Some(first_row) = rows.first() {
+        let (length, signature) = envelopes.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+        bytes.extend_from_slice(&Entry::decode_leaf(first_row)?.signer.to_le_bytes());
+        bytes.extend_from_slice(&length.to_le_bytes());
+        for row in rows.split_off(..usize::from(length)).ok_or(io::ErrorKind::UnexpectedEof)? {
+            let entry = Entry::decode_leaf(row)?;
+            entry.operation.encode(&mut bytes);
+            results.push(entry.result as u8);
+        }
+        bytes.extend_from_slice(signature);
+    }
+    bytes.append(&mut results);
+    Ok(bytes.into())
 }

@@ -12,8 +12,10 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::container::encode_value;
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// Bounds the memory that a forged frame can claim.
-const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
+/// The limit on `StorageConfig::frame_bytes`. One more block may follow it.
+pub(super) const MAX_FRAME_BYTES: usize = 8 << 20;
+/// Far above the headers and certificates of a frame at the default size, with 2,048 verifiers.
+const MAX_HEADER_SECTION_BYTES: usize = 256 << 20;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -26,9 +28,10 @@ pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
     result.expect("zstd sizes its output for the worst case")
 }
 
-pub(super) fn decompress_bytes(bytes: &[u8]) -> io::Result<Vec<u8>> {
+/// `max_length` bounds the memory that a forged frame can claim.
+pub(super) fn decompress_bytes(bytes: &[u8], max_length: usize) -> io::Result<Vec<u8>> {
     let length = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-    let length = (length.filter(|length| *length <= MAX_DECOMPRESSED_BYTES as u64))
+    let length = (length.filter(|length| *length <= max_length as u64))
         .ok_or_else(|| io::Error::other("the compressed data has no valid length"))?;
     DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(bytes, length as usize))
 }
@@ -86,7 +89,7 @@ impl FrameHeaders {
 
     pub(super) fn decode(section: &[u8]) -> io::Result<Self> {
         let (mut header, deltas, certificates): (Header, Vec<HeaderDelta>, _) =
-            borsh::from_slice(&decompress_bytes(section)?)?;
+            borsh::from_slice(&decompress_bytes(section, MAX_HEADER_SECTION_BYTES)?)?;
         let mut headers = Vec::with_capacity(deltas.len() + 1);
         headers.push(header);
         for delta in deltas {

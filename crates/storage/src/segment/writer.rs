@@ -7,6 +7,7 @@ use attestlog_types::{Block, Certificate, Header, MAX_BLOCK_ENTRIES};
 use super::FrameHeaders;
 use super::bodies::encode_bodies;
 use super::file::{Frame, SegmentFooter};
+use super::frame::MAX_FRAME_BYTES;
 use super::id_index::{IdIndexBuilder, MAX_ENTRY_COUNT};
 use crate::catalog::HeldRange;
 use crate::config::StorageConfig;
@@ -50,7 +51,7 @@ impl SegmentWriter {
             Some(segment) => segment,
             None => self.create_segment(block.get_header())?,
         };
-        segment.add_block(block, certificate, self.config.frame_bytes)?;
+        segment.add_block(block, certificate, self.config.frame_bytes.min(MAX_FRAME_BYTES))?;
         self.open_segment = Some(segment);
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod fixture;
+mod formats;
 mod history;
 mod journal;
 mod real_disk;

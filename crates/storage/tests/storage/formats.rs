@@ -1,0 +1,67 @@
+//! Pins the on-disk formats. `tests/vectors` holds a data directory of format version 1.
+//!
+//! `WRITE_VECTORS=1` writes it again. Do that only together with a new format version.
+
+use std::path::{Path, PathBuf};
+
+use attestlog_types::record::{DiskCondition, Record};
+
+use crate::fixture::*;
+
+fn get_vector_path(path: &Path) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors").join(path.file_name().unwrap())
+}
+
+/// Holds a segment, a snapshot and every kind of journal record.
+fn create_disk() -> Disk {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.journal_file_bytes = 12 << 10;
+    disk.config.seal_interval *= 10;
+    let mut store = disk.open_store().unwrap();
+    let mut records: Vec<_> = (1..=7).map(get_block).map(Record::Block).collect();
+    records.push(Record::Finality(get_certificate(7)));
+    store.writer.append(&records).unwrap();
+    store.writer.sync().unwrap();
+    store.maintenance.seal_all().unwrap();
+    write_snapshot(&store, 7).unwrap();
+    let finality = Record::Finality(get_certificate(10));
+    let [final_block, attested_block] = [10, 11].map(get_block).map(Record::Block);
+    store
+        .writer
+        .append(&[create_checkpoint(9), final_block, finality, attested_block, create_vote(11)])
+        .unwrap();
+    store.writer.sync().unwrap();
+    disk
+}
+
+#[test]
+fn written_files_equal_the_vectors() {
+    let disk = create_disk();
+    for path in disk.list_files("") {
+        if std::env::var_os("WRITE_VECTORS").is_some() {
+            std::fs::write(get_vector_path(&path), disk.read_file(&path)).unwrap();
+        }
+        // Another version of zstd may compress differently, so a segment is pinned by reading it.
+        let expected = std::fs::read(get_vector_path(&path)).unwrap();
+        assert!(
+            path.extension() == Some("segment".as_ref()) || disk.read_file(&path) == expected,
+            "{path:?}"
+        );
+    }
+}
+
+#[test]
+fn vectors_are_readable() {
+    let disk = Disk::new_empty(2);
+    for path in create_disk().list_files("") {
+        disk.file_system.replace_file(&path, std::fs::read(get_vector_path(&path)).unwrap());
+    }
+    let store = disk.open_store().unwrap();
+    assert_eq!((store.recovered.disk, get_voted_height(&store)), (DiskCondition::Intact, 11));
+    assert_eq!(store.recovered.unfinalized_blocks, [get_block(11)]);
+    assert_eq!(store.reader.list_missing_ranges(), [8..=9]);
+    assert_eq!(store.snapshots.open(7).unwrap().unwrap().read_chunk(0).unwrap(), create_state(100).1[0]);
+    import_blocks(&store, 8..=9).unwrap();
+    assert_holds_blocks(&store.reader, 1..=10);
+    assert_finds_ids(&store.reader, 1..=9);
+}
