@@ -50,6 +50,11 @@ enum Command {
     InitNode(setup::InitNodeArguments),
     /// Run one sequencer, verifier or observer in the foreground.
     Node(node::NodeArguments),
+    /// Send open-loop load, verify every receipt and report rates and latencies.
+    Bench(Box<attestlog_bench::BenchArgs>),
+    /// Write synthetic input files.
+    #[command(subcommand)]
+    Generate(attestlog_bench::GenerateCommand),
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -63,6 +68,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Keygen(arguments) => setup::run_keygen(&arguments),
         Command::InitNode(arguments) => setup::run_init_node(&arguments),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::Bench(arguments) => attestlog_bench::run_bench(&arguments),
+        Command::Generate(command) => attestlog_bench::run_generate(command),
         Command::Token(command) => token::run_token_command(command),
     }
 }
