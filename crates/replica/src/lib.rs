@@ -1,1 +1,23 @@
+//! What every role does around the consensus core: execute, publish, answer reads, snapshot and recover.
+//!
+//! Everything here is synchronous and takes time as an argument, so the node and the simulator run the same
+//! code. The node decides which thread runs each part.
 
+mod builder;
+mod chain;
+mod executor;
+mod lookup;
+mod pool;
+mod queries;
+mod recovery;
+mod replica;
+mod snapshots;
+mod submissions;
+
+pub use chain::FinalChain;
+pub use executor::Executor;
+pub use pool::{ClientId, PooledEnvelope};
+pub use recovery::{RecoveryError, recover_ledger, restore_id_window};
+pub use replica::Replica;
+pub use snapshots::{SnapshotStep, Snapshotter};
+pub use submissions::{ClientSink, Submissions};

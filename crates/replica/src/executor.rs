@@ -1,0 +1,150 @@
+//! Runs the core's execution requests against the ledger.
+
+use std::sync::Arc;
+
+use attestlog_consensus::{
+    ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
+};
+use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, verify_block_signatures};
+use attestlog_types::Block;
+use attestlog_types::entry_tree::compute_entries_root;
+use rayon::ThreadPool;
+
+use crate::Replica;
+use crate::builder::BlockRequest;
+
+/// States stay readable this long after they are final, so that peers can agree on one to download and a
+/// late dissent can still be traced.
+const RETAINED_STATE_US: u64 = 1_000_000;
+/// Undo logs of large blocks are released sooner, down to a few blocks.
+const MAX_RETAINED_ENTRIES: u64 = 1 << 18;
+
+pub struct Executor {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) thread_pool: Option<Arc<ThreadPool>>,
+    /// Becomes `Plain` for good once the tuned path has been wrong.
+    pub(crate) path: ExecutionPath,
+}
+
+impl Executor {
+    pub fn new(replica: Arc<Replica>, thread_pool: Option<Arc<ThreadPool>>) -> Self {
+        Self { replica, thread_pool, path: ExecutionPath::Tuned }
+    }
+
+    pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {
+        match request {
+            ExecutionRequest::Execute { block, check_signatures } => ExecutionResult::Executed(
+                self.execute_block(&block, check_signatures).unwrap_or_else(classify_error),
+            ),
+            ExecutionRequest::Build {
+                parent_hash,
+                timestamp_us,
+                max_operations,
+                quarantined_envelopes,
+                use_plain_path,
+            } => {
+                if use_plain_path {
+                    self.path = ExecutionPath::Plain;
+                }
+                let request =
+                    BlockRequest { parent_hash, timestamp_us, max_operations, quarantined_envelopes };
+                ExecutionResult::Built(self.build_block(&request).map(Arc::new))
+            }
+            ExecutionRequest::Trace { block } => {
+                let ledger = self.replica.ledger.read();
+                ExecutionResult::Traced(
+                    ledger.as_ref().and_then(|ledger| trace_block(ledger, &block, ExecutionPath::Plain).ok()),
+                )
+            }
+        }
+    }
+
+    /// Makes `height` irreversible and frees what no reader needs. Call it after `Replica::publish_blocks`,
+    /// in order with the execution requests.
+    pub fn finalize_height(&mut self, height: u64) {
+        let sealed_until_us = self.replica.chain.get_reader().get_sealed_until().timestamp_us;
+        let mut ledger = self.replica.ledger.write();
+        let Some(ledger) = ledger.as_mut() else { return };
+        ledger.finalize(height);
+        ledger.release_history(find_oldest_needed_height(ledger));
+        // An id is in the index of a sealed segment once every block that could hold it is sealed.
+        ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
+    }
+
+    fn execute_block(
+        &mut self,
+        block: &Block,
+        check_signatures: bool,
+    ) -> Result<ExecutionOutcome, ExecutionError> {
+        let Replica { genesis, ledger, .. } = &*self.replica;
+        if check_signatures {
+            let parent_hash = block.get_header().parent_hash;
+            let signers = ledger.read().as_ref().map(|ledger| ledger.get_parent_signers(parent_hash));
+            let Some(signers) = signers else { return Ok(ExecutionOutcome::ParentUnavailable) };
+            verify_block_signatures(genesis, &*signers?, block, self.thread_pool.as_deref())?;
+        }
+        let mut ledger = ledger.write();
+        let Some(ledger) = ledger.as_mut() else { return Ok(ExecutionOutcome::ParentUnavailable) };
+        if try_execution(ledger, block, self.path)? {
+            return Ok(ExecutionOutcome::Matched);
+        }
+        let plain_trace = trace_block(ledger, block, ExecutionPath::Plain)?;
+        if self.path == ExecutionPath::Plain {
+            return Ok(ExecutionOutcome::Mismatched(plain_trace));
+        }
+        let tuned_trace = trace_block(ledger, block, ExecutionPath::Tuned)?;
+        if !try_execution(ledger, block, ExecutionPath::Plain)? {
+            return Ok(ExecutionOutcome::Mismatched(plain_trace));
+        }
+        self.path = ExecutionPath::Plain;
+        Ok(ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace })
+    }
+}
+
+/// Returns whether execution matched the header of a valid block.
+fn try_execution(ledger: &mut Ledger, block: &Block, path: ExecutionPath) -> Result<bool, ExecutionError> {
+    match ledger.execute_block(block, path) {
+        Err(error) if error.is_divergence() => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn classify_error(error: ExecutionError) -> ExecutionOutcome {
+    match error {
+        ExecutionError::UnknownParent { .. } | ExecutionError::Unreadable(_) => {
+            ExecutionOutcome::ParentUnavailable
+        }
+        error => ExecutionOutcome::Invalid { reason: error.to_string() },
+    }
+}
+
+fn trace_block(
+    ledger: &Ledger,
+    block: &Block,
+    path: ExecutionPath,
+) -> Result<ExecutionTrace, ExecutionError> {
+    let trace = ledger.trace_block(block, path)?;
+    let entries = block
+        .iter_entries()
+        .zip(trace.results)
+        .map(|(entry, result)| attestlog_types::Entry { result, ..entry });
+    let roots = ExecutionRoots {
+        entries_root: compute_entries_root(entries),
+        delta_hash: trace.delta_hash,
+        state_root: trace.state_root,
+    };
+    Ok(ExecutionTrace { roots, entry_digests: trace.entry_digests })
+}
+
+fn find_oldest_needed_height(ledger: &Ledger) -> u64 {
+    let final_height = ledger.get_final_height();
+    let Some(head) = ledger.get_header(final_height) else { return final_height };
+    let is_needed = |height: &u64| {
+        ledger.get_header(*height).is_some_and(|header| {
+            head.timestamp_us - header.timestamp_us <= RETAINED_STATE_US
+                && head.first_position - header.first_position <= MAX_RETAINED_ENTRIES
+        })
+    };
+    // The parent of the final block stays, because a trace of that block starts from it.
+    (ledger.get_oldest_height()..final_height).find(is_needed).unwrap_or(final_height.saturating_sub(1))
+}

@@ -1,0 +1,146 @@
+//! Envelopes that wait for a block, queued so that no submitter can starve another.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES};
+
+/// Identifies one client connection.
+pub type ClientId = u64;
+
+/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
+const MAX_BLOCK_ENVELOPES: usize = 4096;
+/// What one envelope counts for, in operations, so that the pool holds about as many blocks of either kind.
+const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
+
+#[derive(Clone, Debug)]
+pub struct PooledEnvelope {
+    pub hash: Hash,
+    pub envelope: Envelope,
+}
+
+impl PooledEnvelope {
+    fn get_weight(&self) -> usize {
+        self.envelope.get_operations().len().max(MIN_ENVELOPE_WEIGHT)
+    }
+}
+
+#[derive(Default)]
+struct ClientQueue {
+    weight: usize,
+    /// The virtual time at which this client's last envelope finishes.
+    finish_time: u64,
+}
+
+/// A start-time fair queue: clients get equal shares of each block, and each client's envelopes keep their
+/// order.
+pub struct EnvelopePool {
+    capacity: usize,
+    /// Keyed by virtual start time.
+    envelopes: BTreeMap<(u64, ClientId), PooledEnvelope>,
+    clients: BTreeMap<ClientId, ClientQueue>,
+    virtual_time: u64,
+    weight: usize,
+    operation_count: usize,
+}
+
+impl EnvelopePool {
+    /// `capacity` counts operations. The pool can hold twice that while clients are within their shares.
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            envelopes: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            virtual_time: 0,
+            weight: 0,
+            operation_count: 0,
+        }
+    }
+
+    pub fn get_operation_count(&self) -> usize {
+        self.operation_count
+    }
+
+    /// A full pool still has room for a client that holds less than an equal share of it.
+    pub fn has_room_for(&self, client: ClientId) -> bool {
+        let client_weight = self.clients.get(&client).map_or(0, |queue| queue.weight);
+        self.weight < self.capacity
+            || (self.weight < 2 * self.capacity && client_weight < self.capacity / (self.clients.len() + 1))
+    }
+
+    pub fn push_envelope(&mut self, client: ClientId, pooled: PooledEnvelope) {
+        let queue = self.clients.entry(client).or_default();
+        let start_time = queue.finish_time.max(self.virtual_time);
+        queue.finish_time = start_time + pooled.get_weight() as u64;
+        queue.weight += pooled.get_weight();
+        self.weight += pooled.get_weight();
+        self.operation_count += pooled.envelope.get_operations().len();
+        self.envelopes.insert((start_time, client), pooled);
+    }
+
+    /// Removes the envelopes of one block. The first is taken even if it exceeds `max_operations`.
+    pub fn take_block(&mut self, max_operations: usize) -> Vec<PooledEnvelope> {
+        let mut taken = Vec::new();
+        let (mut operation_count, mut byte_count) = (0, 0);
+        while let Some((_, next)) = self.envelopes.first_key_value() {
+            operation_count += next.envelope.get_operations().len();
+            byte_count += next.envelope.as_bytes().len();
+            let is_full = operation_count > max_operations.min(MAX_BLOCK_ENTRIES)
+                || byte_count > MAX_BLOCK_BODY_BYTES
+                || taken.len() == MAX_BLOCK_ENVELOPES;
+            if is_full && !taken.is_empty() {
+                break;
+            }
+            taken.extend(self.pop_envelope());
+        }
+        taken
+    }
+
+    pub fn pop_envelope(&mut self) -> Option<PooledEnvelope> {
+        let ((start_time, client), pooled) = self.envelopes.pop_first()?;
+        self.virtual_time = start_time;
+        self.weight -= pooled.get_weight();
+        self.operation_count -= pooled.envelope.get_operations().len();
+        let queue = self.clients.get_mut(&client).expect("a queued envelope has a client queue");
+        queue.weight -= pooled.get_weight();
+        if queue.weight == 0 {
+            self.clients.remove(&client);
+        }
+        Some(pooled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::TestCluster;
+    use attestlog_types::{Operation, TransferId};
+
+    use super::*;
+
+    fn create_envelope(cluster: &TestCluster, debit: u64, operation_count: usize) -> PooledEnvelope {
+        let operation = Operation::new_transfer(TransferId::new(1, 1), debit, 0, 1);
+        let envelope = cluster.sign_envelope(vec![operation; operation_count]);
+        PooledEnvelope { hash: envelope.compute_hash(), envelope }
+    }
+
+    fn list_debits(block: &[PooledEnvelope]) -> Vec<u64> {
+        block.iter().map(|pooled| pooled.envelope.get_operations()[0].debit).collect()
+    }
+
+    #[test]
+    fn bulk_client_cannot_starve_or_exclude_another() {
+        let cluster = TestCluster::new(&[1], 1, 0);
+        let mut pool = EnvelopePool::new(1000);
+        for debit in 0..10 {
+            assert!(pool.has_room_for(1));
+            pool.push_envelope(1, create_envelope(&cluster, debit, 100));
+        }
+        assert!(!pool.has_room_for(1) && pool.has_room_for(2));
+        assert_eq!(list_debits(&pool.take_block(250)), [0, 1]);
+
+        pool.push_envelope(2, create_envelope(&cluster, 50, 1));
+        pool.push_envelope(2, create_envelope(&cluster, 51, 1));
+        assert_eq!(list_debits(&pool.take_block(150)), [50, 51, 2]);
+        assert_eq!(list_debits(&pool.take_block(1)), [3]);
+        assert_eq!(pool.get_operation_count(), 600);
+    }
+}

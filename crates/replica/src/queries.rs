@@ -1,0 +1,188 @@
+//! Answers reads from the published chain and the state at its head.
+
+use std::sync::atomic::Ordering;
+
+use attestlog_ledger::{Ledger, ReadError};
+use attestlog_storage::StorageError;
+use attestlog_types::state::BalanceProof;
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
+use attestlog_types::{FinalityProof, Header};
+
+use crate::Replica;
+
+const MAX_BLOCKS_REPLY_BYTES: usize = 8 << 20;
+/// A state that nobody has read for this long is released.
+const SERVED_STATE_TIMEOUT_US: u64 = 15_000_000;
+const MAX_SERVED_STATES: usize = 16;
+/// Served states are released, oldest first, while the ledger retains more than this.
+const MAX_RETAINED_BYTES: usize = 512 << 20;
+
+impl Replica {
+    /// Answers at the current head, without waiting. The caller checks that the node is ready.
+    /// `now_us` is monotonic. `Status`, `Reports` and `AccountHistory` are the driver's to answer.
+    pub fn answer_query(&self, query: &Query, now_us: u64) -> Result<QueryReply, QueryError> {
+        let (head, answer) = match query {
+            Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
+            Query::Lookup { ids } => {
+                self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
+            }
+            Query::Finality(selector) => {
+                let proof = self.read_finality_proof(self.resolve_selector(*selector)?)?;
+                (self.chain.get_head(), Answer::Finality(Box::new(proof)))
+            }
+            Query::Blocks { from_height, max_bytes, .. } => {
+                let answer = self.read_blocks(*from_height, *max_bytes as usize)?;
+                (self.chain.get_head(), answer)
+            }
+            Query::Signer { public_key } => self.read_ledger(|ledger, head| {
+                let signers = ledger.read_signers(head.height)?;
+                let index = signers.find_signer(public_key);
+                Ok(Answer::Signer(index.and_then(|index| Some((index, *signers.get_signer(index)?)))))
+            })?,
+            Query::StateManifest { height } => {
+                let (head, (height, manifest)) = self.read_ledger(|ledger, _| {
+                    let height =
+                        self.retain_state(ledger, height.unwrap_or(ledger.get_final_height()), now_us)?;
+                    Ok((height, ledger.read_manifest(height)?))
+                })?;
+                (
+                    head,
+                    Answer::StateManifest { manifest, finality: Box::new(self.read_finality_proof(height)?) },
+                )
+            }
+            Query::StateChunk { height, index } => {
+                let (head, chunk) = self.read_ledger(|ledger, _| {
+                    ledger.read_chunk(self.retain_state(ledger, *height, now_us)?, *index)
+                })?;
+                (head, Answer::StateChunk(chunk.encode()))
+            }
+            Query::Status | Query::Reports | Query::AccountHistory { .. } => {
+                return Err(QueryError::Unavailable("this node does not answer that query".into()));
+            }
+        };
+        Ok(QueryReply { height: head.height, answer })
+    }
+
+    /// Runs `read` with the published head. Holding the ledger's lock keeps that height retained.
+    pub(crate) fn read_ledger<T>(
+        &self,
+        read: impl FnOnce(&Ledger, &Header) -> Result<T, ReadError>,
+    ) -> Result<(Header, T), QueryError> {
+        let ledger = self.ledger.read();
+        let head = self.chain.get_head();
+        let ledger = ledger.as_ref().filter(|ledger| ledger.get_header(head.height) == Some(head));
+        read(ledger.ok_or(QueryError::NotReady)?, &head).map(|output| (head, output)).map_err(|error| {
+            match error {
+                ReadError::DamagedState { .. } => {
+                    tracing::error!(%error, "the state is damaged");
+                    self.is_state_damaged.store(true, Ordering::Relaxed);
+                    QueryError::NotReady
+                }
+                ReadError::UnknownChunk { .. } | ReadError::NotFinal { .. } => {
+                    QueryError::NotFound(error.to_string())
+                }
+                ReadError::HeightNotRetained { .. } | ReadError::Unverified { .. } => {
+                    QueryError::Unavailable(error.to_string())
+                }
+            }
+        })
+    }
+
+    fn read_account(&self, id: u64, with_proof: bool) -> Result<(Header, Answer), QueryError> {
+        if !with_proof {
+            return self.read_ledger(|ledger, head| {
+                Ok(Answer::Account { account: ledger.read_account(id, head.height)?, proof: None })
+            });
+        }
+        let (head, path) = self.read_ledger(|ledger, head| ledger.prove_account(id, head.height))?;
+        let Some(path) = path else { return Ok((head, Answer::Account { account: None, proof: None })) };
+        let account = Some(*path.get_account());
+        let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
+        Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
+    }
+
+    fn read_blocks(&self, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {
+        if from_height == 0 {
+            return Err(QueryError::Invalid("from_height is 0, and the first block has height 1".into()));
+        }
+        if from_height > self.chain.get_head().height {
+            return Ok(Answer::Blocks { blocks: Vec::new(), finality: None });
+        }
+        let blocks = self
+            .chain
+            .read_encoded_blocks(from_height, max_bytes.min(MAX_BLOCKS_REPLY_BYTES))
+            .map_err(describe_storage_error)?;
+        let finality = self.read_finality_proof(from_height + blocks.len() as u64 - 1)?;
+        Ok(Answer::Blocks { blocks, finality: Some(Box::new(finality)) })
+    }
+
+    fn read_finality_proof(&self, height: u64) -> Result<FinalityProof, QueryError> {
+        if height == 0 {
+            return Ok(FinalityProof::new_genesis(&self.genesis));
+        }
+        self.chain.read_finality_proof(height).map_err(describe_storage_error)
+    }
+
+    fn resolve_selector(&self, selector: BlockSelector) -> Result<u64, QueryError> {
+        let head = self.chain.get_head();
+        let (is_final, height, subject) = match selector {
+            BlockSelector::Latest => return Ok(head.height),
+            BlockSelector::Height(height) => {
+                (height <= head.height, Ok(Some(height)), format!("height {height}"))
+            }
+            BlockSelector::Position(position) => (
+                position < head.get_end_position(),
+                self.chain.find_height_by_position(position),
+                format!("position {position}"),
+            ),
+            BlockSelector::TimeUs(time_us) if time_us < self.genesis.timestamp_us => {
+                return Err(QueryError::Invalid(format!("time {time_us} us is before the genesis")));
+            }
+            BlockSelector::TimeUs(time_us) => (
+                time_us < head.timestamp_us,
+                self.chain.find_height_by_time(time_us),
+                format!("time {time_us} us"),
+            ),
+        };
+        if !is_final {
+            return Err(QueryError::NotFound(format!(
+                "{subject} is not final; the final height is {}",
+                head.height
+            )));
+        }
+        height
+            .map_err(describe_storage_error)?
+            .ok_or_else(|| QueryError::Unavailable(format!("this node does not hold {subject}")))
+    }
+
+    /// Keeps the state at `height` readable for a download, and returns `height`.
+    fn retain_state(&self, ledger: &Ledger, height: u64, now_us: u64) -> Result<u64, ReadError> {
+        if height > ledger.get_final_height() {
+            return Err(ReadError::NotFinal { height, final_height: ledger.get_final_height() });
+        }
+        let mut served_states = self.served_states.lock();
+        if let Some((_, last_use_us)) = served_states.get_mut(&height) {
+            *last_use_us = now_us;
+        } else if served_states.len() < MAX_SERVED_STATES {
+            served_states.insert(height, (ledger.pin_height(height)?, now_us));
+        }
+        Ok(height)
+    }
+
+    /// Releases the states of downloads that have ended or hold too much memory. Call it periodically.
+    pub fn release_served_states(&self, now_us: u64) {
+        if self.served_states.lock().is_empty() {
+            return;
+        }
+        let retained_bytes = self.ledger.read().as_ref().map_or(usize::MAX, Ledger::get_retained_bytes);
+        let mut served_states = self.served_states.lock();
+        served_states.retain(|_, (_, last_use_us)| now_us < *last_use_us + SERVED_STATE_TIMEOUT_US);
+        if retained_bytes > MAX_RETAINED_BYTES {
+            served_states.pop_first();
+        }
+    }
+}
+
+fn describe_storage_error(error: StorageError) -> QueryError {
+    QueryError::Unavailable(error.to_string())
+}

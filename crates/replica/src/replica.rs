@@ -1,0 +1,85 @@
+//! The state that the threads of one node share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use attestlog_consensus::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message};
+use attestlog_ledger::{HeightPin, Ledger};
+use attestlog_storage::LogReader;
+use attestlog_types::record::RecoveredState;
+use attestlog_types::{Block, Certificate, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, NodeIndex, SigningKey};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{FinalChain, Submissions};
+
+/// Two full blocks: enough to keep the pipeline busy, and little enough that overload is refused early.
+const POOL_CAPACITY: usize = 2 * MAX_BLOCK_ENTRIES;
+
+/// Lock order: `ledger`, then any one of the others.
+pub struct Replica {
+    pub genesis: Arc<Genesis>,
+    pub node: NodeIndex,
+    pub key: SigningKey,
+    /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s.
+    pub ledger: RwLock<Option<Ledger>>,
+    pub chain: FinalChain,
+    pub submissions: Mutex<Submissions>,
+    /// States that are being downloaded, by height, with the monotonic time of their last use.
+    pub(crate) served_states: Mutex<BTreeMap<u64, (HeightPin, u64)>>,
+    pub(crate) is_state_damaged: AtomicBool,
+}
+
+impl Replica {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        node: NodeIndex,
+        key: SigningKey,
+        reader: LogReader,
+        recovered: &RecoveredState,
+    ) -> Self {
+        Self {
+            genesis,
+            node,
+            key,
+            ledger: RwLock::new(None),
+            chain: FinalChain::new(reader, recovered.final_header, recovered.final_certificate.clone()),
+            submissions: Mutex::new(Submissions::new(POOL_CAPACITY)),
+            served_states: Mutex::default(),
+            is_state_damaged: AtomicBool::new(false),
+        }
+    }
+
+    /// Performs `Action::Finalize`: makes `blocks` and their state visible in one step, then sends receipts.
+    pub fn publish_blocks(&self, blocks: &[Arc<Block>], certificate: &Certificate) {
+        self.chain.publish_blocks(blocks, certificate);
+        let mut submissions = self.submissions.lock();
+        for (index, block) in blocks.iter().enumerate() {
+            submissions.send_receipts(block, || FinalityProof {
+                header: *block.get_header(),
+                descendants: blocks[index + 1..].iter().map(|descendant| *descendant.get_header()).collect(),
+                certificate: Some(certificate.clone()),
+            });
+        }
+    }
+
+    /// Returns the reply of `Action::ServeBlocks`.
+    pub fn serve_blocks(&self, from_height: u64, max_blocks: u32) -> Message {
+        let max_blocks = max_blocks.min(MAX_FINAL_BLOCKS) as usize;
+        let read_reply = || {
+            let blocks = self.chain.read_blocks(from_height, max_blocks, MAX_FINAL_BLOCKS_BYTES).ok()?;
+            let proof = self.chain.read_finality_proof(blocks.last()?.get_height()).ok()?;
+            Some(Message::FinalBlocks { blocks, proof: Box::new(proof) })
+        };
+        read_reply().unwrap_or_else(|| Message::BlocksUnavailable {
+            from_height,
+            final_height: self.chain.get_head().height,
+        })
+    }
+
+    /// Returns whether a read has found the state damaged since the last call. If so, the driver passes
+    /// `Input::StateDamaged` to the core.
+    pub fn take_state_damage(&self) -> bool {
+        self.is_state_damaged.swap(false, Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,111 @@
+//! Writes snapshots one chunk at a time while execution continues, and scrubs the state in between.
+
+use std::sync::Arc;
+
+use attestlog_ledger::HeightPin;
+use attestlog_storage::{SnapshotStore, SnapshotWriter, StorageError};
+use attestlog_types::Header;
+use attestlog_types::state::CHUNK_ACCOUNTS;
+
+use crate::Replica;
+
+/// The cost of replaying one block, in entries.
+const BLOCK_COST: u64 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotStep {
+    /// No snapshot is due. The step checked one chunk of the state against the tree instead.
+    Idle,
+    InProgress,
+    Committed {
+        height: u64,
+    },
+}
+
+struct PartialSnapshot {
+    pin: HeightPin,
+    writer: SnapshotWriter,
+    next_chunk: u32,
+    chunk_count: u32,
+}
+
+pub struct Snapshotter {
+    replica: Arc<Replica>,
+    store: SnapshotStore,
+    interval_entries: u64,
+    /// The header of the newest snapshot, or of the genesis.
+    base: Header,
+    partial: Option<PartialSnapshot>,
+    scrub_step_count: u64,
+}
+
+impl Snapshotter {
+    /// A snapshot is due when a restart would replay `interval_entries`, counting `BLOCK_COST` for each block.
+    pub fn new(replica: Arc<Replica>, store: SnapshotStore, interval_entries: u64) -> Self {
+        let base = *replica.genesis.get_header();
+        Self { replica, store, interval_entries, base, partial: None, scrub_step_count: 0 }
+    }
+
+    /// Does about a millisecond of work. After an error the partial snapshot is dropped and begun again.
+    pub fn run_step(&mut self) -> Result<SnapshotStep, StorageError> {
+        if let Some(partial) = self.partial.take() {
+            return self.continue_snapshot(partial);
+        }
+        if self.is_due() {
+            // State sync writes snapshots too, so the store can hold a newer one than `base`.
+            let latest = self.store.open_latest(self.replica.chain.get_head().height)?;
+            self.base = latest.map_or(self.base, |snapshot| *snapshot.get_header());
+        }
+        if self.is_due() {
+            self.partial = self.begin_snapshot()?;
+        } else {
+            self.scrub_chunk();
+        }
+        Ok(if self.partial.is_some() { SnapshotStep::InProgress } else { SnapshotStep::Idle })
+    }
+
+    fn is_due(&self) -> bool {
+        let head = self.replica.chain.get_head();
+        let block_cost = head.height.saturating_sub(self.base.height) * BLOCK_COST;
+        head.first_position.saturating_sub(self.base.first_position) + block_cost >= self.interval_entries
+    }
+
+    fn begin_snapshot(&self) -> Result<Option<PartialSnapshot>, StorageError> {
+        let pinned = self.replica.read_ledger(|ledger, _| {
+            let height = ledger.get_final_height();
+            Ok((ledger.pin_height(height)?, ledger.read_manifest(height)?))
+        });
+        let Ok((_, (pin, manifest))) = pinned else { return Ok(None) };
+        let chunk_count = manifest.chunk_roots.len() as u32;
+        let writer = self.store.begin(*pin.get_header(), manifest)?;
+        Ok(Some(PartialSnapshot { pin, writer, next_chunk: 0, chunk_count }))
+    }
+
+    fn continue_snapshot(&mut self, mut partial: PartialSnapshot) -> Result<SnapshotStep, StorageError> {
+        let header = *partial.pin.get_header();
+        if partial.next_chunk == partial.chunk_count {
+            partial.writer.commit()?;
+            self.base = header;
+            return Ok(SnapshotStep::Committed { height: header.height });
+        }
+        // The read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.
+        let Ok((_, chunk)) =
+            self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, partial.next_chunk))
+        else {
+            return Ok(SnapshotStep::Idle);
+        };
+        partial.writer.add_chunk(&chunk)?;
+        partial.next_chunk += 1;
+        self.partial = Some(partial);
+        Ok(SnapshotStep::InProgress)
+    }
+
+    fn scrub_chunk(&mut self) {
+        self.scrub_step_count += 1;
+        // `read_ledger` records damage, and no other failure matters here.
+        let _ = self.replica.read_ledger(|ledger, _| {
+            let chunk_count = ledger.get_account_count().div_ceil(CHUNK_ACCOUNTS as u64).max(1);
+            ledger.verify_chunk((self.scrub_step_count % chunk_count) as u32)
+        });
+    }
+}
