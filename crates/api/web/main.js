@@ -72,7 +72,7 @@ function renderStatus(status) {
   setText("height", formatNumber(status.height));
   setText("chain-head", status.chain_head);
   setText("entry-count", formatNumber(status.next_position));
-  setText("block-time", `last block ${status.timestamp.slice(0, 19).replace("T", " ")} UTC`);
+  setText("block-time", `last block at ${status.timestamp.slice(11, 19)} UTC`);
 
   const nowMs = performance.now();
   recentHeads = recentHeads.filter((head) => nowMs - head.timeMs <= VOTE_TIMEOUT_MS);
@@ -98,7 +98,7 @@ function renderVerifiers({ verifiers, height }) {
   const isVoting = (verifier) => verifier.vote_height > 0 && verifier.vote_height >= recentHeads[0].height;
   const voters = verifiers.filter(isVoting);
   setText("voting-stake", formatPercent(sumStake(voters) / totalStake));
-  setText("quorum", `${voters.length} of ${verifiers.length} verifiers; quorum is above 66.7%`);
+  setText("quorum", `${voters.length} of ${verifiers.length} verifiers; quorum > ⅔`);
   const rows = verifiers.map((verifier) => {
     const hasVoted = verifier.vote_height > 0;
     const row = createElement("tr", "");

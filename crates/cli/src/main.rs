@@ -55,6 +55,8 @@ enum Command {
     /// Write synthetic input files.
     #[command(subcommand)]
     Generate(attestlog_bench::GenerateCommand),
+    /// Run the HTTP gateway for wallet backends in the foreground.
+    Gateway(attestlog_gateway::GatewayArguments),
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -70,6 +72,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => node::run_node(&arguments),
         Command::Bench(arguments) => attestlog_bench::run_bench(&arguments),
         Command::Generate(command) => attestlog_bench::run_generate(command),
+        Command::Gateway(arguments) => attestlog_gateway::run_gateway(&arguments),
         Command::Token(command) => token::run_token_command(command),
     }
 }

@@ -1,1 +1,32 @@
+//! The JSON front for wallet backends: the verifying client behind HTTP. It keeps no state on disk.
 
+mod command;
+mod metrics;
+mod reads;
+mod request;
+mod submit;
+
+use std::sync::Arc;
+
+use attestlog_api::{ApiState, create_extended_router};
+use attestlog_client::{Reader, Submitter};
+use attestlog_types::wire::Scopes;
+use axum::Router;
+
+pub use command::{GatewayArguments, run_gateway};
+use metrics::Metrics;
+use reads::VerifiedReads;
+
+/// Returns the gateway's routes. `authorizer` returns the scopes of a valid token.
+pub fn create_gateway_router(
+    reader: Reader,
+    submitter: Submitter,
+    authorizer: impl Fn(&str) -> Option<Scopes> + Send + Sync + 'static,
+) -> Router {
+    let genesis = reader.get_genesis().clone();
+    let metrics = Arc::new(Metrics::new(submitter.clone()));
+    let api_state = ApiState::new(genesis, VerifiedReads::start(reader, metrics.clone()), authorizer);
+    let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, metrics.clone());
+    create_extended_router(api_state, submit_routes)
+        .layer(axum::middleware::map_response_with_state(metrics, metrics::count_response))
+}

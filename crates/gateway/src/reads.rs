@@ -1,0 +1,219 @@
+//! The reads of the HTTP API through the verifying client, at a height that never decreases.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
+use attestlog_client::{LookupResult, Reader, get_unix_time_us};
+use attestlog_config::GATEWAY_NAME;
+use attestlog_types::wire::{
+    Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, NodeStatus, Query, QueryError, QueryReply,
+};
+use attestlog_types::{FinalityProof, NodeIndex, TransferId};
+
+use crate::metrics::Metrics;
+
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a status request waits for a verified head before it reports `ready: false`.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a status request waits for the sequencer's votes and latency, which it can do without.
+const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(crate) struct VerifiedReads {
+    reader: Reader,
+    metrics: Arc<Metrics>,
+    is_past_fence: AtomicBool,
+}
+
+impl VerifiedReads {
+    /// Reads get `NotReady` until the restart fence has passed.
+    pub fn start(reader: Reader, metrics: Arc<Metrics>) -> Arc<Self> {
+        let reads = Arc::new(Self { reader, metrics, is_past_fence: false.into() });
+        tokio::spawn(reads.clone().pass_restart_fence(get_unix_time_us()));
+        reads
+    }
+
+    /// Raises the floor height above every height that an earlier process could have reported.
+    ///
+    /// An honest verifier attested each block that was final at `start_time_us`, so its timestamp is at
+    /// most `max_clock_skew` ahead of that verifier's clock, which is at most `max_clock_skew` ahead of
+    /// ours. Timestamps rise with height, so a final block with a later timestamp is above them all.
+    async fn pass_restart_fence(self: Arc<Self>, start_time_us: u64) {
+        let fence_time_us = start_time_us + 2 * 1000 * u64::from(self.reader.get_genesis().max_clock_skew_ms);
+        loop {
+            match self.reader.read_finality(BlockSelector::Latest).await {
+                Ok(proof) if proof.header.timestamp_us > fence_time_us => break,
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%error, "cannot read the final head"),
+            }
+            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+        }
+        self.is_past_fence.store(true, Ordering::SeqCst);
+        tracing::info!(height = self.reader.get_floor_height(), "the gateway answers reads");
+    }
+
+    /// Runs `read` once the floor height is at least `min_height`. Proving that height first, instead of
+    /// only passing it to the nodes, keeps the next read from stating a lower one.
+    async fn run_read<T>(
+        &self,
+        min_height: u64,
+        read: impl Future<Output = Result<T, QueryError>>,
+    ) -> Result<T, QueryError> {
+        if !self.is_past_fence.load(Ordering::SeqCst) {
+            return Err(QueryError::NotReady);
+        }
+        if min_height > self.reader.get_floor_height() {
+            self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest).await?;
+        }
+        read.await
+    }
+
+    async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
+        let reader = &self.reader;
+        let answer = match query {
+            Query::Status => return Ok(self.read_status().await),
+            Query::Account { id, with_proof } => {
+                let read = reader.read_account(id).await?;
+                let (height, account) = (read.height, read.get_account().copied());
+                let proof = read.proof.filter(|_| with_proof).map(Box::new);
+                return Ok(QueryReply { height, answer: Answer::Account { account, proof } });
+            }
+            Query::Lookup { ids } => {
+                let (height, results) = self.read_id_results(&ids).await?;
+                return Ok(QueryReply { height, answer: Answer::Lookup(collect_receipts(&results)) });
+            }
+            Query::Finality(selector) => Answer::Finality(Box::new(reader.read_finality(selector).await?)),
+            Query::Blocks { from_height, max_bytes, wait_ms } => {
+                let batch =
+                    reader.read_blocks(from_height, max_bytes, Duration::from_millis(wait_ms.into())).await?;
+                let blocks =
+                    batch.iter().flat_map(|batch| &batch.blocks).map(|block| block.as_bytes().clone());
+                Answer::Blocks {
+                    blocks: blocks.collect(),
+                    finality: batch.map(|batch| Box::new(batch.finality)),
+                }
+            }
+            Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
+            Query::AccountHistory { account, from_us, to_us, from_position, limit } => {
+                // The observer had to reach this height; its claim of a higher one has no proof.
+                let height = reader.get_floor_height();
+                let page = reader.read_account_history(account, from_us..to_us, from_position, limit).await?;
+                let answer =
+                    Answer::AccountHistory { entries: page.entries, next_position: page.next_position };
+                return Ok(QueryReply { height, answer });
+            }
+            Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
+            Query::StateManifest { .. } | Query::StateChunk { .. } => {
+                return Err(QueryError::Invalid(
+                    "the gateway does not serve whole states; ask a node".into(),
+                ));
+            }
+        };
+        Ok(QueryReply { height: reader.get_floor_height(), answer })
+    }
+
+    /// Returns the read height and the results.
+    async fn read_id_results(&self, ids: &[TransferId]) -> Result<(u64, Vec<LookupResult>), QueryError> {
+        if ids.len() > MAX_LOOKUP_IDS {
+            return Err(QueryError::Invalid(format!(
+                "a lookup takes {MAX_LOOKUP_IDS} ids, not {}",
+                ids.len()
+            )));
+        }
+        let initial_height = self.reader.get_floor_height();
+        let results = self.reader.lookup_ids(ids).await?;
+        // `pending` holds only at the height that the nodes were asked for; the other results are final.
+        let has_pending = results.iter().any(|result| matches!(result, LookupResult::Pending));
+        Ok((if has_pending { initial_height } else { self.reader.get_floor_height() }, results))
+    }
+
+    async fn read_status(&self) -> QueryReply {
+        // Loaded first: a head that was requested before the fence passed may lie below it.
+        let is_ready = self.is_past_fence.load(Ordering::SeqCst);
+        let mut status =
+            match self.reader.with_timeout(STATUS_TIMEOUT).read_finality(BlockSelector::Latest).await {
+                Ok(head) => self.describe_head(&head, is_ready).await,
+                Err(error) => NodeStatus {
+                    problem: Some(format!("cannot verify the final head: {error}")),
+                    // Names no node.
+                    sequencer: NodeIndex::MAX,
+                    ..NodeStatus::default()
+                },
+            };
+        status.name = GATEWAY_NAME.into();
+        QueryReply {
+            height: status.head.map_or(0, |head| head.height),
+            answer: Answer::Status(Box::new(status)),
+        }
+    }
+
+    /// The head, view and sequencer are those of a verified certificate. The rest is that sequencer's claim.
+    async fn describe_head(&self, head: &FinalityProof, is_ready: bool) -> NodeStatus {
+        let view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
+        let sequencer = self.reader.get_genesis().get_view_sequencer(view);
+        let claims = self.reader.with_timeout(DIAGNOSTICS_TIMEOUT).read_status(sequencer).await;
+        let NodeStatus { problem, finality_latency_us, vote_heights, .. } = claims.unwrap_or_default();
+        let status =
+            NodeStatus { view, sequencer, finality_latency_us, vote_heights, ..NodeStatus::default() };
+        if is_ready {
+            return NodeStatus { ready: true, head: Some(head.header), problem, ..status };
+        }
+        NodeStatus { problem: Some("waiting for a block that is newer than this process".into()), ..status }
+    }
+}
+
+fn collect_receipts(results: &[LookupResult]) -> LookupAnswer {
+    let receipts = results.iter().filter_map(|result| match result {
+        LookupResult::Found(receipt) => Some(receipt.to_portable()),
+        LookupResult::Expired | LookupResult::Pending => None,
+    });
+    LookupAnswer { receipts: receipts.collect(), ..LookupAnswer::default() }
+}
+
+fn convert_lookup_result(result: LookupResult) -> IdState {
+    match result {
+        LookupResult::Found(receipt) => {
+            let (range, index) = receipt.get_range();
+            IdState::Logged { receipt: range.clone(), index }
+        }
+        LookupResult::Expired => IdState::Expired,
+        LookupResult::Pending => IdState::Pending,
+    }
+}
+
+#[async_trait]
+impl QueryService for VerifiedReads {
+    async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {
+        match query {
+            Query::Status => self.answer_query(query).await,
+            _ => self.run_read(min_height, self.answer_query(query)).await,
+        }
+    }
+
+    fn encode_metrics(&self) -> String {
+        self.metrics.encode_text(self.is_past_fence.load(Ordering::SeqCst), self.reader.get_floor_height())
+    }
+
+    async fn read_blocks(
+        &self,
+        min_height: u64,
+        from_height: u64,
+        max_bytes: u32,
+        wait_ms: u32,
+    ) -> Result<BlockPage, QueryError> {
+        let wait = Duration::from_millis(wait_ms.into());
+        let read = async { Ok(self.reader.read_blocks(from_height, max_bytes, wait).await?) };
+        let blocks = self.run_read(min_height, read).await?.map(|batch| batch.blocks).unwrap_or_default();
+        Ok(BlockPage { height: self.reader.get_floor_height(), blocks })
+    }
+
+    async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
+        let (height, results) = self.run_read(min_height, self.read_id_results(ids)).await?;
+        Ok(LookupReply {
+            height,
+            states: results.into_iter().map(convert_lookup_result).collect(),
+            absence: None,
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! `POST /v1/transfers` and `POST /v1/envelopes`.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use attestlog_api::access::SubmitAccess;
+use attestlog_api::extract::{JsonBody, QueryParameters};
+use attestlog_api::json::{ResultBuilder, TransferResult, TransferStatus};
+use attestlog_api::{ApiState, Problem, render_large_reply};
+use attestlog_client::{Outcome, SubmitError, Submitter};
+use attestlog_types::{Operation, TransferId};
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::metrics::Metrics;
+use crate::request::{EnvelopeRequest, TransferRequest, check_receipt_count};
+
+/// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
+const MAX_INLINE_RECEIPTS: usize = 64;
+
+#[derive(Clone)]
+struct SubmitState(Arc<SharedState>);
+
+struct SharedState {
+    api_state: ApiState,
+    submitter: Submitter,
+    metrics: Arc<Metrics>,
+}
+
+impl AsRef<ApiState> for SubmitState {
+    fn as_ref(&self) -> &ApiState {
+        &self.0.api_state
+    }
+}
+
+pub(crate) fn create_submit_routes(
+    api_state: ApiState,
+    submitter: Submitter,
+    metrics: Arc<Metrics>,
+) -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(submit_transfers))
+        .routes(routes!(submit_envelope))
+        .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, metrics })))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SubmitParameters {
+    /// Whether each outcome carries `entry` and `receipt`. The default is false for transfers and true
+    /// for an envelope. A `conflict` always carries them.
+    receipts: Option<bool>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SubmitResults {
+    /// In the request's order.
+    results: Vec<TransferResult>,
+}
+
+/// Signs and submits transfers, and waits up to 10 s for their verified outcomes. Safe to repeat.
+#[utoipa::path(post, path = "/v1/transfers", params(SubmitParameters), request_body = TransferRequest,
+    responses((status = OK, description = "One result for each transfer", body = SubmitResults)))]
+async fn submit_transfers(
+    _: SubmitAccess,
+    State(SubmitState(state)): State<SubmitState>,
+    QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    JsonBody(request): JsonBody<TransferRequest>,
+) -> Result<Response, Problem> {
+    let with_receipts = parameters.receipts.unwrap_or(false);
+    let operations = request.into_operations()?;
+    let ids = list_ids(&operations);
+    state.run_submission(ids, with_receipts, state.submitter.submit(operations)).await
+}
+
+/// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
+#[utoipa::path(post, path = "/v1/envelopes", params(SubmitParameters), request_body = EnvelopeRequest,
+    responses((status = OK, description = "One result for each operation", body = SubmitResults)))]
+async fn submit_envelope(
+    _: SubmitAccess,
+    State(SubmitState(state)): State<SubmitState>,
+    QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    JsonBody(request): JsonBody<EnvelopeRequest>,
+) -> Result<Response, Problem> {
+    let with_receipts = parameters.receipts.unwrap_or(true);
+    let envelope = request.into_envelope()?;
+    let ids = list_ids(envelope.get_operations());
+    state.run_submission(ids, with_receipts, state.submitter.submit_envelope(envelope)).await
+}
+
+fn list_ids(operations: &[Operation]) -> Vec<TransferId> {
+    operations.iter().map(|operation| operation.id).collect()
+}
+
+impl SharedState {
+    /// `submission` sends nothing until it is awaited.
+    async fn run_submission(
+        &self,
+        ids: Vec<TransferId>,
+        with_receipts: bool,
+        submission: impl Future<Output = Result<Vec<Outcome>, SubmitError>>,
+    ) -> Result<Response, Problem> {
+        check_receipt_count(with_receipts, ids.len())?;
+        let start_time = Instant::now();
+        let outcomes = submission.await.map_err(convert_submit_error)?;
+        self.metrics.record_submission(&outcomes, start_time.elapsed());
+        let receipt_count = outcomes.iter().filter(|outcome| needs_receipt(outcome, with_receipts)).count();
+        let build_results = move || describe_outcomes(&ids, &outcomes, with_receipts);
+        if receipt_count > MAX_INLINE_RECEIPTS {
+            return render_large_reply(build_results).await;
+        }
+        Ok(Json(build_results()).into_response())
+    }
+}
+
+fn needs_receipt(outcome: &Outcome, with_receipts: bool) -> bool {
+    with_receipts || matches!(outcome, Outcome::Conflict(_))
+}
+
+fn describe_outcomes(ids: &[TransferId], outcomes: &[Outcome], with_receipts: bool) -> SubmitResults {
+    let mut builder = ResultBuilder::default();
+    let results = ids.iter().zip(outcomes).map(|(&id, outcome)| match outcome {
+        Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } | Outcome::Conflict(receipt) => {
+            let (range, index) = receipt.get_range();
+            let result = builder.describe_outcome(range, index, needs_receipt(outcome, with_receipts));
+            match outcome {
+                // The first entry's own status and reason remain in `entry`.
+                Outcome::Conflict(_) => {
+                    TransferResult { status: TransferStatus::Conflict, reason: None, ..result }
+                }
+                _ => result,
+            }
+        }
+        Outcome::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
+        Outcome::Pending(cause) => TransferResult {
+            detail: Some(cause.to_string()),
+            ..TransferResult::without_outcome(id, TransferStatus::Pending)
+        },
+    });
+    SubmitResults { results: results.collect() }
+}
+
+fn convert_submit_error(error: SubmitError) -> Problem {
+    let status = match error {
+        SubmitError::Invalid(_) | SubmitError::InvalidSignature => StatusCode::UNPROCESSABLE_ENTITY,
+        SubmitError::UnknownSigner(_) | SubmitError::RevokedSigner(_) => StatusCode::FORBIDDEN,
+        SubmitError::Overloaded { .. } => StatusCode::TOO_MANY_REQUESTS,
+        SubmitError::Read(_) => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    Problem::new(status, error.to_string())
+}
