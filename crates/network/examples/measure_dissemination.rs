@@ -63,6 +63,8 @@ struct Arguments {
     /// Run in this order. Repeat them for alternating runs.
     #[arg(long, value_delimiter = ',', default_value = "direct,tree,stripes", value_parser = parse_method)]
     methods: Vec<DisseminationMethod>,
+    #[arg(long, default_value_t = DisseminationConfig::default().recovery_delay_us_per_megabyte)]
+    recovery_delay_us_per_megabyte: u32,
     /// Worker threads of each node's background runtime.
     #[arg(long, default_value_t = 2)]
     threads: usize,
@@ -183,7 +185,11 @@ impl Benchmark {
             key: self.cluster.node_keys[usize::from(node)].clone(),
             listen_address: addresses[usize::from(node)].clone(),
             peer_addresses: self.cluster.genesis.get_nodes().map(get_address).collect(),
-            dissemination: DisseminationConfig { method, max_direct_egress_bytes: 0 },
+            dissemination: DisseminationConfig {
+                method,
+                max_direct_egress_bytes: 0,
+                recovery_delay_us_per_megabyte: self.arguments.recovery_delay_us_per_megabyte,
+            },
         }
     }
 

@@ -71,7 +71,8 @@ pub(crate) fn get_remote_key(connection: &CommonState) -> Option<PublicKey> {
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but it builds without CMake")]
 fn create_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn convert_key(key: &SigningKey, provider: &CryptoProvider) -> Result<Arc<CertifiedKey>, Error> {

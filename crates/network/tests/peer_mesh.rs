@@ -245,7 +245,11 @@ async fn every_method_delivers_from_the_origin() {
 
 #[tokio::test]
 async fn payload_is_repaired_when_relays_cannot_reach_the_leaves() {
-    let dissemination = DisseminationConfig { method: DisseminationMethod::Tree, max_direct_egress_bytes: 0 };
+    let dissemination = DisseminationConfig {
+        method: DisseminationMethod::Tree,
+        max_direct_egress_bytes: 0,
+        ..DisseminationConfig::default()
+    };
     let nodes = start_nodes(&create_cluster(7), dissemination).await;
     for node in &nodes[..7] {
         (0..7).for_each(|peer| node.network.set_peer_address(peer, UNREACHABLE_ADDRESS.into()));

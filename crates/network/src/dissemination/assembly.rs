@@ -7,14 +7,14 @@ use attestlog_types::{Genesis, NodeIndex};
 use bytes::Bytes;
 
 use super::Action;
-use super::erasure::decode_shards;
+use super::erasure::CompleteShards;
 use super::message::{Layout, Manifest, Message, MessageError, PayloadId, SessionId, SignedManifest};
 
 /// Only the highest sequence numbers are tracked. Only the origin's signature can raise them, so a
 /// relay can neither evict a payload nor have one delivered twice.
 pub(super) const MAX_ASSEMBLY_COUNT: usize = 256;
 /// Past this, the shards of the oldest incomplete payloads are discarded.
-pub(super) const MAX_BUFFERED_BYTES: usize = 96 << 20;
+pub(super) const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A repair is requested after this time plus the time for all outstanding payloads at
 /// `MIN_BYTES_PER_MICROSECOND`. A backlog must not trigger repairs, which would add to it.
 const BASE_REPAIR_TIMEOUT: Duration = Duration::from_millis(50);
@@ -52,20 +52,20 @@ impl Assembly {
         std::mem::take(&mut self.shards)
     }
 
-    fn build_payload(&mut self) -> Result<Bytes, MessageError> {
+    fn complete(&mut self) -> Action {
         let shards = self.finish();
-        let data_count = self.manifest.get_data_shard_count();
+        let Manifest { origin, payload_bytes, .. } = self.manifest;
         match &self.manifest.layout {
-            Layout::Tree { .. } => Ok(shards[&0].clone()),
+            Layout::Tree { .. } => Action::Deliver { origin, payload: shards[&0].clone() },
             // An origin that encodes inconsistently gives different nodes different payloads, as it
             // could by sending them directly. Consensus tolerates that.
-            Layout::Stripes { shard_hashes, .. } => decode_shards(
-                &shards,
-                self.manifest.payload_bytes,
-                data_count,
-                shard_hashes.len() - data_count,
-            )
-            .map_err(|error| MessageError::Undecodable(error.to_string())),
+            Layout::Stripes { shard_hashes, .. } => {
+                let (data_count, recovery_count) = (shards.len(), shard_hashes.len() - shards.len());
+                Action::Decode {
+                    origin,
+                    shards: CompleteShards { shards, payload_bytes, data_count, recovery_count },
+                }
+            }
         }
     }
 }
@@ -130,27 +130,19 @@ impl AssemblyWindow {
         }
     }
 
-    /// Stores a verified shard, and returns the payload if that completes it.
-    pub fn add_shard(
-        &mut self,
-        sequence: u64,
-        index: u8,
-        shard: Bytes,
-    ) -> Result<Option<Bytes>, MessageError> {
-        let Some(assembly) = self.assemblies.get_mut(&sequence).filter(|assembly| !assembly.is_finished())
-        else {
-            return Ok(None);
-        };
+    /// Stores a verified shard, and returns the action that delivers the payload if that completes it.
+    pub fn add_shard(&mut self, sequence: u64, index: u8, shard: Bytes) -> Option<Action> {
+        let assembly = self.assemblies.get_mut(&sequence).filter(|assembly| !assembly.is_finished())?;
         assembly.shards.insert(index.into(), shard);
         if assembly.shards.len() == assembly.manifest.get_data_shard_count() {
-            return assembly.build_payload().map(Some);
+            return Some(assembly.complete());
         }
         while self.get_buffered_bytes() > MAX_BUFFERED_BYTES
             && let Some(oldest) = self.assemblies.values_mut().find(|assembly| !assembly.shards.is_empty())
         {
             oldest.finish();
         }
-        Ok(None)
+        None
     }
 
     /// Returns whether the payload `id`, which the origin itself sent, is still to be delivered.

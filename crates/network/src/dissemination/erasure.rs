@@ -1,9 +1,10 @@
 //! Systematic Reed-Solomon coding: the first shards are the payload itself, padded with zeros.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::{DecoderResult, Error, ReedSolomonDecoder, ReedSolomonEncoder};
 
 /// The codec works on blocks of this size.
 const SHARD_ALIGNMENT: usize = 64;
@@ -38,33 +39,55 @@ fn slice_with_padding(payload: &Bytes, start: usize, length: usize) -> Bytes {
     padded.into()
 }
 
-/// Rebuilds the payload from `data_count` shards, keyed by index. If they are the data shards, it
-/// only joins them.
-pub(super) fn decode_shards(
-    shards: &BTreeMap<usize, Bytes>,
-    payload_bytes: usize,
-    data_count: usize,
-    recovery_count: usize,
-) -> Result<Bytes, Error> {
-    let shard_bytes = get_shard_bytes(payload_bytes, data_count);
-    let mut decoder;
-    let mut restored = None;
-    if shards.range(..data_count).count() < data_count {
-        decoder = ReedSolomonDecoder::new(data_count, recovery_count, shard_bytes)?;
-        for (&index, shard) in shards {
-            match index.checked_sub(data_count) {
-                None => decoder.add_original_shard(index, shard)?,
-                Some(recovery_index) => decoder.add_recovery_shard(recovery_index, shard)?,
-            }
+/// Enough verified shards for one payload. Decoding takes milliseconds, so it is a separate step that
+/// the caller runs outside its locks.
+#[derive(Debug)]
+pub(crate) struct CompleteShards {
+    /// `data_count` shards, keyed by index.
+    pub(super) shards: BTreeMap<usize, Bytes>,
+    pub(super) payload_bytes: usize,
+    pub(super) data_count: usize,
+    pub(super) recovery_count: usize,
+}
+
+thread_local! {
+    /// The decoder's working memory is reused, because a new allocation costs page faults and zeroing.
+    static DECODER: RefCell<Option<ReedSolomonDecoder>> = const { RefCell::new(None) };
+}
+
+impl CompleteShards {
+    /// Rebuilds the payload. If the shards are the data shards, it only joins them.
+    pub fn decode_payload(&self) -> Result<Bytes, Error> {
+        if self.shards.range(..self.data_count).count() == self.data_count {
+            return Ok(self.join_shards(None));
         }
-        restored = Some(decoder.decode()?);
+        let shard_bytes = get_shard_bytes(self.payload_bytes, self.data_count);
+        DECODER.with_borrow_mut(|slot| {
+            let decoder = match slot {
+                Some(decoder) => decoder,
+                None => {
+                    slot.insert(ReedSolomonDecoder::new(self.data_count, self.recovery_count, shard_bytes)?)
+                }
+            };
+            decoder.reset(self.data_count, self.recovery_count, shard_bytes)?;
+            for (&index, shard) in &self.shards {
+                match index.checked_sub(self.data_count) {
+                    None => decoder.add_original_shard(index, shard)?,
+                    Some(recovery_index) => decoder.add_recovery_shard(recovery_index, shard)?,
+                }
+            }
+            Ok(self.join_shards(Some(&decoder.decode()?)))
+        })
     }
-    let mut payload = Vec::with_capacity(data_count * shard_bytes);
-    for index in 0..data_count {
-        let shard =
-            shards.get(&index).map(Bytes::as_ref).or_else(|| restored.as_ref()?.restored_original(index));
-        payload.extend_from_slice(shard.expect("decoding restores every missing data shard"));
+
+    fn join_shards(&self, restored: Option<&DecoderResult>) -> Bytes {
+        let mut payload = Vec::with_capacity(self.payload_bytes);
+        for index in 0..self.data_count {
+            let shard =
+                self.shards.get(&index).map(Bytes::as_ref).or_else(|| restored?.restored_original(index));
+            let shard = shard.expect("decoding restores every missing data shard");
+            payload.extend_from_slice(&shard[..shard.len().min(self.payload_bytes - payload.len())]);
+        }
+        payload.into()
     }
-    payload.truncate(payload_bytes);
-    Ok(payload.into())
 }

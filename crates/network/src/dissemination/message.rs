@@ -1,11 +1,10 @@
 //! Dissemination messages: a borsh-encoded `Message`, followed by raw shard or payload bytes.
 
-use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Signature, SigningKey};
+use attestlog_types::{Domain, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, Signature, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::erasure::get_shard_bytes;
-use crate::peer::Lane;
 
 const MANIFEST_DOMAIN: Domain = Domain::new("attestlog/1/shard-manifest");
 const SHARD_DOMAIN: Domain = Domain::new("attestlog/1/shard");
@@ -14,7 +13,8 @@ const SHARD_DOMAIN: Domain = Domain::new("attestlog/1/shard");
 pub(super) const MAX_RELAY_COUNT: usize = 32;
 /// An encoded `Message` with `MAX_RELAY_COUNT` hashes takes about 1.2 KB.
 const MAX_MESSAGE_BYTES: usize = 2048;
-pub(crate) const MAX_PAYLOAD_BYTES: usize = Lane::Bulk.get_max_frame_bytes() - MAX_MESSAGE_BYTES;
+/// A larger payload is sent directly.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 /// Random for each start of a node, and stated in its handshakes. Manifests of any other session are
 /// refused, so a relay cannot replay them and an origin need not store its sequence number.
@@ -75,8 +75,6 @@ pub(crate) enum MessageError {
     ConflictingManifest { sequence: u64 },
     #[error("shard {index} does not match the manifest")]
     InvalidShard { index: u8 },
-    #[error("cannot decode the shards: {0}")]
-    Undecodable(String),
 }
 
 impl Message {
@@ -132,11 +130,12 @@ impl Manifest {
         Ok(())
     }
 
+    /// The decoder's memory is a multiple of all shards' size, so at most half may be recovery shards.
     fn is_well_formed(&self) -> bool {
         let shard_count = self.get_shard_hashes().len();
         self.payload_bytes <= MAX_PAYLOAD_BYTES
-            && shard_count <= MAX_RELAY_COUNT
-            && (1..=shard_count).contains(&self.get_data_shard_count())
+            && (1..=MAX_RELAY_COUNT).contains(&shard_count)
+            && (shard_count.div_ceil(2)..=shard_count).contains(&self.get_data_shard_count())
     }
 }
 

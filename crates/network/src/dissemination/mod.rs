@@ -14,13 +14,14 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use attestlog_types::{Genesis, NodeIndex, SigningKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use assembly::AssemblyWindow;
+use erasure::CompleteShards;
 use message::{Layout, Message, MessageError, SignedManifest};
 pub(crate) use message::{MAX_PAYLOAD_BYTES, SessionId};
 use origin::Origin;
@@ -47,11 +48,26 @@ pub struct DisseminationConfig {
     /// A payload is sent directly if its size times the peer count is at most this. At 700 MB/s the
     /// default takes 3 ms, about what a second network hop costs.
     pub max_direct_egress_bytes: usize,
+    /// How long recovery shards follow the data shards, for each megabyte of payload. A node whose data
+    /// shards arrive first skips decoding, but a slow relay costs this delay. See `journal/dissemination.md`.
+    pub recovery_delay_us_per_megabyte: u32,
 }
 
 impl Default for DisseminationConfig {
     fn default() -> Self {
-        Self { method: DisseminationMethod::Automatic, max_direct_egress_bytes: 2 << 20 }
+        Self {
+            method: DisseminationMethod::Automatic,
+            max_direct_egress_bytes: 2 << 20,
+            recovery_delay_us_per_megabyte: 2500,
+        }
+    }
+}
+
+impl DisseminationConfig {
+    pub(crate) fn get_recovery_delay(&self, payload_bytes: usize) -> Duration {
+        Duration::from_micros(
+            u64::from(self.recovery_delay_us_per_megabyte) * payload_bytes as u64 / 1_000_000,
+        )
     }
 }
 
@@ -65,8 +81,20 @@ pub(crate) enum Action {
         origin: NodeIndex,
         payload: Bytes,
     },
+    /// Deliver the result of `CompleteShards::decode_payload`.
+    Decode {
+        origin: NodeIndex,
+        shards: CompleteShards,
+    },
     /// A new repair deadline exists: call `request_overdue_repairs` to learn the earliest.
     ScheduleRepair,
+}
+
+/// The origin's messages for one payload.
+pub(crate) struct Transmission {
+    pub actions: Vec<Action>,
+    /// Sends the recovery shards, which may be delayed.
+    pub recovery_actions: Vec<Action>,
 }
 
 /// One node's part as origin, relay and receiver.
@@ -93,12 +121,12 @@ impl Disseminator {
     }
 
     /// Picks relays from `candidates`. Returns `None` if they are too few.
-    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
         self.origin.send_stripes(payload, candidates)
     }
 
     /// Picks relays from `candidates`. Returns `None` if they are too few.
-    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
         self.origin.send_tree(payload, candidates)
     }
 
@@ -117,18 +145,15 @@ impl Disseminator {
                     return Ok(());
                 };
                 let must_relay = from == signed.manifest.origin && !assembly.is_relayed;
-                if !must_relay && assembly.is_finished() {
-                    return Ok(());
+                if must_relay || !assembly.is_finished() {
+                    signed.manifest.verify_shard(index, &data)?;
+                    assembly.is_relayed |= must_relay;
+                    let delivery = window.add_shard(signed.manifest.id.sequence, index, data);
+                    if must_relay {
+                        self.relay_shard(&signed, &encoded, actions);
+                    }
+                    actions.extend(delivery);
                 }
-                signed.manifest.verify_shard(index, &data)?;
-                assembly.is_relayed |= must_relay;
-                let payload = window.add_shard(signed.manifest.id.sequence, index, data);
-                if must_relay {
-                    self.relay_shard(&signed, &encoded, actions);
-                }
-                actions.extend(
-                    payload?.map(|payload| Action::Deliver { origin: signed.manifest.origin, payload }),
-                );
             }
             Message::Announcement(signed) => {
                 let window = get_window(&mut self.windows, signed.manifest.origin)?;

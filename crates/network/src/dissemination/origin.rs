@@ -10,7 +10,7 @@ use super::erasure::encode_shards;
 use super::message::{
     Layout, MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, SignedManifest, hash_shard,
 };
-use super::{Action, tree};
+use super::{Action, Transmission, tree};
 
 /// With fewer relays, stripes would have no recovery shard to spare or save no egress.
 const MIN_CANDIDATE_COUNT: usize = 4;
@@ -45,7 +45,7 @@ impl Origin {
         Self { genesis, node, key, next_id, retained: VecDeque::new(), retained_bytes: 0 }
     }
 
-    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
         let relay_count =
             (payload.len() / PAYLOAD_BYTES_PER_RELAY).clamp(MIN_STRIPE_RELAY_COUNT, MAX_RELAY_COUNT);
         let relays = self.choose_relays(candidates, relay_count)?;
@@ -60,10 +60,11 @@ impl Origin {
             to,
             message: Message::Shard { signed: signed.clone(), index }.encode(&shard),
         });
-        Some(actions.collect())
+        let mut actions: Vec<Action> = actions.collect();
+        Some(Transmission { recovery_actions: actions.split_off(data_count), actions })
     }
 
-    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Vec<Action>> {
+    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
         let node_count = self.genesis.nodes.len();
         let relays =
             self.choose_relays(candidates, tree::choose_relay_count(node_count - 1).min(MAX_RELAY_COUNT))?;
@@ -74,7 +75,7 @@ impl Origin {
         let to_relays = relays.iter().map(|&to| Action::Send { to, message: shard.clone() });
         let to_leaves = tree::list_leaves(node_count as NodeIndex, self.node, &relays)
             .map(|to| Action::Send { to, message: announcement.clone() });
-        Some(to_relays.chain(to_leaves).collect())
+        Some(Transmission { actions: to_relays.chain(to_leaves).collect(), recovery_actions: Vec::new() })
     }
 
     pub fn serve_repair(&mut self, to: NodeIndex, id: PayloadId) -> Option<Action> {

@@ -1,7 +1,6 @@
 //! Dissemination over an in-memory network that reorders messages, with faulty relays.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use attestlog_types::testing::TestCluster;
 use rand::rngs::StdRng;
@@ -14,7 +13,7 @@ use super::*;
 
 const SESSION: SessionId = SessionId(1);
 
-type SendMethod = fn(&mut Disseminator, &Bytes, &[NodeIndex]) -> Option<Vec<Action>>;
+type SendMethod = fn(&mut Disseminator, &Bytes, &[NodeIndex]) -> Option<Transmission>;
 /// Maps a message that a faulty relay should send to the one that it does send.
 type Fault = fn(Bytes, &mut StdRng) -> Option<Bytes>;
 
@@ -89,8 +88,10 @@ impl Simulation {
         let mut payload = vec![0; length];
         self.random.fill_bytes(&mut payload);
         let (payload, candidates) = (Bytes::from(payload), Vec::from_iter(0..self.origin));
-        let actions = method(&mut self.nodes[usize::from(self.origin)], &payload, &candidates).unwrap();
+        let Transmission { actions, recovery_actions } =
+            method(&mut self.nodes[usize::from(self.origin)], &payload, &candidates).unwrap();
         self.apply_actions(self.origin, actions);
+        self.apply_actions(self.origin, recovery_actions);
         payload
     }
 
@@ -108,6 +109,10 @@ impl Simulation {
                 Action::Deliver { origin, payload } => {
                     assert_eq!(origin, self.origin);
                     self.delivered[usize::from(node)].push(payload);
+                }
+                Action::Decode { origin, shards } => {
+                    let payload = shards.decode_payload().unwrap();
+                    self.apply_actions(node, vec![Action::Deliver { origin, payload }]);
                 }
                 Action::ScheduleRepair => {}
             }
@@ -160,7 +165,7 @@ impl Simulation {
             origin: self.origin,
             id: PayloadId { session: SESSION, sequence },
             payload_bytes: shard.len() * usize::from(data_shard_count),
-            layout: Layout::Stripes { data_shard_count, shard_hashes: vec![hash_shard(shard); 3] },
+            layout: Layout::Stripes { data_shard_count, shard_hashes: vec![hash_shard(shard); 2] },
         };
         let signed = manifest.sign(&self.cluster.genesis, &self.cluster.node_keys[usize::from(signer)]);
         Message::Shard { signed, index: 0 }.encode(shard)
@@ -242,7 +247,7 @@ fn relays_rotate_over_the_candidates_only() {
     let candidates: Vec<NodeIndex> = (5..25).collect();
     let mut relays = BTreeSet::new();
     for _ in 0..4 {
-        for action in simulation.nodes[31].send_tree(&vec![0; 5000].into(), &candidates).unwrap() {
+        for action in simulation.nodes[31].send_tree(&vec![0; 5000].into(), &candidates).unwrap().actions {
             if let Action::Send { to, message } = action
                 && message.len() > 5000
             {
@@ -302,7 +307,7 @@ fn relay_cannot_speak_for_the_origin() {
 #[test]
 fn malformed_manifests_from_the_origin_are_errors() {
     let mut simulation = Simulation::new(4, 1);
-    for data_shard_count in [0, 4] {
+    for data_shard_count in [0, 3] {
         let message = simulation.create_shard(4, 0, data_shard_count, &[0; 64]);
         assert_eq!(simulation.deliver_message(4, 1, message), Err(MessageError::Malformed));
     }

@@ -15,6 +15,7 @@ use super::lane::Lane;
 use super::mesh::Mesh;
 use crate::dissemination::{
     Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId,
+    Transmission,
 };
 use crate::frame::{Frame, FrameKind};
 use crate::queue::FrameQueue;
@@ -68,7 +69,8 @@ fn is_loopback(address: &str) -> bool {
 pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
     let broadcaster = &mesh.broadcaster;
     let egress_bytes = payload.len().saturating_mul(mesh.genesis.nodes.len() - 1);
-    if broadcaster.is_relayed && egress_bytes > broadcaster.config.max_direct_egress_bytes {
+    let is_large = egress_bytes > broadcaster.config.max_direct_egress_bytes;
+    if broadcaster.is_relayed && is_large && payload.len() <= MAX_PAYLOAD_BYTES {
         if let Err(error) = broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
             tracing::warn!("cannot disseminate a payload: {error}");
             mesh.get_counters(Lane::Bulk).dropped_frames.add(1);
@@ -87,27 +89,36 @@ fn send_directly(mesh: &Mesh, lane: Lane, payload: &Bytes) {
 }
 
 pub(super) async fn run_encoder(mesh: Arc<Mesh>) {
-    let broadcaster = &mesh.broadcaster;
     loop {
-        for Frame { payload, .. } in poll_fn(|context| broadcaster.payloads.poll_batch(context)).await {
-            let is_available = |&peer: &NodeIndex| mesh.is_connected(peer, Lane::Bulk);
-            let relays: Vec<_> = mesh
-                .list_peers()
-                .filter(|&peer| mesh.genesis.is_verifier(peer))
-                .filter(is_available)
-                .collect();
-            let actions = match broadcaster.config.method {
-                DisseminationMethod::Tree => broadcaster.disseminator.lock().send_tree(&payload, &relays),
-                _ => broadcaster.disseminator.lock().send_stripes(&payload, &relays),
-            };
-            match actions {
-                Some(actions) => apply_actions(&mesh, actions),
-                None => send_directly(&mesh, Lane::Bulk, &payload),
-            }
+        for frame in poll_fn(|context| mesh.broadcaster.payloads.poll_batch(context)).await {
+            send_through_relays(&mesh, &frame.payload);
             // The writers that were just woken may be queued on this thread.
             tokio::task::yield_now().await;
         }
     }
+}
+
+fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
+    let Broadcaster { config, disseminator, .. } = &mesh.broadcaster;
+    let candidates: Vec<NodeIndex> =
+        mesh.genesis.get_verifiers().filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk)).collect();
+    let transmission = match config.method {
+        DisseminationMethod::Tree => disseminator.lock().send_tree(payload, &candidates),
+        _ => disseminator.lock().send_stripes(payload, &candidates),
+    };
+    let Some(Transmission { actions, recovery_actions }) = transmission else {
+        return send_directly(mesh, Lane::Bulk, payload);
+    };
+    apply_actions(mesh, actions);
+    let delay = config.get_recovery_delay(payload.len());
+    if delay.is_zero() || recovery_actions.is_empty() {
+        return apply_actions(mesh, recovery_actions);
+    }
+    let mesh = mesh.clone();
+    tokio::spawn(async move {
+        tokio::time::sleep(delay).await;
+        apply_actions(&mesh, recovery_actions);
+    });
 }
 
 pub(super) fn handle_message(mesh: &Mesh, from: NodeIndex, message: Bytes) {
@@ -144,6 +155,10 @@ fn apply_actions(mesh: &Mesh, actions: Vec<Action>) {
                 mesh.send_frame(to, Lane::Bulk, Frame { kind: FrameKind::Dissemination, payload: message });
             }
             Action::Deliver { origin, payload } => mesh.handler.handle_frame(origin, Lane::Bulk, payload),
+            Action::Decode { origin, shards } => match shards.decode_payload() {
+                Ok(payload) => mesh.handler.handle_frame(origin, Lane::Bulk, payload),
+                Err(error) => tracing::warn!(origin, "cannot decode a disseminated payload: {error}"),
+            },
             Action::ScheduleRepair => mesh.broadcaster.repair_scheduled.notify_one(),
         }
     }
