@@ -1,5 +1,6 @@
 //! The list of segments. A segment's file name holds its range, so start-up opens none of them.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use attestlog_types::Header;
@@ -104,7 +105,8 @@ pub(crate) struct Segment {
     pub id: u64,
 }
 
-/// Segments that do not overlap, in ascending order.
+/// Segments in ascending order, none inside another. They overlap only in an archive directory that
+/// a node filled twice, for example after it lost its disk and backfilled.
 #[derive(Default)]
 pub(crate) struct Catalog {
     segments: Vec<Segment>,
@@ -122,16 +124,21 @@ pub(crate) struct Listing {
 pub(crate) fn list_segments(directory: &Directory) -> Result<Listing> {
     let mut ranges: Vec<_> =
         directory.list_files()?.iter().filter_map(|name| HeldRange::parse_file_name(name)).collect();
-    ranges.sort_by_key(|range| (range.first_height, std::cmp::Reverse(range.last_height)));
+    let superseded = extract_contained(&mut ranges, |range| *range);
+    Ok(Listing { current: ranges, superseded })
+}
+
+/// Sorts `items`, and removes and returns those whose range lies inside another's.
+fn extract_contained<T>(items: &mut Vec<T>, get_range: impl Fn(&T) -> HeldRange) -> Vec<T> {
+    items.sort_by_key(|item| (get_range(item).first_height, Reverse(get_range(item).last_height)));
     let mut covered_height = 0;
-    let (current, superseded) = ranges.into_iter().partition(|range| {
-        let is_current = range.first_height > covered_height;
-        if is_current {
-            covered_height = range.last_height;
-        }
-        is_current
-    });
-    Ok(Listing { current, superseded })
+    let is_contained = |item: &mut T| {
+        let last_height = get_range(item).last_height;
+        let is_contained = last_height <= covered_height;
+        covered_height = covered_height.max(last_height);
+        is_contained
+    };
+    items.extract_if(.., is_contained).collect()
 }
 
 impl Catalog {
@@ -161,9 +168,9 @@ impl Catalog {
         self.segments.retain(|segment| !removed.contains(segment));
         for range in added {
             self.next_id += 1;
-            let index = self.segments.partition_point(|other| other.range.first_height < range.first_height);
-            self.segments.insert(index, Segment { range: *range, id: self.next_id });
+            self.segments.push(Segment { range: *range, id: self.next_id });
         }
+        extract_contained(&mut self.segments, |segment| segment.range);
         self.coalesced_ranges = coalesce_ranges(self.segments.iter().map(|segment| segment.range));
     }
 

@@ -41,6 +41,9 @@ pub(crate) struct LogState {
     pub pruned_height: u64,
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
+    /// The final height at the start, or of a later checkpoint. The ledger was restored at or below
+    /// it, so it may not know the ids of the blocks up to here.
+    pub restored_height: u64,
     /// By first height.
     pub damage: BTreeMap<u64, DamageMark>,
     /// Segments that wait to be rewritten without their damaged parts.
@@ -68,6 +71,7 @@ impl LogState {
         catalog.reset_segments(segments);
         Self {
             durable_height: chain.get_tip().header.height,
+            restored_height: chain.get_tip().header.height,
             chain,
             catalog,
             checkpoints: manifest.checkpoints.clone(),

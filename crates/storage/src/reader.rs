@@ -134,9 +134,10 @@ impl LogReader {
 
     /// Returns the position of the outcome of `id`, confirmed against the entry.
     ///
-    /// The search covers the sealed blocks, and the unsealed ones that are too old to be in the
-    /// ledger's id window. `None` proves absence from them: if `id` is not found and a block that
-    /// could hold it is missing, the result is [`StorageError::NotHeld`].
+    /// The search covers the sealed blocks, and the unsealed ones up to the recovered final height or
+    /// a later checkpoint. The ledger has executed all others, and must keep their ids until
+    /// [`Self::get_sealed_until`] has passed them. `None` proves absence from the searched blocks: if
+    /// `id` is not found and a block that could hold it is missing, the result is an error.
     pub fn find_id(&self, id: &TransferId) -> Result<Option<u64>> {
         let window_us = self.log.genesis.get_id_window_us(id);
         'search: loop {
@@ -279,11 +280,10 @@ impl LogReader {
     fn plan_id_search(&self, window_us: &RangeInclusive<u64>) -> IdSearchPlan {
         let (start_us, end_us) = (*window_us.start(), *window_us.end());
         let state = self.log.state.read();
-        // Newer blocks are in the ledger's id window. Older ones are unsealed only briefly: after a
-        // stall, a checkpoint or a burst.
-        let ledger_start_us = state.chain.get_tip().header.timestamp_us.saturating_sub(end_us - start_us);
         let entries = state.chain.iter_final_from(|header| header.timestamp_us >= start_us);
-        let entries = entries.take_while(|entry| entry.header.timestamp_us <= end_us.min(ledger_start_us));
+        let entries = entries.take_while(|entry| {
+            entry.header.height <= state.restored_height && entry.header.timestamp_us <= end_us
+        });
         let segments = state.catalog.get_segments_from(|range| range.last_timestamp_us >= start_us).iter();
         let mut gaps = state.compute_gaps(&self.log.genesis).into_iter();
         let gap = gaps.find(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);

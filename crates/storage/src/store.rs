@@ -1,10 +1,12 @@
 //! Creates a data directory, and recovers one at start-up.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
 use attestlog_types::record::RecoveredState;
+use bytes::Bytes;
 
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, list_segments};
 use crate::config::StorageConfig;
@@ -72,7 +74,7 @@ pub fn open_store(
     let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
     let reader = LogReader { log };
-    let maintenance = Maintenance::new(reader.clone(), files, snapshots.clone(), manifest, config);
+    let maintenance = Maintenance::new(reader.clone(), files, snapshots.clone(), manifest, config)?;
     Ok(Store { writer, reader, maintenance, snapshots, recovered })
 }
 
@@ -150,7 +152,7 @@ fn clean_directory(directory: &Directory) -> Result<Vec<HeldRange>> {
 fn collect_recovered_state(
     log: &Log,
     condition: Condition,
-    safety: std::collections::BTreeMap<u8, bytes::Bytes>,
+    safety: BTreeMap<u8, Bytes>,
 ) -> Result<RecoveredState> {
     let chain = &log.state.read().chain;
     let entries = chain.list_unfinalized().into_iter();

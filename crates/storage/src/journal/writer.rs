@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use attestlog_types::record::Record;
 use attestlog_types::{Block, Certificate, Hash, Header};
+use bytes::Bytes;
 
 use super::files::{JournalFile, JournalFiles, LiveFile};
 use super::record::{CarriedState, FileEnd, FileStart, Payload};
@@ -43,7 +44,7 @@ struct OpenFile {
 struct PendingBatch {
     payload: Payload,
     blocks: Vec<PendingBlock>,
-    safety: Vec<(u8, bytes::Bytes)>,
+    safety: Vec<(u8, Bytes)>,
     max_height: u64,
 }
 
@@ -193,7 +194,9 @@ impl JournalWriter {
     fn append_checkpoint(&mut self, header: &Header, certificate: &Certificate) -> Result<()> {
         let check = certificate.check_finalizes(header);
         check.map_err(|error| StorageError::InvalidArgument(format!("invalid checkpoint: {error}")))?;
-        if self.log.state.write().chain.add_checkpoint(*header, certificate) {
+        let mut state = self.log.state.write();
+        state.restored_height = state.restored_height.max(header.height);
+        if state.chain.add_checkpoint(*header, certificate) {
             self.pending.payload.push_checkpoint(header, certificate);
             self.pending.max_height = self.pending.max_height.max(header.height);
         }

@@ -100,21 +100,21 @@ impl Maintenance {
         snapshots: SnapshotStore,
         manifest: Manifest,
         config: StorageConfig,
-    ) -> Self {
+    ) -> Result<Self> {
         let (log, config) = (reader.log.clone(), Arc::new(config));
         let context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
         let tasks = Tasks {
             sealer: seal::Sealer::new(&context),
             merger: merge::Merger::default(),
             scrubber: scrub::Scrubber::default(),
-            pruner: prune::Pruner::default(),
+            pruner: prune::Pruner::new(&context)?,
             zero_timer: Timer::default(),
             merge_timer: Timer::default(),
             scrub_timer: Timer { remaining: context.config.scrub_interval },
             prune_timer: Timer::default(),
             context,
         };
-        Self { reader, tasks: Arc::new(Mutex::new(tasks)) }
+        Ok(Self { reader, tasks: Arc::new(Mutex::new(tasks)) })
     }
 
     /// Does a bounded amount of work, and returns how long to sleep before the next call.

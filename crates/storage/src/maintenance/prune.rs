@@ -7,19 +7,37 @@ use attestlog_types::TransferId;
 use super::{Context, compute_delay};
 use crate::catalog::{SEGMENT_DIRECTORY, Segment};
 use crate::config::RetentionConfig;
-use crate::error::Result;
-use crate::file_system::Directory;
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, DirectoryLock};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
 use crate::segment::SectionCursor;
 
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(super) struct Pruner {
     copy: Option<(Segment, SectionCursor)>,
+    _archive_lock: Option<DirectoryLock>,
 }
 
 impl Pruner {
+    /// Refuses an archive directory that is in use, is a data directory, or belongs to another cluster.
+    pub fn new(context: &Context) -> Result<Self> {
+        let path =
+            context.config.retention.as_ref().and_then(|retention| retention.archive_directory.as_ref());
+        let Some(archive) = path.map(|path| context.log.directory.with_path(path)) else {
+            return Ok(Self { copy: None, _archive_lock: None });
+        };
+        archive.join(SEGMENT_DIRECTORY).create()?;
+        let lock = archive.lock()?;
+        match Manifest::read(&archive, context.log.genesis.get_cluster_id()) {
+            Err(error) if !error.is_damage() => Err(error),
+            Ok(Some(manifest)) if manifest.durable_sequence > 0 => {
+                Err(StorageError::NotEmpty { path: archive.path })
+            }
+            _ => Ok(Self { copy: None, _archive_lock: Some(lock) }),
+        }
+    }
+
     /// Copies one section or removes one segment, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &mut Context) -> Result<Duration> {
         let Some(retention) = context.config.retention.clone() else { return Ok(Duration::MAX) };
@@ -87,11 +105,7 @@ fn copy_section(
 ) -> Result<Option<(u64, SectionCursor)>> {
     let open = || {
         let cluster_id = context.log.genesis.get_cluster_id();
-        // Refuses the archive of another cluster before anything is written to it.
-        Manifest::read(archive, cluster_id)
-            .or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })?;
         let destination = archive.join(SEGMENT_DIRECTORY);
-        destination.create()?;
         SectionCursor::open(&context.log.segment_directory, segment.range, cluster_id, Some(&destination))
     };
     let mut cursor = cursor.map_or_else(open, Ok)?;

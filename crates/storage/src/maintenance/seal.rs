@@ -4,7 +4,7 @@ use super::Context;
 use crate::catalog::HeldRange;
 use crate::chain::ChainEntry;
 use crate::error::Result;
-use crate::manifest::{CertifiedHeader, Manifest};
+use crate::manifest::Manifest;
 use crate::segment::SegmentWriter;
 
 const STEP_BYTES: usize = 1 << 20;
@@ -98,8 +98,11 @@ impl Sealer {
     }
 
     fn is_segment_due(&self, context: &Context) -> bool {
+        // Lookups scan the unsealed blocks up to this height, so those are sealed at once.
+        let restored_height = context.log.state.read().restored_height;
         self.get_open_range().is_some_and(|range| {
-            range.estimate_sealed_bytes() >= context.config.segment_bytes
+            range.get_heights().contains(&restored_height)
+                || range.estimate_sealed_bytes() >= context.config.segment_bytes
                 || range.last_timestamp_us - range.first_timestamp_us >= self.interval_us
         })
     }
@@ -119,7 +122,7 @@ fn retire_journal(context: &mut Context, stored_height: u64) -> Result<()> {
     drop(state);
     manifest.checkpoints.drain(..manifest.checkpoints.len().saturating_sub(MAX_CHECKPOINTS));
 
-    let sealed_height = manifest.sealed.as_ref().map_or(0, |sealed: &CertifiedHeader| sealed.header.height);
+    let sealed_height = manifest.sealed.as_ref().map_or(0, |sealed| sealed.header.height);
     let (first_sequence, durable_sequence) = context.journal_files.find_needed_sequences(sealed_height);
     if manifest.sealed == context.manifest.sealed && first_sequence <= manifest.first_sequence {
         return Ok(());

@@ -46,11 +46,15 @@ fn unknown_id_is_absent_at_any_time() {
 }
 
 #[test]
-fn id_that_left_the_window_is_found_before_it_is_sealed() {
-    let mut store = Disk::new_initialized(1).open_store().unwrap();
-    append_final_blocks(&mut store, 1..=40).unwrap();
+fn recovered_ids_are_found_before_they_are_sealed() {
+    let disk = Disk::new_initialized(1);
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=42).unwrap();
+    let store = disk.restart(store, CrashMode::DropUnsynced);
     assert_eq!(store.reader.get_sealed_until().height, 0);
-    assert_finds_ids(&store.reader, 1..=27);
+    assert_finds_ids(&store.reader, 1..=42);
+    run_maintenance(&store, 1).unwrap();
+    assert_eq!(store.reader.get_sealed_until().height, 42);
 }
 
 #[test]

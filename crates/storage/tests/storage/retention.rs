@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_storage::{
-    BackupSummary, CrashMode, Fault, Result, RetentionConfig, StorageError, create_backup, restore_backup,
+    BackupSummary, CrashMode, Fault, FileSystem, Result, RetentionConfig, StorageError, create_backup,
+    restore_backup,
 };
 use attestlog_types::record::DiskCondition;
 
@@ -55,6 +56,32 @@ fn archive_receives_no_damage_and_no_hole() {
     assert!(archive.get_final_height() > 140);
     assert_eq!(archive.get_final_height() + 1, store.reader.get_ranges()[0].first_height);
     assert_holds_blocks(&archive, 1..=archive.get_final_height());
+}
+
+#[test]
+fn archive_stays_whole_when_a_wiped_node_fills_it_again() {
+    let disk = create_pruning_disk(Some("/archive"));
+    let store = disk.open_store().unwrap();
+    write_snapshot(&store, 100).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    drop(store);
+    disk.list_files("").iter().for_each(|path| disk.file_system.remove_file(path).unwrap());
+
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(200)]).unwrap();
+    store.writer.sync().unwrap();
+    [1..=7, 8..=130, 131..=200].into_iter().for_each(|heights| import_blocks(&store, heights).unwrap());
+    write_snapshot(&store, 200).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    let archive = disk.open_archive("/archive").unwrap();
+    assert_holds_blocks(&archive, 1..=130);
+    assert_finds_ids(&archive, 1..=130);
+}
+
+#[test]
+fn data_directory_is_refused_as_its_own_archive() {
+    let result = create_pruning_disk(Some(DATA_DIRECTORY)).open_store();
+    assert!(matches!(result, Err(StorageError::Locked { .. })));
 }
 
 #[test]
