@@ -139,14 +139,15 @@ impl AccountStore for Accounts {
     }
 
     #[inline(always)]
-    fn set_account(&mut self, slot: u32, account: Account) {
-        let old = std::mem::replace(&mut self.records[slot as usize], account);
+    fn edit_account(&mut self, slot: u32) -> &mut Account {
+        let record = &mut self.records[slot as usize];
         let (word, bit) =
             (&mut self.written_bits[slot as usize / WORD_BITS], 1 << (slot as usize % WORD_BITS));
         if *word & bit == 0 {
             *word |= bit;
-            self.writes.push(slot, old);
+            self.writes.push(slot, *record);
         }
+        record
     }
 
     fn push_account(&mut self, account: Account) {
@@ -154,7 +155,7 @@ impl AccountStore for Accounts {
         self.records.resize(slot + 1);
         self.written_bits.resize(self.written_bits.len().max(slot / WORD_BITS + 1));
         self.index.insert(account.id, slot as u32);
-        self.set_account(slot as u32, account);
+        *self.edit_account(slot as u32) = account;
     }
 
     fn pop_account(&mut self) {

@@ -70,7 +70,7 @@ impl<T: Element> MappedArray<T> {
 impl<T: Element> Deref for MappedArray<T> {
     type Target = [T];
 
-    #[inline]
+    #[inline(always)]
     fn deref(&self) -> &[T] {
         let bytes = &self.mapping[..self.len.wrapping_mul(size_of::<T>())];
         <[T]>::ref_from_bytes(bytes).expect("a mapping is page-aligned")
@@ -78,7 +78,7 @@ impl<T: Element> Deref for MappedArray<T> {
 }
 
 impl<T: Element> DerefMut for MappedArray<T> {
-    #[inline]
+    #[inline(always)]
     fn deref_mut(&mut self) -> &mut [T] {
         let bytes = &mut self.mapping[..self.len.wrapping_mul(size_of::<T>())];
         <[T]>::mut_from_bytes(bytes).expect("a mapping is page-aligned")

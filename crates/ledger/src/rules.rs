@@ -18,7 +18,8 @@ pub(crate) trait AccountStore {
     fn find_slot(&self, id: u64) -> Option<u32>;
     fn get_account_count(&self) -> usize;
     fn get_account(&self, slot: u32) -> Account;
-    fn set_account(&mut self, slot: u32, account: Account);
+    /// Returns the record for writing, after saving what the block needs to undo the write.
+    fn edit_account(&mut self, slot: u32) -> &mut Account;
     fn push_account(&mut self, account: Account);
     fn pop_account(&mut self);
 
@@ -33,7 +34,8 @@ pub(crate) trait AccountStore {
 
 /// Reverts one write of a linked group.
 enum GroupUndo {
-    SetAccount(u32, Account),
+    SetBalance(u32, i128),
+    ToggleFrozen(u32),
     PopAccount,
     PopSigner,
     ReinstateSigner(SignerIndex),
@@ -102,7 +104,8 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
     fn revert_group(&mut self, results: &mut [ResultCode]) {
         while let Some(undo) = self.group_undo.pop() {
             match undo {
-                GroupUndo::SetAccount(slot, account) => self.accounts.set_account(slot, account),
+                GroupUndo::SetBalance(slot, balance) => self.accounts.edit_account(slot).balance = balance,
+                GroupUndo::ToggleFrozen(slot) => self.accounts.edit_account(slot).flags ^= Account::FROZEN,
                 GroupUndo::PopAccount => self.accounts.pop_account(),
                 GroupUndo::PopSigner => Arc::make_mut(&mut self.signers).pop_signer(),
                 GroupUndo::ReinstateSigner(index) => {
@@ -157,11 +160,11 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
         require(debit.balance >= amount - Account::MAX_BALANCE, ResultCode::Overflow)?;
         require(credit.balance <= Account::MAX_BALANCE - amount, ResultCode::Overflow)?;
         if transfer.linked {
-            self.group_undo.push(GroupUndo::SetAccount(debit_slot, debit));
-            self.group_undo.push(GroupUndo::SetAccount(credit_slot, credit));
+            self.group_undo.push(GroupUndo::SetBalance(debit_slot, debit.balance));
+            self.group_undo.push(GroupUndo::SetBalance(credit_slot, credit.balance));
         }
-        self.accounts.set_account(debit_slot, Account { balance: debit.balance - amount, ..debit });
-        self.accounts.set_account(credit_slot, Account { balance: credit.balance + amount, ..credit });
+        self.accounts.edit_account(debit_slot).balance = debit.balance - amount;
+        self.accounts.edit_account(credit_slot).balance = credit.balance + amount;
         Ok(())
     }
 
@@ -174,6 +177,7 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
         transfer.amount
     }
 
+    #[cold]
     fn open_account(&mut self, operation: &Operation) -> Result<(), ResultCode> {
         require(self.accounts.find_slot(operation.debit).is_none(), ResultCode::AccountExists)?;
         require(self.accounts.get_account_count() < MAX_ACCOUNTS, ResultCode::CapacityExceeded)?;
@@ -183,15 +187,17 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
         Ok(())
     }
 
+    #[cold]
     fn set_frozen(&mut self, id: u64, is_frozen: bool) -> Result<(), ResultCode> {
         let (slot, account) = self.accounts.find_account(id, NO_HINT).ok_or(ResultCode::UnknownAccount)?;
         let reason = if is_frozen { ResultCode::AccountFrozen } else { ResultCode::NotFrozen };
         require(account.is_frozen() != is_frozen, reason)?;
-        self.accounts.set_account(slot, Account { flags: account.flags ^ Account::FROZEN, ..account });
-        self.group_undo.push(GroupUndo::SetAccount(slot, account));
+        self.accounts.edit_account(slot).flags ^= Account::FROZEN;
+        self.group_undo.push(GroupUndo::ToggleFrozen(slot));
         Ok(())
     }
 
+    #[cold]
     fn add_signer(&mut self, operation: &Operation) -> Result<(), ResultCode> {
         let (public_key, permissions) = operation.get_signer_settings();
         require(self.signers.find_signer(&public_key).is_none(), ResultCode::SignerExists)?;
@@ -201,6 +207,7 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
         Ok(())
     }
 
+    #[cold]
     fn revoke_signer(&mut self, target: u64) -> Result<(), ResultCode> {
         let index = SignerIndex::try_from(target).map_err(|_| ResultCode::UnknownSigner)?;
         let signer = self.signers.get_active_signer(index).ok_or(ResultCode::UnknownSigner)?;

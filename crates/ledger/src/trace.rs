@@ -181,13 +181,13 @@ impl AccountStore for Overlay<'_> {
         self.records.get(&slot).copied().unwrap_or_else(|| read_record(self.view, slot))
     }
 
-    fn set_account(&mut self, slot: u32, account: Account) {
-        self.records.insert(slot, account);
+    fn edit_account(&mut self, slot: u32) -> &mut Account {
+        self.records.entry(slot).or_insert_with(|| read_record(self.view, slot))
     }
 
     fn push_account(&mut self, account: Account) {
         self.opened_slots.insert(account.id, self.account_count as u32);
-        self.set_account(self.account_count as u32, account);
+        self.records.insert(self.account_count as u32, account);
         self.account_count += 1;
     }
 
