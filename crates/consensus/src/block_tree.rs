@@ -57,6 +57,8 @@ pub(crate) struct BlockTree {
     /// Ends with the hash of `final_header`.
     recent_hashes: VecDeque<Hash>,
     recent_blocks: VecDeque<Arc<Block>>,
+    /// The height at which finality certificates first contradicted each other.
+    fork_height: Option<u64>,
 }
 
 impl BlockTree {
@@ -68,6 +70,7 @@ impl BlockTree {
             certificates: BTreeMap::new(),
             recent_hashes: VecDeque::from([final_header.compute_hash()]),
             recent_blocks: VecDeque::new(),
+            fork_height: None,
         }
     }
 
@@ -151,8 +154,16 @@ impl BlockTree {
 
     /// Whether `id` is known to be the final block or one of its ancestors.
     pub fn is_final(&self, id: BlockId) -> bool {
-        let depth = self.get_final_height().checked_sub(id.height);
-        depth.and_then(|depth| self.recent_hashes.iter().rev().nth(depth as usize)) == Some(&id.hash)
+        self.find_final_hash(id.height) == Some(id.hash)
+    }
+
+    fn find_final_hash(&self, height: u64) -> Option<Hash> {
+        let depth = self.get_final_height().checked_sub(height)?;
+        self.recent_hashes.iter().rev().nth(depth as usize).copied()
+    }
+
+    pub fn get_fork_height(&self) -> Option<u64> {
+        self.fork_height
     }
 
     /// Whether `id` is known to equal or descend from `ancestor`.
@@ -207,7 +218,15 @@ impl BlockTree {
 
     /// Records that a verified finality certificate covers `id`, and therefore its ancestors.
     pub fn mark_certified(&mut self, mut id: BlockId) {
-        while id.height > self.get_final_height() && !self.is_certified(id) {
+        loop {
+            let known_hash =
+                self.certified_hashes.get(&id.height).copied().or(self.find_final_hash(id.height));
+            if known_hash.is_some_and(|hash| hash != id.hash) {
+                self.fork_height.get_or_insert(id.height);
+            }
+            if known_hash.is_some() || id.height <= self.get_final_height() {
+                return;
+            }
             self.certified_hashes.insert(id.height, id.hash);
             let Some(node) = self.nodes.get_mut(&id) else { return };
             // A final block gets a second execution before a failure condemns the local state.
@@ -221,8 +240,8 @@ impl BlockTree {
     /// `certificate` is a verified finality certificate.
     pub fn insert_certificate(&mut self, certificate: &Certificate) {
         let id = BlockId { height: certificate.vote.height, hash: certificate.vote.block_hash };
+        self.mark_certified(id);
         if id.height > self.get_final_height() {
-            self.mark_certified(id);
             self.certificates.entry(id.height).or_insert_with(|| certificate.clone());
         }
     }

@@ -160,6 +160,10 @@ pub enum StallReason {
         dissenting_stake: u64,
         total_stake: u64,
     },
+    /// Finality certificates conflict, so a third or more of the stake is faulty. The node has stopped.
+    Fork {
+        height: u64,
+    },
     NoSequencer,
     /// A sequencer is reachable, but no quorum of votes or timeouts forms.
     NoQuorum {
@@ -188,6 +192,10 @@ impl fmt::Display for StallReason {
                 formatter,
                 "execution diverges at height {height}: known dissent holds stake {dissenting_stake} of \
                  {total_stake}"
+            ),
+            Self::Fork { height } => write!(
+                formatter,
+                "finality certificates conflict at height {height}, so a third or more of the stake is faulty"
             ),
             Self::NoSequencer => write!(formatter, "no sequencer is reachable"),
             Self::NoQuorum { view } => {

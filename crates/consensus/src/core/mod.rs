@@ -189,6 +189,11 @@ impl Core {
     }
 
     fn advance(&mut self) {
+        // Following either side of a fork would hide it, and state sync would overwrite the evidence.
+        if self.tree.get_fork_height().is_some() {
+            self.clock.poll_deadline(self.clock.get_now_us() + self.config.max_progress_timeout_us);
+            return;
+        }
         self.advance_handshake();
         if self.role == Role::Sequencer {
             self.advance_investigation();

@@ -69,6 +69,7 @@ impl Core {
 
     pub(super) fn is_ready(&self) -> bool {
         self.state_sync.is_none()
+            && self.tree.get_fork_height().is_none()
             && self.handshake.ready_height.is_some_and(|height| self.tree.get_final_height() >= height)
     }
 

@@ -44,6 +44,9 @@ impl Core {
 
     fn find_stall_reason(&self) -> Option<StallReason> {
         let total_stake = self.genesis.get_total_stake();
+        if let Some(height) = self.tree.get_fork_height() {
+            return Some(StallReason::Fork { height });
+        }
         if !self.handshake.is_complete() {
             return Some(StallReason::AwaitingHandshake {
                 replied_stake: self.get_handshake_stake(),

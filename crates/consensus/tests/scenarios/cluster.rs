@@ -102,7 +102,7 @@ impl Cluster {
             (self.keys.node_keys[usize::from(index)].clone(), self.random.random(), self.get_time(index));
         let node = &mut self.nodes[usize::from(index)];
         let (recovered, log) = node.disk.recover_state(&self.genesis);
-        let executor = Executor::new(recovered.final_header, node.execution_fault);
+        let executor = Executor::new(recovered.final_header);
         let core = Core::new(self.config.clone(), self.genesis.clone(), index, key, recovered, nonce, now);
         node.process =
             Some(Process { core, executor, log, executor_free_us: 0, tick_us: 0, paused_inputs: None });
@@ -181,10 +181,13 @@ impl Cluster {
     }
 
     pub fn submit_transfer(&mut self) {
-        let amount = self.get_next_amount();
-        let id = TransferId::new(self.get_time(0).wall_us / 1000, amount.into());
         self.submission_times_us.push(self.now_us);
-        self.unsent_envelopes.push(self.keys.sign_envelope(vec![Operation::new_transfer(id, 1, 2, amount)]));
+        self.resend_transfer(self.get_next_amount() - 1);
+    }
+
+    pub fn resend_transfer(&mut self, amount: u64) {
+        let operation = Operation::new_transfer(TransferId::new(0, amount.into()), 1, 2, amount);
+        self.unsent_envelopes.push(self.keys.sign_envelope(vec![operation]));
     }
 
     pub fn run_for(&mut self, duration_us: u64) {
@@ -213,7 +216,7 @@ impl Cluster {
             if self.now_us >= deadline_us {
                 let statuses: Vec<_> =
                     self.list_running_nodes().into_iter().map(|node| (node, self.get_status(node))).collect();
-                panic!("the condition did not hold within {timeout_us} us: {statuses:#?}");
+                panic!("the condition did not hold within {timeout_us} us: {statuses:?}");
             }
             self.run_step();
         }
@@ -272,7 +275,7 @@ impl Cluster {
             Event::StateDownloaded { .. } => {
                 let (header, certificate) =
                     (*self.final_headers.last().unwrap(), self.highest_finality.clone().unwrap());
-                self.get_process(index).executor.chain = vec![header];
+                self.get_process(index).executor = Executor::new(header);
                 self.get_node(index)
                     .disk
                     .records

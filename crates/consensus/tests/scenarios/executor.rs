@@ -21,11 +21,13 @@ pub struct Executor {
     pub chain: Vec<Header>,
     pub pool: VecDeque<Envelope>,
     pub fault: Option<ExecutionFault>,
+    /// Any value but 0 models damaged state: every state root differs.
+    pub state_salt: u64,
 }
 
 impl Executor {
-    pub fn new(final_header: Header, fault: Option<ExecutionFault>) -> Self {
-        Self { chain: vec![final_header], pool: VecDeque::new(), fault }
+    pub fn new(final_header: Header) -> Self {
+        Self { chain: vec![final_header], pool: VecDeque::new(), fault: None, state_salt: 0 }
     }
 
     pub fn finalize_block(&mut self, block: &Block) {
@@ -110,7 +112,7 @@ impl Executor {
         ExecutionTrace { roots: computed.get_header().into(), entry_digests }
     }
 
-    fn compute_block(
+    pub fn compute_block(
         &self,
         parent: &Header,
         timestamp_us: u64,
@@ -124,7 +126,7 @@ impl Executor {
             .iter()
             .map(|operation| operation.amount + get_salt(operation.amount))
             .collect();
-        let state_root = STATE_DOMAIN.hash_value(&(parent.state_root, &digests));
+        let state_root = STATE_DOMAIN.hash_value(&(parent.state_root, &digests, self.state_salt));
         let results = vec![ResultCode::Committed; digests.len()];
         (Block::assemble(parent, timestamp_us, body, results, Hash::ZERO, state_root), digests)
     }

@@ -2,8 +2,14 @@
 //!
 //! Durations in assertions are virtual, so they do not depend on the machine.
 
+mod byzantine;
+mod carry_over;
+mod catch_up;
 mod cluster;
+mod divergence;
 mod executor;
 mod failover;
 mod good_path;
 mod node;
+mod random_faults;
+mod restart;

@@ -8,7 +8,7 @@ use attestlog_types::record::{DiskCondition, Record, RecoveredState};
 use attestlog_types::{Block, Certificate, FinalityProof, Genesis, Hash, Header};
 use bytes::Bytes;
 
-use crate::executor::{ExecutionFault, Executor};
+use crate::executor::Executor;
 
 #[derive(Clone)]
 pub struct Disk {
@@ -125,7 +125,6 @@ pub struct Node {
     pub process: Option<Process>,
     /// Counts the starts, so that events of an earlier process are dropped.
     pub incarnation: u64,
-    pub execution_fault: Option<ExecutionFault>,
     pub clock_offset_us: u64,
     pub reports: Vec<Report>,
     pub state_syncs: Vec<StateSyncReason>,
@@ -140,7 +139,6 @@ impl Default for Node {
             disk: Disk::new(DiskCondition::Intact),
             process: None,
             incarnation: 0,
-            execution_fault: None,
             clock_offset_us: 0,
             reports: Vec::new(),
             state_syncs: Vec::new(),

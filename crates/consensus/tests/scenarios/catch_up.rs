@@ -1,0 +1,104 @@
+//! Nodes that fall behind.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use attestlog_consensus::{CoreConfig, Input, Message, StateSyncReason, StateSyncThreshold};
+use attestlog_types::FinalityProof;
+use attestlog_types::testing::{TestCluster, build_unexecuted_block};
+
+use crate::cluster::{Cluster, MS, SECOND};
+
+/// Returns a cluster in which verifier 0 is down and `block_count` blocks behind.
+fn start_with_lagging_verifier(config: CoreConfig, block_count: u64) -> Cluster {
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 1), config, 0);
+    cluster.kill_node(0);
+    cluster.load_interval_us = Some(4 * MS);
+    let height = cluster.get_height() + block_count;
+    cluster.wait_until(60 * SECOND, |cluster| cluster.get_height() >= height);
+    cluster
+}
+
+#[test]
+fn replay_uses_many_peers_and_tolerates_sparse_certificates_and_a_silent_peer() {
+    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 1_000);
+    for peer in 1..6 {
+        let log = &mut cluster.get_process(peer).log.0;
+        log.range_mut(..900).filter(|(height, _)| *height % 300 != 0).for_each(|(_, entry)| entry.1 = None);
+    }
+    let serving_peers = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_peers = serving_peers.clone();
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Message::FinalBlocks { .. } => {
+            recorded_peers.borrow_mut().insert(from);
+            from != 2
+        }
+        _ => true,
+    });
+    cluster.start_node(0);
+    cluster.wait_until_healthy(2 * SECOND);
+    assert!(serving_peers.borrow().len() >= 4);
+    assert_eq!(cluster.nodes[0].state_syncs, []);
+    assert_eq!(cluster.get_process(0).log.0.len() as u64, cluster.get_status(0).final_height);
+}
+
+#[test]
+fn state_sync_replaces_an_expensive_replay() {
+    let threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 1, fixed_cost: 200 };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let mut cluster = start_with_lagging_verifier(config, 400);
+    cluster.execution_us_per_entry = MS;
+    cluster.start_node(0);
+    cluster.wait_until(100 * MS, |cluster| !cluster.nodes[0].state_syncs.is_empty());
+    let certified_height = cluster.get_status(0).certified_height;
+    cluster.run_for(100 * MS);
+    assert!(!cluster.get_status(0).ready && cluster.get_status(0).certified_height > certified_height);
+    cluster.wait_until_healthy(SECOND);
+    assert_eq!(cluster.nodes[0].state_syncs, [StateSyncReason::Behind]);
+}
+
+#[test]
+fn state_sync_starts_only_when_every_peer_has_pruned() {
+    for (pruning_peers, expected_syncs) in [(1..5, &[][..]), (1..6, &[StateSyncReason::Behind])] {
+        let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+        pruning_peers.for_each(|peer| cluster.get_process(peer).log.0.retain(|height, _| *height > 50));
+        cluster.start_node(0);
+        cluster.wait_until_healthy(SECOND);
+        assert_eq!(cluster.nodes[0].state_syncs, expected_syncs);
+    }
+}
+
+#[test]
+fn uncertified_blocks_and_false_heights_are_ignored() {
+    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+    cluster.start_node(0);
+    let parent = cluster.final_headers[cluster.get_status(0).final_height as usize];
+    let block = Arc::new(build_unexecuted_block(&parent, parent.timestamp_us + 1, &[]));
+    let minority_certificate =
+        cluster.keys.sign_certificate(cluster.keys.certify_header(block.get_header()).vote, [1]);
+    let other_certificate = cluster.keys.certify_header(&cluster.final_headers[parent.height as usize + 1]);
+    for certificate in [None, Some(minority_certificate), Some(other_certificate)] {
+        let proof =
+            Box::new(FinalityProof { header: *block.get_header(), descendants: Vec::new(), certificate });
+        let message = Message::FinalBlocks { blocks: vec![block.clone()], proof };
+        cluster.apply_input(0, Input::Message { from: 1, message });
+    }
+    let message = Message::Heartbeat { view: u64::MAX, certified_height: u64::MAX };
+    cluster.apply_input(0, Input::Message { from: 4, message });
+    cluster.wait_until_healthy(SECOND);
+    assert_eq!(cluster.nodes[0].state_syncs, []);
+}
+
+#[test]
+fn verifier_follows_the_log_when_sequencers_withhold_every_block() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.filter = Box::new(|from, to, message| {
+        to != 0
+            || from < 4
+            || !matches!(message, Message::Proposal { .. } | Message::Block(_) | Message::FinalBlocks { .. })
+    });
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_status(0).final_height + 20 > cluster.get_height());
+}
