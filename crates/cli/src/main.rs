@@ -60,6 +60,8 @@ enum Command {
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
+    #[command(flatten)]
+    Tool(Box<attestlog_tools::ToolCommand>),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -74,6 +76,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Generate(command) => attestlog_bench::run_generate(command),
         Command::Gateway(arguments) => attestlog_gateway::run_gateway(&arguments),
         Command::Token(command) => token::run_token_command(command),
+        Command::Tool(command) => attestlog_tools::run_tool_command(&command),
     }
 }
 

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use attestlog_types::{Account, AccountKind};
+use attestlog_types::{Account, AccountKind, Currency};
 
-use crate::csv_input::{Column, CsvReader};
+use crate::csv_input::{Column, CsvReader, Row};
 
 const COLUMN_NAMES: [&str; 4] = ["id", "currency", "balance", "kind"];
 
@@ -32,15 +32,9 @@ impl AccountsFile {
             return self.check_ids().map(|()| None);
         };
         let id = row.parse_u64(id_column)?;
-        let currency = row.get_text(currency_column)?.parse();
-        let currency =
-            currency.map_err(|_| row.make_error(currency_column, "is not a three-letter ISO 4217 code"))?;
+        let currency = parse_currency(&row, currency_column)?;
         let balance = row.parse_i128(balance_column)?;
-        let kind_name = row.get_text(kind_column)?;
-        let kind = [AccountKind::Wallet, AccountKind::Issuer]
-            .into_iter()
-            .find(|kind| kind_name.eq_ignore_ascii_case(kind.get_name()))
-            .ok_or_else(|| row.make_error(kind_column, "is not wallet or issuer"))?;
+        let kind = parse_account_kind(&row, kind_column)?;
         if balance < 0 && kind == AccountKind::Wallet {
             return Err(row.make_error(balance_column, "is negative, which only an issuer's balance may be"));
         }
@@ -58,6 +52,18 @@ impl AccountsFile {
         }
         Ok(())
     }
+}
+
+pub fn parse_currency(row: &Row, column: Column) -> Result<Currency> {
+    row.get_text(column)?.parse().map_err(|_| row.make_error(column, "is not a three-letter ISO 4217 code"))
+}
+
+pub fn parse_account_kind(row: &Row, column: Column) -> Result<AccountKind> {
+    let name = row.get_text(column)?;
+    [AccountKind::Wallet, AccountKind::Issuer]
+        .into_iter()
+        .find(|kind| name.eq_ignore_ascii_case(kind.get_name()))
+        .ok_or_else(|| row.make_error(column, "is not wallet or issuer"))
 }
 
 impl Iterator for AccountsFile {

@@ -1,1 +1,65 @@
+//! The command-line tools of the backend, fraud, audit and settlement teams. `docs/guides` shows their use.
+//!
+//! Each tool verifies what it reads against the genesis, and stays off the voting path.
 
+mod audit;
+mod backend;
+mod chain;
+mod compare;
+mod connection;
+mod cutoff;
+mod entry_row;
+mod export;
+mod feed;
+mod follow;
+mod import;
+mod output;
+mod sink;
+mod source;
+mod state;
+mod table;
+#[cfg(test)]
+mod test_log;
+mod verify;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use connection::create_runtime;
+
+#[derive(Debug, Subcommand)]
+pub enum ToolCommand {
+    #[command(flatten)]
+    Backend(backend::BackendCommand),
+    /// Submit the transfers or accounts of a CSV file. Running it again pays nobody twice.
+    Import(import::ImportArgs),
+    /// Stream verified log entries, rejections included, as JSON lines.
+    Feed(feed::FeedArgs),
+    /// Verify the hash chain, blocks and certificates from the genesis on.
+    Audit(audit::AuditArgs),
+    /// Verify a receipt, a balance proof or evidence of equivocation, offline.
+    Verify(verify::VerifyArgs),
+    /// Compare the chain heads and state roots of all nodes.
+    Compare(compare::CompareArgs),
+    /// Map a cut-off time to a certified height.
+    Cutoff(cutoff::CutoffArgs),
+    /// Export transfers, balances or a statement as CSV or Parquet.
+    #[command(subcommand)]
+    Export(export::ExportCommand),
+    /// Copy every log entry into a PostgreSQL table, exactly once.
+    Sink(sink::SinkArgs),
+}
+
+pub fn run_tool_command(command: &ToolCommand) -> Result<()> {
+    match command {
+        ToolCommand::Backend(command) => create_runtime()?.block_on(backend::run_backend_command(command)),
+        ToolCommand::Import(arguments) => create_runtime()?.block_on(import::run_import(arguments)),
+        ToolCommand::Feed(arguments) => create_runtime()?.block_on(feed::run_feed(arguments)),
+        ToolCommand::Audit(arguments) => audit::run_audit(arguments),
+        ToolCommand::Verify(arguments) => verify::run_verify(arguments),
+        ToolCommand::Compare(arguments) => create_runtime()?.block_on(compare::run_compare(arguments)),
+        ToolCommand::Cutoff(arguments) => cutoff::run_cutoff(arguments),
+        ToolCommand::Export(command) => export::run_export(command),
+        ToolCommand::Sink(arguments) => create_runtime()?.block_on(sink::run_sink(arguments)),
+    }
+}

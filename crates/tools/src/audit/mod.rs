@@ -1,0 +1,132 @@
+//! `attestlog audit`: verifies a log from the genesis to its head.
+
+mod replay;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use attestlog_types::{Block, Currency, Hash, Header};
+use clap::Args;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::chain::{BlockBatch, InvalidLog, scan_chain};
+use crate::output::{ChainPoint, OutputArgs, create_progress_bar};
+use crate::source::{Source, SourceArgs};
+use replay::{Replayer, StateMismatch};
+
+#[derive(Args, Debug)]
+pub struct AuditArgs {
+    #[command(flatten)]
+    options: AuditOptions,
+    #[command(flatten)]
+    output: OutputArgs,
+    #[command(flatten)]
+    source: SourceArgs,
+}
+
+#[derive(Args, Clone, Copy, Debug, Default)]
+pub struct AuditOptions {
+    /// Also check every envelope signature, execute every block, and check each currency's total.
+    #[arg(long)]
+    pub replay: bool,
+    // Off by default because it makes the replay several times slower, and finds more only if a quorum
+    // signed a false root that later blocks do not inherit. Turn it on when a third of the stake is
+    // under suspicion. See `journal/audit.md`.
+    /// Check delta_hash and state_root at every block, instead of the state root periodically.
+    #[arg(long, requires = "replay")]
+    pub every_root: bool,
+    /// Fail if the log ends below this height. A log that was cut short is otherwise valid.
+    #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "HEIGHT")]
+    pub min_height: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct AuditReport {
+    valid: bool,
+    source: String,
+    cluster_id: Hash,
+    #[serde(flatten)]
+    pub head: ChainPoint,
+    pub certificate_count: u64,
+    envelope_count: u64,
+    replayed: bool,
+    /// After a replay, the total of each currency, which equals its total in the genesis.
+    pub currency_totals: Option<BTreeMap<Currency, String>>,
+    elapsed_ms: u64,
+    entries_per_second: u64,
+}
+
+pub fn run_audit(arguments: &AuditArgs) -> Result<()> {
+    let error = match arguments.source.open_source().and_then(|source| audit_log(&source, arguments.options))
+    {
+        Ok(report) => return arguments.output.print_report(&report),
+        Err(error) => error,
+    };
+    if let Some(invalid) = error.downcast_ref::<InvalidLog>().filter(|_| arguments.output.is_json()) {
+        let report = json!({"valid": false, "failed_height": invalid.height, "problem": invalid.problem});
+        arguments.output.print_report(&report)?;
+    }
+    Err(error)
+}
+
+pub fn audit_log(source: &Source, options: AuditOptions) -> Result<AuditReport> {
+    let start_time = Instant::now();
+    let head = source.read_head()?;
+    ensure!(
+        head.height >= options.min_height,
+        InvalidLog::new(head.height + 1, format!("the log ends below --min-height {}", options.min_height))
+    );
+    let every_root_height = if options.every_root { 0 } else { u64::MAX };
+    let mut replayer = options.replay.then(|| Replayer::new(source, &head, every_root_height)).transpose()?;
+    let (mut certificate_count, mut envelope_count) = (0, 0);
+    let result = scan_from_genesis(source, &head, |batch| {
+        certificate_count += batch.certificate_count;
+        envelope_count += batch.blocks.iter().map(count_envelopes).sum::<u64>();
+        replayer.as_mut().map_or(Ok(()), |replayer| replayer.replay_blocks(&batch.blocks))
+    });
+    let currency_totals = replayer.map(Replayer::into_currency_totals);
+    result.map_err(|error| locate_state_mismatch(source, &head, error))?;
+    source.verify_checksums()?;
+    let elapsed = start_time.elapsed();
+    Ok(AuditReport {
+        valid: true,
+        source: source.name.clone(),
+        cluster_id: head.cluster_id,
+        head: (&head).into(),
+        certificate_count,
+        envelope_count,
+        replayed: options.replay,
+        currency_totals,
+        elapsed_ms: elapsed.as_millis() as u64,
+        entries_per_second: (head.get_end_position() as f64 / elapsed.as_secs_f64()) as u64,
+    })
+}
+
+fn count_envelopes(block: &Block) -> u64 {
+    block.get_body().get_envelopes().len() as u64
+}
+
+fn scan_from_genesis(
+    source: &Source,
+    head: &Header,
+    mut consume: impl FnMut(&BlockBatch) -> Result<()>,
+) -> Result<()> {
+    let progress = create_progress_bar(head.height, "blocks");
+    scan_chain(source, source.genesis.get_header(), head, |batch| {
+        consume(&batch).inspect(|()| progress.inc(batch.blocks.len() as u64))
+    })
+}
+
+/// A periodic check finds only an interval. A second replay checks every block of it.
+fn locate_state_mismatch(source: &Source, head: &Header, error: anyhow::Error) -> anyhow::Error {
+    let Some(mismatch) = error.downcast_ref::<StateMismatch>() else { return error };
+    tracing::warn!("{mismatch}; replaying again to find the first wrong block");
+    let result = Replayer::new(source, head, mismatch.verified_height + 1).and_then(|mut replayer| {
+        scan_from_genesis(source, head, |batch| replayer.replay_blocks(&batch.blocks))
+    });
+    result.err().unwrap_or(error)
+}

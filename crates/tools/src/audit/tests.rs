@@ -1,0 +1,124 @@
+use attestlog_types::testing::TestCluster;
+use attestlog_types::{BlockBody, Certificate, Phase, ResultCode, Vote};
+
+use super::*;
+use crate::test_log::{TestLog, create_cluster};
+
+const BLOCK_COUNT: u64 = 12;
+const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false, min_height: 0 };
+const REPLAY: AuditOptions = AuditOptions { replay: true, ..CHAIN_ONLY };
+const EVERY_ROOT: AuditOptions = AuditOptions { every_root: true, ..REPLAY };
+
+/// Returns the height that the audit names, or `None` if it passes.
+fn find_failed_height(cluster: &TestCluster, log: &TestLog, options: AuditOptions) -> Option<u64> {
+    let error = audit_log(&log.clone().into_source(cluster), options).err()?;
+    Some(error.downcast_ref::<InvalidLog>().unwrap_or_else(|| panic!("no height in: {error:#}")).height)
+}
+
+/// The parts of a block that a dishonest quorum could falsify.
+struct BlockParts {
+    body: Vec<u8>,
+    results: Vec<ResultCode>,
+    state_root: Hash,
+}
+
+/// Passes each block through `change`, then links and certifies the whole chain again.
+fn forge_log(cluster: &TestCluster, change: impl Fn(u64, &mut BlockParts)) -> TestLog {
+    let (mut forged, mut parent) = (TestLog::default(), *cluster.genesis.get_header());
+    for bytes in TestLog::generate(cluster, BLOCK_COUNT).blocks {
+        let block = Block::decode(bytes).unwrap();
+        let Header { height, timestamp_us, delta_hash, state_root, .. } = *block.get_header();
+        let (body, results) = (block.get_body().as_bytes().to_vec(), block.get_results().to_vec());
+        let mut parts = BlockParts { body, results, state_root };
+        change(height, &mut parts);
+        let body = BlockBody::decode(parts.body.into(), parts.results.len()).unwrap();
+        let block = Block::assemble(&parent, timestamp_us, body, parts.results, delta_hash, parts.state_root);
+        forged.append_block(cluster, &block);
+        parent = *block.get_header();
+    }
+    forged
+}
+
+#[test]
+fn honest_log_passes_in_every_mode() {
+    let cluster = create_cluster();
+    let source = TestLog::generate(&cluster, BLOCK_COUNT).into_source(&cluster);
+    for options in [CHAIN_ONLY, REPLAY, EVERY_ROOT] {
+        let report = audit_log(&source, options).unwrap();
+        assert_eq!((report.head.height, report.certificate_count), (BLOCK_COUNT, BLOCK_COUNT));
+        let total = report.currency_totals.map(|totals| totals[&Currency::TEST].clone());
+        assert_eq!(total.as_deref(), options.replay.then_some("20000000"));
+    }
+}
+
+#[test]
+fn every_changed_byte_of_a_block_names_its_height() {
+    let cluster = create_cluster();
+    let log = TestLog::generate(&cluster, BLOCK_COUNT);
+    // The first and last block of a batch, and the head.
+    for height in [1, 5, BLOCK_COUNT] {
+        for offset in 0..log.blocks[height as usize - 1].len() {
+            let mut log = log.clone();
+            let mut bytes = log.blocks[height as usize - 1].to_vec();
+            bytes[offset] ^= 1;
+            log.blocks[height as usize - 1] = bytes.into();
+            assert_eq!(find_failed_height(&cluster, &log, CHAIN_ONLY), Some(height), "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn invalid_certificate_names_its_height() {
+    let cluster = create_cluster();
+    let mut log = TestLog::generate(&cluster, BLOCK_COUNT);
+    let vote = log.certificates[7].vote;
+    let mut signatures = log.certificates[7].get_signatures().to_vec();
+    signatures[1].1.0[40] ^= 1;
+    for certificate in [
+        Certificate::new(vote, signatures),
+        cluster.sign_certificate(vote, 0..2),
+        cluster.sign_certificate(Vote { phase: Phase::Attest, ..vote }, 0..4),
+        cluster.sign_certificate(Vote { block_hash: Hash::ZERO, ..vote }, 0..4),
+    ] {
+        log.certificates[7] = certificate;
+        assert_eq!(find_failed_height(&cluster, &log, CHAIN_ONLY), Some(8));
+    }
+}
+
+#[test]
+fn removed_block_and_removed_tail_name_their_heights() {
+    let cluster = create_cluster();
+    let mut log = TestLog::generate(&cluster, BLOCK_COUNT);
+    let options = AuditOptions { min_height: BLOCK_COUNT + 3, ..CHAIN_ONLY };
+    assert_eq!(find_failed_height(&cluster, &log, options), Some(BLOCK_COUNT + 1));
+    log.blocks[5] = log.blocks[6].clone();
+    assert_eq!(find_failed_height(&cluster, &log, CHAIN_ONLY), Some(6));
+}
+
+#[test]
+fn replay_exposes_a_dishonest_quorum() {
+    let cluster = create_cluster();
+    let changes: [fn(u64, &mut BlockParts); 3] = [
+        |height, parts| {
+            parts
+                .results
+                .iter_mut()
+                .filter(|_| height == 8)
+                .for_each(|result| *result = ResultCode::Committed)
+        },
+        |height, parts| parts.body.iter_mut().rev().take(1).for_each(|byte| *byte ^= u8::from(height == 8)),
+        |height, parts| parts.state_root.0[0] ^= u8::from(height >= 8),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let log = forge_log(&cluster, change);
+        assert_eq!(find_failed_height(&cluster, &log, CHAIN_ONLY), None, "change {index}");
+        assert_eq!(find_failed_height(&cluster, &log, REPLAY), Some(8), "change {index}");
+    }
+}
+
+#[test]
+fn every_root_exposes_a_single_false_state_root() {
+    let cluster = create_cluster();
+    let log = forge_log(&cluster, |height, parts| parts.state_root.0[0] ^= u8::from(height == 8));
+    assert_eq!(find_failed_height(&cluster, &log, EVERY_ROOT), Some(8));
+}

@@ -1,0 +1,330 @@
+//! Commands that submit or read one thing.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use attestlog_api::json::{Hex, LogEntry, Time, TransferResult, TransferStatus};
+use attestlog_client::{LookupResult, Outcome, Receipt, generate_id};
+use attestlog_types::{
+    Account, AccountKind, Currency, Header, Operation, Permissions, PublicKey, SignerIndex, TransferId,
+};
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::{Value, json};
+
+use crate::connection::{ClusterArgs, SubmitArgs};
+use crate::cutoff::parse_time_us;
+use crate::output::OutputArgs;
+
+#[derive(Debug, Subcommand)]
+pub enum BackendCommand {
+    /// Open an account with a balance of zero.
+    OpenAccount {
+        account: u64,
+        /// An ISO 4217 code.
+        #[arg(long)]
+        currency: Currency,
+        /// Open an issuer, whose balance may be negative, instead of a wallet.
+        #[arg(long)]
+        issuer: bool,
+        #[command(flatten)]
+        common: OperationArgs,
+    },
+    /// Submit one transfer and verify its receipt.
+    Transfer {
+        #[arg(long, value_name = "ACCOUNT")]
+        debit: u64,
+        #[arg(long, value_name = "ACCOUNT")]
+        credit: u64,
+        /// In minor units.
+        #[arg(long)]
+        amount: u64,
+        #[command(flatten)]
+        labels: LabelArgs,
+        #[command(flatten)]
+        common: OperationArgs,
+    },
+    /// Block all debits and credits of an account.
+    Freeze(FreezeArgs),
+    /// Lift a freeze.
+    Unfreeze(FreezeArgs),
+    /// Add or revoke a key that may sign operations.
+    #[command(subcommand)]
+    Signer(SignerCommand),
+    /// Print the outcome of an id. With --json it includes the receipt.
+    Lookup {
+        id: TransferId,
+        #[command(flatten)]
+        common: ReadArgs,
+    },
+    /// Print a verified balance. With --json it includes the proof.
+    Balance {
+        account: u64,
+        #[command(flatten)]
+        common: ReadArgs,
+    },
+    /// Print one page of an account's entries. It needs an observer.
+    History(HistoryArgs),
+}
+
+#[derive(Debug, Subcommand)]
+pub enum SignerCommand {
+    /// Add a public key from `attestlog keygen`.
+    Add {
+        public_key: PublicKey,
+        /// What the key may do, separated by commas.
+        #[arg(long, required = true, value_delimiter = ',')]
+        permissions: Vec<Permission>,
+        #[command(flatten)]
+        common: OperationArgs,
+    },
+    /// Revoke a key for good.
+    Revoke {
+        /// The public key, or the index that log entries show.
+        signer: String,
+        #[command(flatten)]
+        common: OperationArgs,
+    },
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Permission {
+    Transfer,
+    DebitIssuer,
+    Freeze,
+    Administer,
+}
+
+#[derive(Args, Debug)]
+pub struct OperationArgs {
+    /// The UUIDv7 of an earlier attempt, to get its outcome instead of acting twice [default: a new one].
+    #[arg(long)]
+    id: Option<TransferId>,
+    #[command(flatten)]
+    submit: SubmitArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+#[derive(Args, Debug)]
+pub struct LabelArgs {
+    /// A type or reason code, which the log keeps.
+    #[arg(long, default_value_t = 0)]
+    code: u16,
+    /// An external reference, which the log keeps: up to 16 bytes of text, or 32 hexadecimal digits.
+    #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
+    reference: [u8; 16],
+}
+
+#[derive(Args, Debug)]
+pub struct FreezeArgs {
+    account: u64,
+    #[command(flatten)]
+    labels: LabelArgs,
+    #[command(flatten)]
+    common: OperationArgs,
+}
+
+#[derive(Args, Debug)]
+pub struct ReadArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+#[derive(Args, Debug)]
+pub struct HistoryArgs {
+    account: u64,
+    /// The earliest block time, inclusive, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    from_time: Option<u64>,
+    /// The latest block time, exclusive.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    to_time: Option<u64>,
+    /// The lowest log position: `next` of the previous page.
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    from: u64,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    limit: u32,
+    #[command(flatten)]
+    common: ReadArgs,
+}
+
+/// Text is padded with zero bytes. The hexadecimal form, with or without a UUID's hyphens, is longer
+/// than any text, so the two cannot be confused.
+pub fn parse_reference(text: &str) -> Result<[u8; 16], &'static str> {
+    let mut reference = [0; 16];
+    match reference.get_mut(..text.len()) {
+        Some(prefix) => prefix.copy_from_slice(text.as_bytes()),
+        None => const_hex::decode_to_slice(text.replace('-', ""), &mut reference)
+            .map_err(|_| "is neither text of up to 16 bytes nor 32 hexadecimal digits")?,
+    }
+    Ok(reference)
+}
+
+pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
+    match command {
+        BackendCommand::OpenAccount { account, currency, issuer, common } => {
+            let kind = if *issuer { AccountKind::Issuer } else { AccountKind::Wallet };
+            common.submit_operation(|id| Operation::new_open_account(id, *account, *currency, kind)).await
+        }
+        BackendCommand::Transfer { debit, credit, amount, labels, common } => {
+            common
+                .submit_operation(|id| labels.apply_to(Operation::new_transfer(id, *debit, *credit, *amount)))
+                .await
+        }
+        BackendCommand::Freeze(FreezeArgs { account, labels, common }) => {
+            common.submit_operation(|id| labels.apply_to(Operation::new_freeze(id, *account))).await
+        }
+        BackendCommand::Unfreeze(FreezeArgs { account, labels, common }) => {
+            common.submit_operation(|id| labels.apply_to(Operation::new_unfreeze(id, *account))).await
+        }
+        BackendCommand::Signer(SignerCommand::Add { public_key, permissions, common }) => {
+            ensure!(public_key.is_valid(), "{public_key} is not a valid Ed25519 public key");
+            let permissions = permissions.iter().fold(Permissions(0), |all, one| all | one.get_flag());
+            common.submit_operation(|id| Operation::new_add_signer(id, *public_key, permissions)).await
+        }
+        BackendCommand::Signer(SignerCommand::Revoke { signer, common }) => {
+            let index = find_signer_index(&common.submit.cluster, signer).await?;
+            common.submit_operation(|id| Operation::new_revoke_signer(id, index)).await
+        }
+        BackendCommand::Lookup { id, common } => print_lookup(*id, common).await,
+        BackendCommand::Balance { account, common } => print_balance(*account, common).await,
+        BackendCommand::History(arguments) => print_history(arguments).await,
+    }
+}
+
+impl Permission {
+    fn get_flag(self) -> Permissions {
+        match self {
+            Self::Transfer => Permissions::TRANSFER,
+            Self::DebitIssuer => Permissions::DEBIT_ISSUER,
+            Self::Freeze => Permissions::FREEZE,
+            Self::Administer => Permissions::ADMINISTER,
+        }
+    }
+}
+
+impl LabelArgs {
+    fn apply_to(&self, operation: Operation) -> Operation {
+        Operation { code: self.code, reference: self.reference, ..operation }
+    }
+}
+
+impl OperationArgs {
+    /// Prints the outcome, and fails unless it is `committed`.
+    async fn submit_operation(&self, build_operation: impl FnOnce(TransferId) -> Operation) -> Result<()> {
+        let submitter = self.submit.start_submitter(&self.submit.cluster.create_reader()?).await?;
+        let id = self.id.unwrap_or_else(generate_id);
+        let retry_advice = format!("repeat the command with --id {id}, which cannot act twice");
+        let submission = submitter.submit(vec![build_operation(id)]);
+        let mut submission = std::pin::pin!(submission);
+        // Whoever interrupts a slow command needs the id.
+        let outcomes = match tokio::time::timeout(Duration::from_millis(300), &mut submission).await {
+            Ok(outcomes) => outcomes,
+            Err(_) => {
+                tracing::info!("waiting for the outcome; if interrupted, {retry_advice}");
+                submission.await
+            }
+        };
+        let outcome = outcomes?.pop().context("the client returned no outcome")?;
+        self.output.print_report(&describe_outcome(id, &outcome, self.output))?;
+        match outcome {
+            Outcome::Committed(_) => Ok(()),
+            Outcome::Rejected { reason, .. } => bail!("rejected: {}", reason.get_name()),
+            Outcome::Conflict(_) => bail!("id {id} belongs to an earlier operation with other content"),
+            Outcome::Expired => bail!("id {id} has expired without an outcome; use a new id"),
+            Outcome::Pending(cause) => bail!("the outcome is not known yet ({cause}); {retry_advice}"),
+        }
+    }
+}
+
+fn describe_outcome(id: TransferId, outcome: &Outcome, output: OutputArgs) -> TransferResult {
+    match outcome {
+        Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => describe_receipt(receipt, output),
+        Outcome::Conflict(receipt) => TransferResult {
+            status: TransferStatus::Conflict,
+            reason: None,
+            ..describe_receipt(receipt, output)
+        },
+        Outcome::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
+        Outcome::Pending(_) => TransferResult::without_outcome(id, TransferStatus::Pending),
+    }
+}
+
+fn describe_receipt(receipt: &Receipt, output: OutputArgs) -> TransferResult {
+    let logged = receipt.to_logged_entry();
+    TransferResult {
+        entry: Some(Box::new(logged.into())),
+        receipt: output.is_json().then(|| Hex::encode_value(&receipt.to_portable())),
+        ..TransferResult::from_outcome(
+            logged.entry.operation.id,
+            logged.entry.result,
+            logged.position,
+            logged.height,
+        )
+    }
+}
+
+/// Returns the fields of `GET /v1/accounts/{id}`, and the time of the height.
+pub fn describe_balance(account: &Account, header: &Header) -> Value {
+    json!({
+        "id": account.id.to_string(),
+        "currency": account.currency,
+        "balance": account.balance.to_string(),
+        "kind": account.get_kind(),
+        "frozen": account.is_frozen(),
+        "height": header.height,
+        "timestamp": Time(header.timestamp_us),
+    })
+}
+
+async fn find_signer_index(cluster: &ClusterArgs, signer: &str) -> Result<SignerIndex> {
+    if let Ok(public_key) = signer.parse() {
+        let found = cluster.create_reader()?.find_signer(public_key).await?;
+        return Ok(found.with_context(|| format!("the ledger has no signer {public_key}"))?.0);
+    }
+    signer.parse().ok().with_context(|| format!("signer {signer:?} is neither a public key nor an index"))
+}
+
+impl ReadArgs {
+    /// A new process has seen no height, so it first learns one that includes every earlier receipt.
+    async fn create_current_reader(&self) -> Result<attestlog_client::Reader> {
+        let reader = self.cluster.create_reader()?;
+        reader.read_latest_finality().await?;
+        Ok(reader)
+    }
+}
+
+async fn print_lookup(id: TransferId, arguments: &ReadArgs) -> Result<()> {
+    let result = match arguments.create_current_reader().await?.lookup_id(id).await? {
+        LookupResult::Found(receipt) => describe_receipt(&receipt, arguments.output),
+        LookupResult::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
+        LookupResult::Pending => TransferResult::without_outcome(id, TransferStatus::Pending),
+    };
+    arguments.output.print_report(&result)
+}
+
+async fn print_balance(id: u64, arguments: &ReadArgs) -> Result<()> {
+    let read = arguments.create_current_reader().await?.read_account(id).await?;
+    let proof =
+        read.proof.with_context(|| format!("account {id} does not exist at height {}", read.height))?;
+    let mut report = describe_balance(proof.account.get_account(), &proof.finality.header);
+    if arguments.output.is_json() {
+        report["proof"] = json!(Hex::encode_value(&proof));
+    }
+    arguments.output.print_report(&report)
+}
+
+async fn print_history(arguments: &HistoryArgs) -> Result<()> {
+    let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
+    ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
+    let reader = arguments.common.create_current_reader().await?;
+    let page =
+        reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?;
+    let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();
+    arguments
+        .common
+        .output
+        .print_report(&json!({"height": page.height, "entries": entries, "next": page.next_position}))
+}

@@ -1,0 +1,148 @@
+//! Reads a range of blocks and verifies them in parallel: contents, hash links and certificates.
+
+use std::fmt::Display;
+use std::sync::mpsc::sync_channel;
+
+use anyhow::Result;
+use attestlog_types::wire::LoggedEntry;
+use attestlog_types::{Block, Certificate, Hash, Header, VerifyError};
+use rayon::prelude::*;
+
+use crate::source::{EncodedBatch, Source};
+
+/// Evidence that the log was altered, damaged or is incomplete, as opposed to a failure to reach it.
+#[derive(Debug, thiserror::Error)]
+#[error("the log is invalid at height {height}: {problem}")]
+pub struct InvalidLog {
+    pub height: u64,
+    pub problem: String,
+}
+
+impl InvalidLog {
+    pub fn new(height: u64, problem: impl Display) -> Self {
+        Self { height, problem: problem.to_string() }
+    }
+}
+
+pub struct BlockBatch {
+    pub blocks: Vec<Block>,
+    pub certificate_count: u64,
+}
+
+impl BlockBatch {
+    pub fn iter_entries(&self) -> impl Iterator<Item = LoggedEntry> + '_ {
+        self.blocks.iter().flat_map(iter_logged_entries)
+    }
+}
+
+pub fn iter_logged_entries(block: &Block) -> impl Iterator<Item = LoggedEntry> + '_ {
+    let &Header { height, timestamp_us, first_position, .. } = block.get_header();
+    (first_position..).zip(block.iter_entries()).map(move |(position, entry)| LoggedEntry {
+        position,
+        height,
+        timestamp_us,
+        entry,
+    })
+}
+
+/// Passes the blocks after `start`, up to and including `end`, to `consume` in order.
+///
+/// Both headers must be proven final. Only the link to `end` authenticates every block, so `consume`
+/// must publish nothing before this function has returned `Ok`.
+pub fn scan_chain(
+    source: &Source,
+    start: &Header,
+    end: &Header,
+    mut consume: impl FnMut(BlockBatch) -> Result<()>,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        // Reading, verifying and consuming each work on a different batch.
+        let (sender, receiver) = sync_channel(1);
+        scope.spawn(move || {
+            let mut parent = *start;
+            while parent.height < end.height {
+                let batch = source.read_batch(&parent, end.height);
+                let last_header = (batch.as_ref().ok())
+                    .and_then(|batch| batch.blocks.last()?.first_chunk().map(Header::decode));
+                // The receiver verifies the header, and closes the channel if it is false.
+                match (sender.send(batch), last_header) {
+                    (Ok(()), Some(header)) => parent = header,
+                    _ => return,
+                }
+            }
+        });
+        let (verified_sender, verified_receiver) = sync_channel(1);
+        scope.spawn(move || {
+            let mut parent = *start;
+            for batch in receiver {
+                let batch = batch.and_then(|batch| Ok(verify_batch(source, &mut parent, batch)?));
+                let is_valid = batch.is_ok();
+                if verified_sender.send(batch).is_err() || !is_valid {
+                    return;
+                }
+            }
+            if parent != *end {
+                let error = InvalidLog::new(end.height, "the block is not the one that was certified");
+                let _ = verified_sender.send(Err(error.into()));
+            }
+        });
+        verified_receiver.into_iter().try_for_each(|batch| consume(batch?))
+    })
+}
+
+/// Verifies the blocks that follow `parent`, and advances `parent` to the last of them.
+fn verify_batch(source: &Source, parent: &mut Header, batch: EncodedBatch) -> Result<BlockBatch, InvalidLog> {
+    let first_height = parent.height + 1;
+    if batch.blocks.is_empty() {
+        return Err(InvalidLog::new(first_height, "the block is missing"));
+    }
+    let decoded: Vec<_> = batch.blocks.into_par_iter().map(Block::decode).collect();
+    let mut blocks = Vec::with_capacity(decoded.len());
+    let mut parent_hash = parent.compute_hash();
+    for (height, block) in (first_height..).zip(decoded) {
+        let block = block.map_err(|error| InvalidLog::new(height, error))?;
+        check_link(source, parent, &parent_hash, block.get_header())?;
+        (*parent, parent_hash) = (*block.get_header(), block.get_hash());
+        blocks.push(block);
+    }
+    let find_error = |certificate| verify_certificate(source, &blocks, certificate).err();
+    match batch.certificates.par_iter().find_map_first(find_error) {
+        Some(error) => Err(error),
+        None => Ok(BlockBatch { blocks, certificate_count: batch.certificates.len() as u64 }),
+    }
+}
+
+fn check_link(
+    source: &Source,
+    parent: &Header,
+    parent_hash: &Hash,
+    header: &Header,
+) -> Result<(), InvalidLog> {
+    let height = parent.height + 1;
+    header.check_parent(parent, parent_hash).map_err(|error| {
+        // A broken link has two ends. If the child is certified, the parent is the altered one.
+        if source.read_header(height).is_ok_and(|certified| certified == *header) {
+            InvalidLog::new(parent.height, "the block is not the parent of the next certified block")
+        } else if let VerifyError::BrokenChain { field, .. } = error {
+            InvalidLog::new(height, format!("the header's {field} does not follow from the previous block"))
+        } else {
+            InvalidLog::new(height, error)
+        }
+    })
+}
+
+fn verify_certificate(
+    source: &Source,
+    blocks: &[Block],
+    certificate: &Certificate,
+) -> Result<(), InvalidLog> {
+    let (height, first_height) = (certificate.vote.height, blocks[0].get_height());
+    let Some(block) = height.checked_sub(first_height).and_then(|index| blocks.get(index as usize)) else {
+        let problem = format!("a certificate stored near this height names height {height}");
+        return Err(InvalidLog::new(first_height, problem));
+    };
+    certificate
+        .check_finalizes(block.get_header())
+        .and_then(|()| certificate.verify(&source.genesis))
+        .map_err(|error| InvalidLog::new(height, format!("certificate: {error}")))
+}

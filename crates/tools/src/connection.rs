@@ -1,0 +1,59 @@
+//! The command-line options of the tools that need a running cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use attestlog_client::{Reader, Submitter, SubmitterConfig};
+use attestlog_config::ClusterDirectory;
+use attestlog_config::files::read_key;
+use attestlog_types::MAX_ENVELOPE_OPERATIONS;
+use clap::Args;
+use tokio::runtime::{Builder, Runtime};
+
+#[derive(Args, Debug)]
+pub struct ClusterArgs {
+    /// The cluster directory. It needs only genesis.json, addresses.toml and client/token.
+    #[arg(long, value_name = "DIRECTORY")]
+    dir: PathBuf,
+}
+
+impl ClusterArgs {
+    pub fn create_reader(&self) -> Result<Reader> {
+        Reader::from_directory(&ClusterDirectory::open(&self.dir)?)
+    }
+}
+
+#[derive(Args, Debug)]
+pub struct SubmitArgs {
+    #[command(flatten)]
+    pub cluster: ClusterArgs,
+    /// The signer's private key [default: client/operator.key in --dir].
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// How long to wait for an outcome before reporting it as pending.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl SubmitArgs {
+    pub async fn start_submitter(&self, reader: &Reader) -> Result<Submitter> {
+        let key = match &self.key {
+            Some(path) => read_key(path)?,
+            None => ClusterDirectory::open(&self.cluster.dir)?.load_operator_key()?,
+        };
+        // One call becomes one envelope, which keeps its operations in order.
+        let max_envelope_operations = MAX_ENVELOPE_OPERATIONS;
+        let config = SubmitterConfig { timeout: self.timeout, max_envelope_operations, ..Default::default() };
+        Ok(Submitter::start(reader, key, config).await?)
+    }
+}
+
+/// Two threads are enough for the network: hashing and encoding run elsewhere.
+pub fn create_runtime() -> Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()
+        .context("cannot start the async runtime")
+}

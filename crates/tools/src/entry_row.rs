@@ -1,0 +1,43 @@
+//! The columns of a log entry in exports and in the sink. They equal the fields of `GET /v1/log`.
+
+use attestlog_types::Entry;
+use attestlog_types::wire::LoggedEntry;
+
+use crate::table::{Column, ColumnType, Value};
+
+pub const ENTRY_COLUMNS: [Column; 14] = [
+    ("position", ColumnType::Unsigned),
+    ("height", ColumnType::Unsigned),
+    ("id", ColumnType::Text),
+    ("debit", ColumnType::Unsigned),
+    ("credit", ColumnType::Unsigned),
+    ("amount", ColumnType::Unsigned),
+    ("status", ColumnType::Label),
+    ("reason", ColumnType::Label),
+    ("kind", ColumnType::Label),
+    ("timestamp", ColumnType::Time),
+    ("linked", ColumnType::Boolean),
+    ("code", ColumnType::Unsigned),
+    ("reference", ColumnType::Label),
+    ("signer", ColumnType::Unsigned),
+];
+
+pub fn build_entry_row(logged: &LoggedEntry) -> [Value<'_>; ENTRY_COLUMNS.len()] {
+    let Entry { operation, signer, result } = &logged.entry;
+    [
+        Value::Unsigned(logged.position),
+        Value::Unsigned(logged.height),
+        Value::Id(operation.id),
+        Value::Unsigned(operation.debit),
+        Value::Unsigned(operation.credit),
+        Value::Unsigned(operation.amount),
+        Value::from_label(result.get_status()),
+        result.get_reason().map_or(Value::Null, Value::from_label),
+        Value::from_label(operation.kind.get_name()),
+        Value::Time(logged.timestamp_us),
+        Value::Boolean(operation.linked),
+        Value::Unsigned(operation.code.into()),
+        Value::Hex(&operation.reference),
+        Value::Unsigned((*signer).into()),
+    ]
+}

@@ -1,0 +1,188 @@
+//! `attestlog export`: reproducible tables of verified data, with control totals and the chain head.
+
+mod balances;
+#[cfg(test)]
+mod tests;
+mod transfers;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use attestlog_config::files::write_file;
+use attestlog_types::{Hash, Header};
+use clap::{Args, Subcommand};
+use serde::{Serialize, Serializer};
+
+use crate::cutoff::{Cutoff, parse_time_us, resolve_cutoff};
+use crate::output::{ChainPoint, OutputArgs};
+use crate::source::{Source, SourceArgs};
+use crate::table::{Column, TableWriter, Value};
+pub use balances::{export_balances, export_statement};
+pub use transfers::export_transfers;
+
+#[derive(Debug, Subcommand)]
+pub enum ExportCommand {
+    /// Export log entries: by default, everything that is final when it starts.
+    Transfers {
+        #[command(flatten)]
+        period: PeriodArgs,
+        #[command(flatten)]
+        common: ExportArgs,
+    },
+    /// Export the balance of every account, at the latest or a past height.
+    Balances {
+        /// The height [default: the latest].
+        #[arg(long)]
+        height: Option<u64>,
+        /// A cut-off time with a UTC offset, such as 2027-01-31T23:59:59+03:00.
+        #[arg(long, value_name = "TIME", value_parser = parse_time_us, conflicts_with = "height")]
+        at: Option<u64>,
+        #[command(flatten)]
+        common: ExportArgs,
+    },
+    /// Export each account's opening balance, debits, credits and closing balance between two cut-offs.
+    Statement {
+        #[command(flatten)]
+        period: PeriodArgs,
+        #[command(flatten)]
+        common: ExportArgs,
+    },
+}
+
+#[derive(Args, Debug)]
+pub struct PeriodArgs {
+    /// The opening cut-off, exclusive: a height, or a time such as 2027-01-31T23:59:59+03:00.
+    #[arg(long, value_name = "CUTOFF", default_value = "0")]
+    from: Cutoff,
+    /// The closing cut-off, inclusive [default: the latest height].
+    #[arg(long, value_name = "CUTOFF")]
+    to: Option<Cutoff>,
+}
+
+impl PeriodArgs {
+    fn resolve_headers(&self, source: &Source) -> Result<(Header, Header)> {
+        let (start, end) = (resolve_cutoff(source, Some(self.from))?, resolve_cutoff(source, self.to)?);
+        ensure!(
+            start.height <= end.height,
+            "--from is height {}, above --to at {}",
+            start.height,
+            end.height
+        );
+        Ok((start, end))
+    }
+}
+
+#[derive(Args, Debug)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    target: ExportTarget,
+    #[command(flatten)]
+    output: OutputArgs,
+    #[command(flatten)]
+    source: SourceArgs,
+}
+
+#[derive(Args, Debug)]
+pub struct ExportTarget {
+    /// The file to write: .csv or .parquet. Its totals go to FILE.json.
+    #[arg(long = "output", value_name = "FILE")]
+    pub path: PathBuf,
+    /// Export only these accounts, separated by commas.
+    #[arg(long = "account", value_name = "ID", value_delimiter = ',')]
+    pub accounts: Vec<u64>,
+}
+
+/// Describes an export. It names no source and no wall-clock time, so that it is reproducible too.
+#[derive(Debug, Serialize)]
+pub struct ExportSummary {
+    cluster_id: Hash,
+    #[serde(flatten)]
+    end: ChainPoint,
+    /// The opening cut-off of a period.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<ChainPoint>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    accounts: Vec<String>,
+    row_count: u64,
+    totals: serde_json::Value,
+    /// Of the table file, so the copy inside a Parquet file lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sha256: Option<String>,
+}
+
+/// An export in progress.
+struct Export<'a> {
+    path: &'a Path,
+    /// Empty selects every account.
+    accounts: BTreeSet<u64>,
+    table: TableWriter,
+    row_count: u64,
+}
+
+impl<'a> Export<'a> {
+    fn create(target: &'a ExportTarget, columns: &[Column]) -> Result<Self> {
+        let table = TableWriter::create(&target.path, columns)?;
+        Ok(Self {
+            path: &target.path,
+            accounts: target.accounts.iter().copied().collect(),
+            table,
+            row_count: 0,
+        })
+    }
+
+    fn includes_account(&self, id: u64) -> bool {
+        self.accounts.is_empty() || self.accounts.contains(&id)
+    }
+
+    fn write_row(&mut self, row: &[Value]) -> Result<()> {
+        self.row_count += 1;
+        self.table.write_row(row)
+    }
+
+    /// Publishes the table, then its summary.
+    fn finish(self, start: Option<&Header>, end: &Header, totals: impl Serialize) -> Result<ExportSummary> {
+        let mut summary = ExportSummary {
+            cluster_id: end.cluster_id,
+            end: end.into(),
+            from: start.map(ChainPoint::from),
+            accounts: self.accounts.iter().map(u64::to_string).collect(),
+            row_count: self.row_count,
+            totals: serde_json::to_value(totals)?,
+            sha256: None,
+        };
+        summary.sha256 = Some(self.table.finish(serde_json::to_string(&summary)?)?);
+        write_file(
+            &self.path.with_added_extension("json"),
+            &(serde_json::to_string_pretty(&summary)? + "\n"),
+        )?;
+        Ok(summary)
+    }
+}
+
+/// Sums exceed the integers that JSON parsers keep exact.
+fn serialize_decimal<S: Serializer>(value: &i128, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+pub fn run_export(command: &ExportCommand) -> Result<()> {
+    let (ExportCommand::Transfers { common, .. }
+    | ExportCommand::Balances { common, .. }
+    | ExportCommand::Statement { common, .. }) = command;
+    let (source, target) = (&common.source.open_source()?, &common.target);
+    let summary = match command {
+        ExportCommand::Transfers { period, .. } => {
+            let (start, end) = period.resolve_headers(source)?;
+            export_transfers(source, &start, &end, target)
+        }
+        ExportCommand::Balances { height, at, .. } => {
+            let cutoff = height.map(Cutoff::Height).or(at.map(Cutoff::TimeUs));
+            export_balances(source, &resolve_cutoff(source, cutoff)?, target)
+        }
+        ExportCommand::Statement { period, .. } => {
+            let (start, end) = period.resolve_headers(source)?;
+            export_statement(source, &start, &end, target)
+        }
+    }?;
+    common.output.print_report(&summary)
+}

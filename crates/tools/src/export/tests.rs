@@ -1,0 +1,92 @@
+use std::fs;
+
+use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+use tempfile::TempDir;
+
+use super::*;
+use crate::test_log::{BLOCK_INTERVAL_US, TestLog, create_cluster};
+
+const BLOCK_COUNT: u64 = 24;
+
+fn create_target(directory: &TempDir, name: &str) -> ExportTarget {
+    ExportTarget { path: directory.path().join(name), accounts: Vec::new() }
+}
+
+fn read_rows(target: &ExportTarget) -> Vec<Vec<String>> {
+    let text = fs::read_to_string(&target.path).unwrap();
+    text.lines().skip(1).map(|line| line.split(',').map(String::from).collect()).collect()
+}
+
+#[test]
+fn balances_equal_the_ledger_at_every_height_from_any_starting_state() {
+    let (cluster, directory) = (create_cluster(), TempDir::new().unwrap());
+    let (log, target) = (TestLog::generate(&cluster, BLOCK_COUNT), create_target(&directory, "balances.csv"));
+    for served_height in [None, Some(6), Some(BLOCK_COUNT)] {
+        let source = TestLog { served_height, ..log.clone() }.into_source(&cluster);
+        for (height, (_, accounts)) in (1..).zip(&log.states) {
+            export_balances(&source, &log.get_header(height), &target).unwrap();
+            let actual: Vec<_> =
+                read_rows(&target).iter().map(|row| format!("{} {} {}", row[0], row[2], row[4])).collect();
+            let expected: Vec<_> = accounts
+                .iter()
+                .map(|account| format!("{} {} {}", account.id, account.balance, account.is_frozen()))
+                .collect();
+            assert_eq!(actual, expected, "height {height} from {served_height:?}");
+        }
+    }
+}
+
+#[test]
+fn statement_agrees_with_the_ledger_and_the_exported_transfers() {
+    let (cluster, directory) = (create_cluster(), TempDir::new().unwrap());
+    let log = TestLog { served_height: Some(BLOCK_COUNT), ..TestLog::generate(&cluster, BLOCK_COUNT) };
+    let (source, start, end) = (log.clone().into_source(&cluster), log.get_header(4), log.get_header(20));
+    let [statement, transfers] =
+        ["statement.csv", "transfers.csv"].map(|name| create_target(&directory, name));
+    export_statement(&source, &start, &end, &statement).unwrap();
+    export_transfers(&source, &start, &end, &transfers).unwrap();
+    let (statement, mut transfers) = (read_rows(&statement), read_rows(&transfers));
+    assert_eq!(transfers.len() as u64, end.get_end_position() - start.get_end_position());
+    transfers.retain(|row| row[6] == "committed" && row[8] == "transfer");
+    assert_eq!(statement.len(), log.states[19].1.len());
+    for (slot, row) in statement.iter().enumerate() {
+        let get_balance =
+            |height: usize| log.states[height - 1].1.get(slot).map_or(0, |account| account.balance);
+        let sum_amounts = |column: usize| -> i128 {
+            let rows = transfers.iter().filter(|transfer| transfer[column] == row[0]);
+            rows.map(|transfer| transfer[5].parse::<i128>().unwrap()).sum()
+        };
+        let expected = [get_balance(4), sum_amounts(3), sum_amounts(4), get_balance(20)];
+        assert_eq!(row[2..], expected.map(|value| value.to_string()), "account {}", row[0]);
+    }
+}
+
+#[test]
+fn false_data_leaves_the_previous_file_in_place() {
+    let (cluster, directory) = (create_cluster(), TempDir::new().unwrap());
+    let mut log = TestLog { served_height: Some(BLOCK_COUNT), ..TestLog::generate(&cluster, BLOCK_COUNT) };
+    let (target, head) = (create_target(&directory, "output.csv"), log.get_header(BLOCK_COUNT));
+    fs::write(&target.path, "previous").unwrap();
+    log.states[BLOCK_COUNT as usize - 1].1[3].balance += 1;
+    log.blocks.swap(20, 21);
+    let source = log.into_source(&cluster);
+    assert!(export_balances(&source, &head, &target).unwrap_err().to_string().contains("state root"));
+    let error = export_transfers(&source, cluster.genesis.get_header(), &head, &target).unwrap_err();
+    assert!(error.to_string().contains("height 21"), "{error}");
+    assert_eq!(fs::read_to_string(&target.path).unwrap(), "previous");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+}
+
+#[test]
+fn cutoff_time_is_checked_against_the_next_header() {
+    let cluster = create_cluster();
+    let source = TestLog::generate(&cluster, 4).into_source(&cluster);
+    let resolve_time =
+        |offset_us| resolve_cutoff(&source, Some(Cutoff::TimeUs(GENESIS_TIMESTAMP_US + offset_us)));
+    assert_eq!(resolve_time(3 * BLOCK_INTERVAL_US - 1).unwrap().height, 2);
+    assert!(resolve_time(3 * BLOCK_INTERVAL_US).unwrap_err().to_string().contains("which is wrong"));
+    assert!(
+        resolve_time(4 * BLOCK_INTERVAL_US + 1).is_err(),
+        "a later block could still be within the cut-off"
+    );
+}

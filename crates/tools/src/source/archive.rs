@@ -1,0 +1,122 @@
+//! Reads an archive, a backup or a node's data directory.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use attestlog_storage::{LogReader, StorageError, open_archive};
+use attestlog_types::wire::BlockSelector;
+use attestlog_types::{FinalityProof, Genesis, Header};
+use rayon::prelude::*;
+
+use super::{EncodedBatch, LogAccess};
+use crate::chain::InvalidLog;
+
+/// A batch is cut into spans, each read by one thread. A span covers several compressed frames, so
+/// that few frames are decompressed twice. A batch takes about 100 MB once it is decoded.
+const SPANS_PER_BATCH: usize = 32;
+const SPAN_ENTRIES: u64 = 32_768;
+const MAX_SPAN_BLOCKS: u64 = 2048;
+
+pub struct ArchiveAccess {
+    reader: LogReader,
+}
+
+impl ArchiveAccess {
+    pub fn open(path: &Path, genesis: Arc<Genesis>) -> Result<Self> {
+        Ok(Self { reader: open_archive(path, genesis).map_err(convert_error)? })
+    }
+
+    pub fn get_final_height(&self) -> u64 {
+        self.reader.get_final_height()
+    }
+
+    /// Returns whether every block from height 1 on is held.
+    pub fn is_complete(&self) -> bool {
+        let block_count: u64 =
+            self.reader.get_ranges().iter().map(|range| range.last_height - range.first_height + 1).sum();
+        block_count == self.get_final_height()
+    }
+
+    fn plan_spans(&self, parent: &Header, last_height: u64) -> Vec<RangeInclusive<u64>> {
+        // A failed search gives a span of one block, so that reading it reports the first bad height.
+        let find_height = |span_count: usize| {
+            let position = parent.get_end_position().saturating_add(span_count as u64 * SPAN_ENTRIES);
+            self.reader.find_height_by_position(position).map_or(0, |height| height.unwrap_or(last_height))
+        };
+        let end_heights: Vec<u64> = (1..=SPANS_PER_BATCH).into_par_iter().map(find_height).collect();
+        let mut spans = Vec::new();
+        let mut first_height = parent.height + 1;
+        for end_height in end_heights {
+            if first_height <= last_height && (first_height <= end_height || spans.is_empty()) {
+                let end_height =
+                    end_height.clamp(first_height, last_height.min(first_height + MAX_SPAN_BLOCKS));
+                spans.push(first_height..=end_height);
+                first_height = end_height + 1;
+            }
+        }
+        spans
+    }
+
+    fn read_span(&self, heights: RangeInclusive<u64>) -> Result<EncodedBatch, StorageError> {
+        let mut batch = EncodedBatch::default();
+        for height in heights {
+            batch.blocks.push(self.reader.read_block_bytes(height)?);
+            batch.certificates.extend(self.reader.read_certificate(height)?);
+        }
+        Ok(batch)
+    }
+
+    fn find_height(&self, selector: BlockSelector) -> Result<u64> {
+        let final_height = self.get_final_height();
+        let height = match selector {
+            BlockSelector::Latest => Some(final_height),
+            BlockSelector::Height(height) => Some(height),
+            BlockSelector::Position(position) => self.reader.find_height_by_position(position)?,
+            BlockSelector::TimeUs(time_us) => {
+                let next_height = self.reader.find_height_by_time(time_us.saturating_add(1))?;
+                next_height.map(|height| height.saturating_sub(1))
+            }
+        };
+        let height = height.with_context(|| format!("the log ends at height {final_height}"))?;
+        ensure!(height <= final_height, "height {height} is above the final height, {final_height}");
+        Ok(height)
+    }
+}
+
+impl LogAccess for ArchiveAccess {
+    fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
+        self.reader.read_finality_proof(self.find_height(selector)?).map_err(convert_error)
+    }
+
+    fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
+        let spans = self.plan_spans(parent, last_height);
+        let mut batch = EncodedBatch::default();
+        for span in spans.into_par_iter().map(|heights| self.read_span(heights)).collect::<Vec<_>>() {
+            let span = span.map_err(convert_error)?;
+            batch.blocks.extend(span.blocks);
+            batch.certificates.extend(span.certificates);
+        }
+        Ok(batch)
+    }
+
+    fn verify_checksums(&self) -> Result<()> {
+        self.reader.verify_checksums().map_err(convert_error)
+    }
+}
+
+fn convert_error(error: StorageError) -> anyhow::Error {
+    match error {
+        StorageError::NotHeld { height } => {
+            InvalidLog::new(height, "the block is missing: it was removed, pruned or not backfilled yet")
+                .into()
+        }
+        StorageError::Damaged { height, last_height, path, reason } => {
+            let extent =
+                if height == last_height { String::new() } else { format!(", up to height {last_height}") };
+            InvalidLog::new(height, format!("{} is damaged{extent}: {reason}", path.display())).into()
+        }
+        other => other.into(),
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads a running cluster through the client, which fails over between nodes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
+use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
+use attestlog_types::{FinalityProof, Header};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::runtime::Runtime;
+
+use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
+use crate::connection::create_runtime;
+
+pub struct ClusterAccess {
+    reader: Reader,
+    runtime: Runtime,
+}
+
+impl ClusterAccess {
+    pub fn new(reader: Reader) -> Result<Self> {
+        Ok(Self { reader, runtime: create_runtime()? })
+    }
+
+    /// Returns whether any node answers reads. Fails if none does and one refused the connection.
+    pub fn has_ready_node(&self) -> Result<bool> {
+        let nodes = self.reader.get_genesis().get_nodes();
+        let mut statuses: FuturesUnordered<_> = nodes.map(|node| self.reader.read_status(node)).collect();
+        self.runtime.block_on(async {
+            let mut result = Ok(false);
+            while let Some(status) = statuses.next().await {
+                match status {
+                    Ok(status) if status.ready => return Ok(true),
+                    Err(error @ ReadError::Node { error: NodeError::ConnectionRejected(_), .. }) => {
+                        result = Err(error.into());
+                    }
+                    _ => {}
+                }
+            }
+            result
+        })
+    }
+
+    /// Prefers observers, because serving a state costs its node memory and CPU, and they do not vote.
+    async fn read_manifest(&self) -> Result<VerifiedManifest, ReadError> {
+        for observer in self.reader.get_genesis().get_observers() {
+            let reader = self.reader.with_pinned_node(observer).with_timeout(Duration::from_secs(1));
+            if let Ok(manifest) = reader.read_manifest(None).await {
+                return Ok(manifest);
+            }
+        }
+        self.reader.read_manifest(None).await
+    }
+}
+
+impl LogAccess for ClusterAccess {
+    fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
+        Ok(match selector {
+            BlockSelector::Latest => self.runtime.block_on(self.reader.read_latest_finality()),
+            _ => self.runtime.block_on(self.reader.read_finality(selector)),
+        }?)
+    }
+
+    fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
+        let height = parent.height + 1;
+        let describe_error = || format!("no node served a valid block at height {height}");
+        let read = self.reader.read_blocks(height, REQUEST_BYTES, Duration::from_millis(MAX_WAIT_MS.into()));
+        let batch = self.runtime.block_on(read).with_context(describe_error)?.with_context(describe_error)?;
+        let blocks = batch.blocks.iter().map(|block| block.as_bytes().clone()).collect();
+        Ok(EncodedBatch::from_reply(blocks, batch.finality, parent, last_height))
+    }
+
+    fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
+        let state = self.runtime.block_on(self.read_manifest())?;
+        Ok(Some(OfferedState {
+            finality: state.finality.clone(),
+            manifest: state.manifest.clone(),
+            read_chunk: Box::new(move |index| {
+                Ok(self.runtime.block_on(self.reader.read_chunk(&state, index))?)
+            }),
+        }))
+    }
+}

@@ -1,0 +1,96 @@
+//! Reads one node, or the gateway, through `POST /v1/query`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use attestlog_types::state::StateChunk;
+use attestlog_types::wire::{
+    Answer, BlockSelector, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
+};
+use attestlog_types::{FinalityProof, Header};
+use ureq::Agent;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct HttpAccess {
+    agent: Agent,
+    query_url: String,
+    authorization: String,
+}
+
+impl HttpAccess {
+    /// `ca_path` names a PEM certificate to trust instead of the public authorities.
+    pub fn new(url: &str, token: &str, ca_path: Option<&Path>) -> Result<Self> {
+        let mut tls_config = TlsConfig::builder();
+        if let Some(path) = ca_path {
+            let certificate = Certificate::from_pem(attestlog_config::files::read_text(path)?.as_bytes())
+                .with_context(|| format!("{} holds no PEM certificate", path.display()))?;
+            tls_config = tls_config.root_certs(RootCerts::new_with_certs(&[certificate]));
+        }
+        let config = Agent::config_builder()
+            .timeout_global(Some(REQUEST_TIMEOUT))
+            .http_status_as_error(false)
+            .tls_config(tls_config.build());
+        Ok(Self {
+            agent: config.build().into(),
+            query_url: format!("{}/v1/query", url.trim_end_matches('/')),
+            authorization: format!("Bearer {token}"),
+        })
+    }
+
+    fn send_query(&self, query: Query) -> Result<Answer> {
+        let send_request = || {
+            let request = self.agent.post(&self.query_url).header("Authorization", &self.authorization);
+            let mut response =
+                request.content_type("application/octet-stream").send(&encode_frame(&(0u64, query))[..])?;
+            let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES as u64).read_to_vec()?;
+            let excerpt = || String::from_utf8_lossy(&body[..body.len().min(300)]).escape_debug().to_string();
+            ensure!(response.status().is_success(), "{}: {}", response.status(), excerpt());
+            Ok(borsh::from_slice::<Result<QueryReply, QueryError>>(&body)??.answer)
+        };
+        send_request().with_context(|| format!("POST {}", self.query_url))
+    }
+
+    fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
+        match self.send_query(Query::StateChunk { height, index })? {
+            Answer::StateChunk(bytes) => Ok(StateChunk::decode(&bytes)?),
+            _ => bail!("{} did not answer with state chunk {index}", self.query_url),
+        }
+    }
+}
+
+impl LogAccess for HttpAccess {
+    fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
+        match self.send_query(Query::Finality(selector))? {
+            Answer::Finality(proof) => Ok(*proof),
+            _ => bail!("{} did not answer with a proof of finality", self.query_url),
+        }
+    }
+
+    fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
+        let from_height = parent.height + 1;
+        let describe_error = || format!("cannot read the block at height {from_height}");
+        let query = Query::Blocks { from_height, max_bytes: REQUEST_BYTES, wait_ms: MAX_WAIT_MS };
+        match self.send_query(query).with_context(describe_error)? {
+            Answer::Blocks { blocks, finality: Some(finality) } => {
+                Ok(EncodedBatch::from_reply(blocks, *finality, parent, last_height))
+            }
+            _ => bail!(describe_error()),
+        }
+    }
+
+    fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
+        let Answer::StateManifest { manifest, finality } =
+            self.send_query(Query::StateManifest { height: None })?
+        else {
+            bail!("{} did not answer with a state manifest", self.query_url);
+        };
+        let height = finality.header.height;
+        let read_chunk = Box::new(move |index| self.read_chunk(height, index));
+        Ok(Some(OfferedState { finality: *finality, manifest, read_chunk }))
+    }
+}

@@ -1,0 +1,123 @@
+//! Where the tools read the log from. Nothing that a source returns is trusted until it is verified.
+
+mod archive;
+mod arguments;
+mod cluster;
+mod http;
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use attestlog_config::{GenesisAccounts, read_genesis_accounts};
+use attestlog_types::state::{StateChunk, StateManifest};
+use attestlog_types::wire::BlockSelector;
+use attestlog_types::{Certificate, FinalityProof, Genesis, Header};
+use bytes::Bytes;
+
+pub use arguments::SourceArgs;
+
+use crate::chain::InvalidLog;
+
+/// How many bytes of blocks one request over the network asks for.
+const REQUEST_BYTES: u32 = 4 << 20;
+
+/// Consecutive encoded blocks, and the certificates that the source holds for them.
+#[derive(Default)]
+pub struct EncodedBatch {
+    pub blocks: Vec<Bytes>,
+    pub certificates: Vec<Certificate>,
+}
+
+impl EncodedBatch {
+    /// Builds a batch from a node's reply, which may go past `last_height`. `finality` proves the last block.
+    fn from_reply(
+        mut blocks: Vec<Bytes>,
+        finality: FinalityProof,
+        parent: &Header,
+        last_height: u64,
+    ) -> Self {
+        blocks.truncate(usize::try_from(last_height - parent.height).unwrap_or(usize::MAX));
+        let end_height = parent.height + blocks.len() as u64;
+        let certificate = finality.certificate.filter(|certificate| certificate.vote.height <= end_height);
+        Self { blocks, certificates: certificate.into_iter().collect() }
+    }
+}
+
+/// A state whose chunks a source can serve.
+pub struct OfferedState<'a> {
+    pub finality: FinalityProof,
+    pub manifest: StateManifest,
+    pub read_chunk: Box<dyn Fn(u32) -> Result<StateChunk> + 'a>,
+}
+
+/// Unverified access to a log.
+pub trait LogAccess: Send + Sync {
+    fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
+
+    /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
+    fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
+
+    /// Returns a recent state, or `None` if the source serves no state.
+    fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
+        Ok(None)
+    }
+
+    /// Checks the stored bytes that no hash or signature covers, such as indexes.
+    fn verify_checksums(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// A log together with the genesis that it must descend from.
+pub struct Source {
+    /// A node name, a URL or a path.
+    pub name: String,
+    pub genesis: Arc<Genesis>,
+    pub genesis_path: PathBuf,
+    pub access: Box<dyn LogAccess>,
+}
+
+impl Deref for Source {
+    type Target = dyn LogAccess;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.access
+    }
+}
+
+impl Source {
+    /// Returns the accounts at height 0, which are checked against the genesis state root.
+    pub fn read_genesis_accounts(&self) -> Result<GenesisAccounts> {
+        read_genesis_accounts(&self.genesis_path, &self.genesis)
+    }
+
+    /// Returns the source's latest header, which is proven final.
+    pub fn read_head(&self) -> Result<Header> {
+        self.verify_finality(&self.read_finality(BlockSelector::Latest)?)
+    }
+
+    /// Returns the header at `height`, which is proven final.
+    pub fn read_header(&self, height: u64) -> Result<Header> {
+        if height == 0 {
+            return Ok(*self.genesis.get_header());
+        }
+        let header = self.verify_finality(&self.read_finality(BlockSelector::Height(height))?)?;
+        if header.height != height {
+            let problem = format!("{} returned the header of height {}", self.name, header.height);
+            return Err(InvalidLog::new(height, problem).into());
+        }
+        Ok(header)
+    }
+
+    pub fn verify_finality(&self, proof: &FinalityProof) -> Result<Header> {
+        // The certificate's height is the better guess when a header is the damaged part.
+        let height = proof.certificate.as_ref().map_or(0, |certificate| certificate.vote.height);
+        proof
+            .verify(&self.genesis)
+            .map_err(|error| InvalidLog::new(height, error))
+            .with_context(|| format!("{} has no valid proof of finality", self.name))?;
+        Ok(proof.header)
+    }
+}
