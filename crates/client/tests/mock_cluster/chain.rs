@@ -1,0 +1,185 @@
+//! The one log behind all mock nodes, and the answers of an honest node.
+
+use std::sync::Arc;
+
+use attestlog_client::get_unix_time_us;
+use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_types::state::{BalanceProof, generate_accounts};
+use attestlog_types::testing::TestCluster;
+use attestlog_types::wire::{
+    Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
+};
+use attestlog_types::{
+    AbsenceStatement, Block, Entry, Envelope, FinalityProof, NodeIndex, RangeReceipt, TransferId,
+};
+
+const BLOCKS_PER_REPLY: usize = 2;
+/// Old enough to look stale, and to leave room for backdated blocks.
+const FIRST_BLOCK_AGE_US: u64 = 600_000_000;
+
+pub struct Chain {
+    pub keys: Arc<TestCluster>,
+    ledger: Ledger,
+    /// `blocks[i]` has height `i + 1`.
+    pub blocks: Vec<Block>,
+}
+
+impl Chain {
+    pub fn new(keys: Arc<TestCluster>) -> Self {
+        let accounts = generate_accounts(keys.genesis.account_count);
+        let ledger = Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), accounts).unwrap();
+        let mut chain = Self { keys, ledger, blocks: Vec::new() };
+        chain.append_block_at(get_unix_time_us() - FIRST_BLOCK_AGE_US, &[]);
+        chain
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    pub fn append_block(&mut self, envelopes: &[Envelope]) {
+        self.append_block_at(get_unix_time_us(), envelopes);
+    }
+
+    pub fn append_block_at(&mut self, time_us: u64, envelopes: &[Envelope]) {
+        let timestamp_us = time_us.max(self.ledger.get_tip().timestamp_us + 1);
+        let block = self.ledger.build_block(
+            self.ledger.get_tip_hash(),
+            timestamp_us,
+            envelopes,
+            ExecutionPath::Plain,
+        );
+        self.blocks.push(block.unwrap());
+        self.ledger.finalize(self.get_height());
+    }
+
+    /// Finalizes `envelope` in a block of its own and returns its `Finality` and `Receipt` messages.
+    pub fn include_envelope(&mut self, request_id: u64, envelope: Envelope) -> Vec<ServerMessage> {
+        self.append_block(&[envelope]);
+        self.create_receipt_messages(request_id)
+    }
+
+    /// Returns the messages for the only envelope of the last block.
+    pub fn create_receipt_messages(&self, request_id: u64) -> Vec<ServerMessage> {
+        let block = self.blocks.last().unwrap();
+        let results = block.get_results().to_vec();
+        let proof = block.get_entry_tree().prove_range(0..results.len());
+        let finality = ServerMessage::Finality(self.prove_finality(self.get_height()));
+        vec![finality, ServerMessage::Receipt { request_id, first_index: 0, results, proof }]
+    }
+
+    pub fn prove_finality(&self, height: u64) -> Box<FinalityProof> {
+        let header = *self.blocks[height as usize - 1].get_header();
+        let certificate = Some(self.keys.certify_header(&header));
+        Box::new(FinalityProof { header, descendants: Vec::new(), certificate })
+    }
+
+    pub fn list_entries(&self) -> Vec<LoggedEntry> {
+        let entries = self
+            .blocks
+            .iter()
+            .flat_map(|block| block.iter_entries().map(|entry| (block.get_header(), entry)));
+        let to_logged = |(position, (header, entry)): (u64, (&attestlog_types::Header, Entry))| LoggedEntry {
+            position,
+            height: header.height,
+            timestamp_us: header.timestamp_us,
+            entry,
+        };
+        (0..).zip(entries).map(to_logged).collect()
+    }
+
+    pub fn prove_entry(&self, position: u64) -> RangeReceipt {
+        let block =
+            self.blocks.iter().find(|block| position < block.get_header().get_end_position()).unwrap();
+        let index = (position - block.get_header().first_position) as usize;
+        RangeReceipt::new(block, index..index + 1, *self.prove_finality(block.get_height()))
+    }
+
+    pub fn sign_absence(&self, node: NodeIndex, ids: Vec<TransferId>) -> AbsenceStatement {
+        AbsenceStatement::sign(&self.keys.genesis, node, &self.keys.node_keys[usize::from(node)], ids)
+    }
+
+    pub fn answer_query(&self, node: NodeIndex, query: &Query) -> Result<QueryReply, QueryError> {
+        self.answer_query_at(node, self.get_height(), query)
+    }
+
+    /// State reads and the latest header are answered at `height`.
+    pub fn answer_query_at(
+        &self,
+        node: NodeIndex,
+        height: u64,
+        query: &Query,
+    ) -> Result<QueryReply, QueryError> {
+        let answer = match *query {
+            Query::Account { id, .. } => {
+                let proof = self.ledger.prove_account(id, height).unwrap();
+                let proof =
+                    proof.map(|account| BalanceProof { finality: *self.prove_finality(height), account });
+                Answer::Account {
+                    account: self.ledger.read_account(id, height).unwrap(),
+                    proof: proof.map(Box::new),
+                }
+            }
+            Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
+            Query::Finality(selector) => {
+                Answer::Finality(self.prove_finality(self.select_height(height, selector)?))
+            }
+            Query::Blocks { from_height, .. } => {
+                let blocks = self.blocks.iter().skip(from_height as usize - 1).take(BLOCKS_PER_REPLY);
+                let finality =
+                    blocks.clone().next_back().map(|block| self.prove_finality(block.get_height()));
+                Answer::Blocks { blocks: blocks.map(|block| block.as_bytes().clone()).collect(), finality }
+            }
+            Query::Signer { public_key } => {
+                let mut signers = (0..).zip(self.ledger.read_manifest(height).unwrap().signers);
+                Answer::Signer(signers.find(|(_, signer)| signer.public_key == public_key))
+            }
+            Query::StateManifest { height: requested } => {
+                let height = requested.unwrap_or(height);
+                let manifest = self.ledger.read_manifest(height).unwrap();
+                Answer::StateManifest { manifest, finality: self.prove_finality(height) }
+            }
+            Query::StateChunk { height, index } => {
+                Answer::StateChunk(self.ledger.read_chunk(height, index).unwrap().encode())
+            }
+            Query::AccountHistory { account, .. } => {
+                let mut entries = self.list_entries();
+                entries.retain(|logged| {
+                    [logged.entry.operation.debit, logged.entry.operation.credit].contains(&account)
+                });
+                Answer::AccountHistory { entries, next_position: None }
+            }
+            Query::Status | Query::Reports => return Err(QueryError::Unavailable("not mocked".into())),
+        };
+        Ok(QueryReply { height, answer })
+    }
+
+    fn select_height(&self, latest_height: u64, selector: BlockSelector) -> Result<u64, QueryError> {
+        let mut headers = self.blocks.iter().map(Block::get_header);
+        let height = match selector {
+            BlockSelector::Latest => Some(latest_height),
+            BlockSelector::Height(height) => Some(height).filter(|height| *height <= latest_height),
+            BlockSelector::Position(position) => {
+                headers.find(|header| position < header.get_end_position()).map(|header| header.height)
+            }
+            BlockSelector::TimeUs(time_us) => {
+                headers.find(|header| header.timestamp_us > time_us).map(|header| header.height - 1)
+            }
+        };
+        height.ok_or_else(|| QueryError::NotFound("no such block".into()))
+    }
+
+    fn lookup_ids(&self, node: NodeIndex, ids: &[TransferId]) -> LookupAnswer {
+        let genesis = &self.keys.genesis;
+        let receipts =
+            ids.iter().filter_map(|id| Some(self.prove_entry(self.ledger.find_id(*id)?))).collect();
+        let is_expired = |id: &TransferId| {
+            self.ledger.find_id(*id).is_none()
+                && self.ledger.get_tip().timestamp_us > *genesis.get_id_window_us(id).end()
+        };
+        let expired_ids: Vec<_> = ids.iter().copied().filter(is_expired).collect();
+        let absence = (genesis.is_verifier(node) && !expired_ids.is_empty())
+            .then(|| self.sign_absence(node, expired_ids));
+        LookupAnswer { receipts, absence, unavailable: Vec::new() }
+    }
+}

@@ -1,0 +1,240 @@
+//! Mock nodes on loopback ports, whose behavior a test can replace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig, generate_id, get_unix_time_us};
+use attestlog_config::{Addresses, NodeAddresses};
+use attestlog_network::{ClientConnection, ClientLimits, ClientListener, FrameSender};
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::wire::{
+    ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage, encode_frame,
+};
+use attestlog_types::{Envelope, GenesisNode, NodeIndex, Operation, Role, TransferId};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::chain::Chain;
+
+pub const TOKEN: &str = "test-token";
+/// Verifiers 0, 1 and 2 are a majority by count, but hold just under a third of the stake.
+const STAKES: [u64; 5] = [1, 1, 1, 3, 4];
+pub const MINORITY: [NodeIndex; 3] = [0, 1, 2];
+pub const MAJORITY: [NodeIndex; 2] = [3, 4];
+pub const FIRST_SEQUENCER: NodeIndex = 5;
+pub const SECOND_SEQUENCER: NodeIndex = 6;
+pub const OBSERVER: NodeIndex = 7;
+/// Enough reads for each node to be the first choice.
+pub const ROTATION_LENGTH: usize = 8;
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+type SubmitHandler = Box<dyn FnMut(&mut Chain, u64, Envelope) -> Vec<ServerMessage> + Send>;
+/// `None` means no reply.
+pub type MockReply = Option<Result<QueryReply, QueryError>>;
+type QueryHandler = Box<dyn FnMut(&Chain, NodeIndex, &Query) -> MockReply + Send>;
+
+struct Node {
+    is_accepting: bool,
+    senders: Vec<FrameSender>,
+    submit_count: usize,
+    handle_submit: SubmitHandler,
+    handle_query: QueryHandler,
+}
+
+struct State {
+    chain: Chain,
+    nodes: Vec<Node>,
+}
+
+pub struct MockCluster {
+    pub keys: Arc<TestCluster>,
+    pub addresses: Addresses,
+    state: Arc<Mutex<State>>,
+}
+
+impl MockCluster {
+    /// All nodes are honest, and the first sequencer accepts.
+    pub fn start() -> Self {
+        let keys = Arc::new(TestCluster::with_changes(&STAKES, 2, 10, |document| {
+            document.timestamp_us = get_unix_time_us() - 3_600_000_000;
+            let public_key = derive_test_key("observer-0").get_public_key();
+            document.nodes.push(GenesisNode {
+                name: "observer-0".into(),
+                role: Role::Observer,
+                stake: 0,
+                public_key,
+            });
+        }));
+        let nodes = keys.genesis.get_nodes().map(|node| Node {
+            is_accepting: node == FIRST_SEQUENCER,
+            senders: Vec::new(),
+            submit_count: 0,
+            handle_submit: Box::new(Chain::include_envelope),
+            handle_query: Box::new(|chain, node, query| Some(chain.answer_query(node, query))),
+        });
+        let state = Arc::new(Mutex::new(State { chain: Chain::new(keys.clone()), nodes: nodes.collect() }));
+        let mut addresses = Addresses::default();
+        for node in keys.genesis.get_nodes() {
+            let client = start_listener(&keys, node, state.clone());
+            let node_addresses = NodeAddresses { client, peer: String::new(), http: String::new() };
+            addresses.nodes.insert(keys.genesis.get_node(node).name.clone(), node_addresses);
+        }
+        Self { keys, addresses, state }
+    }
+
+    pub fn create_reader(&self) -> Reader {
+        Reader::new(self.keys.genesis.clone(), &self.addresses, TOKEN).unwrap().with_timeout(LONG_TIMEOUT)
+    }
+
+    pub async fn start_submitter(&self) -> Submitter {
+        self.start_submitter_with(SubmitterConfig { timeout: LONG_TIMEOUT, ..SubmitterConfig::default() })
+            .await
+    }
+
+    pub async fn start_submitter_with(&self, config: SubmitterConfig) -> Submitter {
+        let submitter =
+            Submitter::start(&self.create_reader(), self.keys.signer_key.clone(), config).await.unwrap();
+        submitter.wait_until_accepting().await;
+        submitter
+    }
+
+    pub fn lock_chain(&self) -> impl std::ops::DerefMut<Target = Chain> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.chain)
+    }
+
+    pub fn commit_operations(&self, operations: Vec<Operation>) {
+        self.lock_chain().append_block(&[self.keys.sign_envelope(operations)]);
+    }
+
+    fn lock_node(&self, node: NodeIndex) -> impl std::ops::DerefMut<Target = Node> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.nodes[usize::from(node)])
+    }
+
+    pub fn set_submit_handler(
+        &self,
+        node: NodeIndex,
+        handler: impl FnMut(&mut Chain, u64, Envelope) -> Vec<ServerMessage> + Send + 'static,
+    ) {
+        self.lock_node(node).handle_submit = Box::new(handler);
+    }
+
+    pub fn set_query_handler(
+        &self,
+        nodes: impl IntoIterator<Item = NodeIndex>,
+        handler: impl FnMut(&Chain, NodeIndex, &Query) -> MockReply + Clone + Send + 'static,
+    ) {
+        nodes.into_iter().for_each(|node| self.lock_node(node).handle_query = Box::new(handler.clone()));
+    }
+
+    /// Makes every node that may be faulty, all but `MAJORITY`, change its honest reply with `tamper`.
+    pub fn tamper_with_replies(
+        &self,
+        tamper: impl Fn(&Chain, NodeIndex, &mut QueryReply) + Clone + Send + 'static,
+    ) {
+        self.set_query_handler(self.iter_untrusted_nodes(), move |chain, node, query| {
+            let mut reply = chain.answer_query(node, query);
+            reply.iter_mut().for_each(|reply| tamper(chain, node, reply));
+            Some(reply)
+        });
+    }
+
+    pub fn iter_untrusted_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
+        self.keys.genesis.get_nodes().filter(|node| !MAJORITY.contains(node))
+    }
+
+    pub fn set_accepting(&self, node: NodeIndex, is_accepting: bool) {
+        let mut node = self.lock_node(node);
+        node.is_accepting = is_accepting;
+        node.senders.iter().for_each(|sender| send_message(sender, &ServerMessage::Accepting(is_accepting)));
+    }
+
+    /// Closes the node's connections. It accepts no envelopes on new ones.
+    pub fn restart_node(&self, node: NodeIndex) {
+        let mut node = self.lock_node(node);
+        node.is_accepting = false;
+        node.senders.drain(..).for_each(|sender| sender.close());
+    }
+
+    pub fn get_submit_count(&self, node: NodeIndex) -> usize {
+        self.lock_node(node).submit_count
+    }
+
+    /// Returns how many entries with `id` moved money.
+    pub fn count_commits(&self, id: TransferId) -> usize {
+        let entries = self.lock_chain().list_entries().into_iter().map(|logged| logged.entry);
+        entries.filter(|entry| entry.operation.id == id && entry.result.get_status() == "committed").count()
+    }
+}
+
+fn start_listener(keys: &TestCluster, node: NodeIndex, state: Arc<Mutex<State>>) -> String {
+    let authorize = Arc::new(|token: &str| (token == TOKEN).then_some(Scopes::ALL));
+    let (key, cluster_id) = (&keys.node_keys[usize::from(node)], keys.genesis.get_cluster_id());
+    let mut listener =
+        ClientListener::bind("127.0.0.1:0", key, cluster_id, authorize, ClientLimits::default()).unwrap();
+    let address = listener.get_local_address().to_string();
+    tokio::spawn(async move {
+        while let Some(connection) = listener.accept().await {
+            tokio::spawn(serve_connection(node, connection, state.clone()));
+        }
+    });
+    address
+}
+
+async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, state: Arc<Mutex<State>>) {
+    {
+        let node = &mut state.lock().nodes[usize::from(index)];
+        node.senders.push(connection.sender.clone());
+        send_message(&connection.sender, &ServerMessage::Accepting(node.is_accepting));
+    }
+    while let Ok(frame) = connection.reader.read_frame().await {
+        let State { chain, nodes } = &mut *state.lock();
+        let node = &mut nodes[usize::from(index)];
+        let messages = match borsh::from_slice(&frame).unwrap() {
+            ClientRequest::Submit { request_id, envelope } => {
+                node.submit_count += 1;
+                (node.handle_submit)(chain, request_id, envelope)
+            }
+            ClientRequest::Query { request_id, query, .. } => (node.handle_query)(chain, index, &query)
+                .map(|reply| ServerMessage::Reply { request_id, reply: reply.map(Box::new) })
+                .into_iter()
+                .collect(),
+        };
+        messages.iter().for_each(|message| send_message(&connection.sender, message));
+    }
+}
+
+fn send_message(sender: &FrameSender, message: &ServerMessage) {
+    // The client may have closed the connection.
+    let _ = sender.send(encode_frame(message));
+}
+
+pub fn create_transfer(amount: u64) -> Operation {
+    Operation::new_transfer(generate_id(), 1, 2, amount)
+}
+
+/// Returns a transfer whose id has the current time plus `offset_ms`.
+pub fn create_dated_transfer(offset_ms: i64) -> Operation {
+    let time_ms = (get_unix_time_us() / 1000).saturating_add_signed(offset_ms);
+    Operation { id: TransferId::new(time_ms, rand::random()), ..create_transfer(5) }
+}
+
+pub fn link(operation: Operation) -> Operation {
+    Operation { linked: true, ..operation }
+}
+
+/// Returns each status, or for a rejection its reason.
+pub fn describe_outcomes(outcomes: &[Outcome]) -> Vec<&'static str> {
+    let describe_outcome = |outcome: &Outcome| match outcome {
+        Outcome::Rejected { reason, .. } => reason.get_name(),
+        other => other.get_status(),
+    };
+    outcomes.iter().map(describe_outcome).collect()
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, poll).await.expect("the condition never held");
+}

@@ -1,0 +1,7 @@
+//! The client against scripted nodes, honest and lying, on real TLS connections and a real ledger.
+
+mod chain;
+mod cluster;
+mod exactly_once;
+mod failover;
+mod reads;
