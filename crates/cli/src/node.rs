@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use attestlog_config::ClusterDirectory;
 use clap::Args;
 
@@ -22,5 +22,5 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
     let genesis = directory.load_genesis()?;
     check_node_is_initialized(&directory, find_node(&genesis, &arguments.name)?)?;
-    bail!("this build has no node runtime")
+    attestlog_node::run_node(&directory, &arguments.name)
 }

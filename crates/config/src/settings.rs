@@ -1,11 +1,12 @@
 //! The settings of one process: `node.toml` and `gateway.toml`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use attestlog_network::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
 /// `node.toml`. Loading resolves relative paths against the cluster directory.
@@ -51,7 +52,23 @@ pub struct HttpConfig {
 /// Performance parameters of a node. They never affect results.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct TuningConfig {}
+pub struct TuningConfig {
+    /// The shortest time between two blocks of a sequencer.
+    #[serde(with = "humantime_serde")]
+    pub min_block_spacing: Option<Duration>,
+    /// How many blocks a sequencer keeps in the first voting round at once.
+    pub max_unlocked_blocks: Option<NonZeroU64>,
+    pub max_block_operations: Option<NonZeroUsize>,
+    /// How long each sequencer leads. Set the same value on every node.
+    #[serde(with = "humantime_serde")]
+    pub term: Option<Duration>,
+    /// How long a verifier waits for finality before it asks for the next sequencer.
+    #[serde(with = "humantime_serde")]
+    pub progress_timeout: Option<Duration>,
+    /// How many entries a restart may have to replay.
+    pub snapshot_interval_entries: Option<u64>,
+    pub dissemination: DisseminationConfig,
+}
 
 /// `gateway.toml`. Loading resolves relative paths against the cluster directory.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

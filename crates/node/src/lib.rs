@@ -1,1 +1,26 @@
+//! Drives the consensus core and the replica with real sockets, disks, clocks and threads.
+//!
+//! | Thread | Work |
+//! | --- | --- |
+//! | main | the consensus core, the control connections and receipts |
+//! | `executor` | execution and block building, helped by the `compute` pool |
+//! | `journal` | appends and syncs |
+//! | `bulk` | large blocks and catch-up traffic |
+//! | `clients` | the client port and HTTP |
+//! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 
+mod background;
+mod clients;
+mod driver;
+mod execution;
+mod journal;
+mod metrics;
+mod peers;
+mod reports;
+mod service;
+mod shared;
+mod startup;
+mod status;
+mod work_queue;
+
+pub use startup::run_node;

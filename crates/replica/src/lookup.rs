@@ -26,7 +26,7 @@ impl Replica {
                 .map_or_else(|| self.chain.get_reader().find_id(id), |position| Ok(Some(position)))
             {
                 Ok(Some(position)) if position < head.get_end_position() => {
-                    drop(found.insert((position, *id)))
+                    found.insert((position, *id));
                 }
                 Ok(None) if head.timestamp_us > *self.genesis.get_id_window_us(id).end() => {
                     absent_ids.push(*id)

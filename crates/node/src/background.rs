@@ -1,0 +1,65 @@
+//! Threads for work that no vote waits for.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use attestlog_replica::{SnapshotStep, Snapshotter};
+use attestlog_storage::{Maintenance, SnapshotStore};
+
+use crate::shared::Shared;
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Scrubs 40 million accounts in about ten minutes.
+const IDLE_DELAY: Duration = Duration::from_millis(500);
+/// Limits a snapshot to about 30 MB/s.
+const CHUNK_DELAY: Duration = Duration::from_millis(10);
+const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
+
+pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
+    shared.spawn_thread("maintenance", move |_| {
+        loop {
+            sleep(maintenance.run_step().unwrap_or_else(|error| {
+                tracing::error!(%error, "storage maintenance failed");
+                RETRY_DELAY
+            }));
+        }
+    })
+}
+
+pub fn start_snapshots(
+    shared: &Arc<Shared>,
+    store: SnapshotStore,
+    interval_entries: Option<u64>,
+) -> std::io::Result<()> {
+    // Replaying a quarter of the account count takes about as long as loading the snapshot. The random
+    // share keeps the nodes from all writing at once.
+    let base_interval = (shared.replica.genesis.account_count / 4).max(MIN_SNAPSHOT_INTERVAL_ENTRIES);
+    let interval_entries =
+        interval_entries.unwrap_or_else(|| rand::random_range(base_interval..base_interval * 3 / 2));
+    let mut snapshotter = Snapshotter::new(shared.replica.clone(), store, interval_entries);
+    shared.spawn_thread("snapshots", move |shared| {
+        let mut start = Instant::now();
+        loop {
+            shared.replica.release_served_states(shared.get_monotonic_us());
+            let delay = match snapshotter.run_step() {
+                Ok(SnapshotStep::InProgress) => {
+                    sleep(CHUNK_DELAY);
+                    continue;
+                }
+                Ok(SnapshotStep::Idle) => IDLE_DELAY,
+                Ok(SnapshotStep::Committed { height }) => {
+                    tracing::info!(height, duration = ?start.elapsed(), "wrote a snapshot");
+                    shared.metrics.snapshots.inc();
+                    IDLE_DELAY
+                }
+                Err(error) => {
+                    tracing::error!(%error, "cannot write a snapshot");
+                    RETRY_DELAY
+                }
+            };
+            sleep(delay);
+            start = Instant::now();
+        }
+    })
+}

@@ -1,0 +1,54 @@
+//! The thread that owns all writes to the ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_consensus::{ExecutionRequest, Input};
+use attestlog_replica::Executor;
+
+use crate::journal::Journal;
+use crate::metrics::Stage;
+use crate::shared::{Event, Shared};
+use crate::work_queue::WorkQueue;
+
+/// How long the ledger's final height may trail the published one when no block follows.
+const MAX_FINALIZE_DELAY: Duration = Duration::from_millis(200);
+
+pub enum ExecutionJob {
+    Request(ExecutionRequest),
+    /// Not urgent: it only frees memory.
+    Finalize {
+        height: u64,
+    },
+}
+
+pub fn start_executor(
+    shared: &Arc<Shared>,
+    mut executor: Executor,
+    journal: Arc<Journal>,
+) -> std::io::Result<Arc<WorkQueue<ExecutionJob>>> {
+    let queue = Arc::new(WorkQueue::new());
+    let jobs = queue.clone();
+    shared.spawn_thread("executor", move |shared| {
+        loop {
+            let mut final_height = None;
+            for job in jobs.take_items(MAX_FINALIZE_DELAY) {
+                match job {
+                    ExecutionJob::Finalize { height } => final_height = Some(height),
+                    ExecutionJob::Request(request) => {
+                        journal.wait_for_room();
+                        let is_build = matches!(request, ExecutionRequest::Build { .. });
+                        let stage = if is_build { Stage::Build } else { Stage::Execute };
+                        let result = shared.metrics.time_stage(stage, || executor.handle_request(request));
+                        shared.send_event(Event::Input(Input::Executed(result)));
+                    }
+                }
+            }
+            // After the requests, because a vote waits for those.
+            if let Some(height) = final_height {
+                executor.finalize_height(height);
+            }
+        }
+    })?;
+    Ok(queue)
+}

@@ -1,0 +1,125 @@
+//! Prometheus metrics. `docs/operations.md` lists them.
+
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+type Labels = [(&'static str, &'static str); 1];
+type FloatGauge = Gauge<f64, AtomicU64>;
+
+/// A step in the life of a block on one node.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// Decoding a received block and checking its hashes.
+    Decode,
+    /// A sequencer's signature verification and execution.
+    Build,
+    /// Signature verification and execution of a received block.
+    Execute,
+    /// One journal write and its sync.
+    Sync,
+    /// One input of the consensus core, with its actions.
+    Consensus,
+    /// From building or receiving a block to its finality.
+    Finality,
+}
+
+const STAGE_NAMES: [&str; 6] = ["decode", "build", "execute", "sync", "consensus", "finality"];
+
+pub struct Metrics {
+    registry: Registry,
+    stage_seconds: [Histogram; STAGE_NAMES.len()],
+    pub final_height: Gauge,
+    pub certified_height: Gauge,
+    pub final_timestamp_seconds: FloatGauge,
+    pub clock_seconds: FloatGauge,
+    pub view: Gauge,
+    pub ready: Gauge,
+    pub voting: Gauge,
+    pub leading: Gauge,
+    pub live_stake_ratio: FloatGauge,
+    pub pool_operations: Gauge,
+    pub disk_available_ratio: FloatGauge,
+    pub resident_memory_bytes: Gauge,
+    pub final_entries: Counter,
+    pub snapshots: Counter,
+    pub refusals: Counter,
+    pub reports: Family<Labels, Counter>,
+    pub peer_sent_bytes: Family<Labels, Counter>,
+    pub peer_dropped_frames: Family<Labels, Counter>,
+}
+
+fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut owned_registry = Registry::with_prefix("attestlog");
+        let registry = &mut owned_registry;
+        let stages = Family::<Labels, Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.000_031_25, 2.0, 17))
+        });
+        let stage_seconds = STAGE_NAMES.map(|name| stages.get_or_create_owned(&[("stage", name)]));
+        registry.register("stage_seconds", "Time spent in each stage of a block", stages);
+        Self {
+            stage_seconds,
+            final_height: register_metric(registry, "final_height", "Height of the last published block"),
+            certified_height: register_metric(registry, "certified_height", "Highest certified height seen"),
+            final_timestamp_seconds: register_metric(
+                registry,
+                "final_timestamp_seconds",
+                "Time of the last block",
+            ),
+            clock_seconds: register_metric(registry, "clock_seconds", "This node's wall clock"),
+            view: register_metric(registry, "view", "Current view"),
+            ready: register_metric(registry, "ready", "1 if the node answers reads"),
+            voting: register_metric(registry, "voting", "1 if the verifier votes"),
+            leading: register_metric(registry, "leading", "1 if the sequencer leads the current view"),
+            live_stake_ratio: register_metric(
+                registry,
+                "live_stake_ratio",
+                "Share of the stake seen voting recently",
+            ),
+            pool_operations: register_metric(registry, "pool_operations", "Operations that wait for a block"),
+            disk_available_ratio: register_metric(
+                registry,
+                "disk_available_ratio",
+                "Free share of the data disk",
+            ),
+            resident_memory_bytes: register_metric(registry, "resident_memory_bytes", "Resident set size"),
+            final_entries: register_metric(registry, "final_entries", "Entries published"),
+            snapshots: register_metric(registry, "snapshots", "Snapshots written"),
+            refusals: register_metric(registry, "overload_refusals", "Envelopes refused because of overload"),
+            reports: register_metric(registry, "reports", "Fault reports, by kind"),
+            peer_sent_bytes: register_metric(registry, "peer_sent_bytes", "Bytes sent to peers, by lane"),
+            peer_dropped_frames: register_metric(registry, "peer_dropped_frames", "Frames not sent, by lane"),
+            registry: owned_registry,
+        }
+    }
+
+    pub fn record_stage(&self, stage: Stage, duration: Duration) {
+        self.stage_seconds[stage as usize].observe(duration.as_secs_f64());
+    }
+
+    pub fn time_stage<T>(&self, stage: Stage, work: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let output = work();
+        self.record_stage(stage, start.elapsed());
+        output
+    }
+
+    pub fn encode_text(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("a string accepts every write");
+        text
+    }
+}

@@ -1,0 +1,113 @@
+//! Carries consensus messages over the peer mesh.
+
+use std::sync::Arc;
+
+use attestlog_consensus::{Input, Message, Recipients, TrafficClass};
+use attestlog_network::{Lane, PeerHandler, PeerNetwork};
+use attestlog_types::NodeIndex;
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use crate::metrics::Stage;
+use crate::shared::{Event, Shared};
+
+/// Frames beyond this many bytes for one lane are dropped while the core is busy.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// What a small frame counts for.
+const MIN_FRAME_COST_BYTES: usize = 4 << 10;
+/// A smaller block delays a vote by less than a second connection's wake-ups would.
+const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
+/// Each takes a thread and up to about 8 MB.
+const MAX_CONCURRENT_BLOCK_READS: usize = 2;
+const MAX_QUEUED_BLOCK_READS: usize = 64;
+
+pub struct PeerReceiver {
+    shared: Arc<Shared>,
+    queue_budgets: [Arc<Semaphore>; Lane::ALL.len()],
+}
+
+impl PeerReceiver {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, queue_budgets: Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES))) }
+    }
+}
+
+impl PeerHandler for PeerReceiver {
+    fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
+        let cost = frame.len().max(MIN_FRAME_COST_BYTES) as u32;
+        let Ok(permit) = self.queue_budgets[lane as usize].clone().try_acquire_many_owned(cost) else {
+            return;
+        };
+        let start = std::time::Instant::now();
+        match Message::decode(&frame) {
+            Ok(message) => {
+                if matches!(message, Message::Proposal { .. }) {
+                    self.shared.metrics.record_stage(Stage::Decode, start.elapsed());
+                }
+                self.shared.send_event(Event::PeerInput(Input::Message { from, message }, permit));
+            }
+            Err(error) => {
+                tracing::warn!(peer = self.shared.replica.genesis.get_node(from).name, %error, "dropped a frame")
+            }
+        }
+    }
+
+    fn handle_connected(&self, peer: NodeIndex) {
+        self.shared.send_event(Event::Input(Input::PeerConnected(peer)));
+    }
+
+    fn handle_disconnected(&self, peer: NodeIndex) {
+        self.shared.send_event(Event::Input(Input::PeerDisconnected(peer)));
+    }
+}
+
+#[derive(Clone)]
+pub struct PeerSender {
+    shared: Arc<Shared>,
+    network: PeerNetwork,
+    background: Handle,
+    queued_block_reads: Arc<Semaphore>,
+    running_block_reads: Arc<Semaphore>,
+}
+
+impl PeerSender {
+    pub fn new(shared: Arc<Shared>, network: PeerNetwork, background: Handle) -> Self {
+        let queued_block_reads = Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS));
+        let running_block_reads = Arc::new(Semaphore::new(MAX_CONCURRENT_BLOCK_READS));
+        Self { shared, network, background, queued_block_reads, running_block_reads }
+    }
+
+    pub fn get_network(&self) -> &PeerNetwork {
+        &self.network
+    }
+
+    pub fn send_message(&self, to: Recipients, message: &Message) {
+        let frame = message.encode();
+        let lane = match message.get_traffic_class() {
+            TrafficClass::Bulk if frame.len() > MAX_CONTROL_BLOCK_BYTES => Lane::Bulk,
+            TrafficClass::Control | TrafficClass::Bulk => Lane::Control,
+            TrafficClass::Sync => Lane::Sync,
+        };
+        let replica = &self.shared.replica;
+        for peer in to.get_nodes(&replica.genesis).filter(|peer| *peer != replica.node) {
+            self.network.send(peer, lane, frame.clone());
+        }
+    }
+
+    /// Answers from the log on another thread. Past the limits the request is dropped, and the peer asks elsewhere.
+    pub fn serve_blocks(&self, to: NodeIndex, from_height: u64, max_blocks: u32) {
+        let Ok(queue_permit) = self.queued_block_reads.clone().try_acquire_owned() else { return };
+        let sender = self.clone();
+        self.background.spawn(async move {
+            let run_permit = sender.running_block_reads.clone().acquire_owned().await;
+            tokio::task::spawn_blocking(move || {
+                sender.send_message(
+                    Recipients::Node(to),
+                    &sender.shared.replica.serve_blocks(from_height, max_blocks),
+                );
+                drop((queue_permit, run_permit));
+            });
+        });
+    }
+}

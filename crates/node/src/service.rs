@@ -1,0 +1,92 @@
+//! Runs queries for the HTTP API and the client port: waits for heights and keeps slow reads off async threads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_api::{QueryService, async_trait};
+use attestlog_types::wire::{Answer, MAX_WAIT_MS, Query, QueryError, QueryReply};
+use tokio::sync::Semaphore;
+
+use crate::shared::Shared;
+
+/// Slow reads use at most this many threads, so that they leave cores for execution.
+const MAX_RUNNING_READS: usize = 2;
+const MAX_QUEUED_READS: usize = 4096;
+
+pub struct NodeService {
+    shared: Arc<Shared>,
+    queued_reads: Semaphore,
+    running_reads: Arc<Semaphore>,
+}
+
+impl NodeService {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            shared,
+            queued_reads: Semaphore::new(MAX_QUEUED_READS),
+            running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
+        }
+    }
+
+    async fn wait_for_height(&self, min_height: u64, timeout_ms: u32) -> Result<(), QueryError> {
+        let is_decided = |height: &Option<u64>| height.is_none_or(|height| height >= min_height);
+        if !is_decided(&self.shared.readable_height.borrow()) {
+            let timeout = Duration::from_millis(timeout_ms.min(MAX_WAIT_MS).into());
+            let mut heights = self.shared.readable_height.subscribe();
+            let _ = tokio::time::timeout(timeout, heights.wait_for(is_decided)).await;
+        }
+        match *self.shared.readable_height.borrow() {
+            None => Err(QueryError::NotReady),
+            Some(height) if height < min_height => Err(QueryError::HeightNotReached { min_height, height }),
+            Some(_) => Ok(()),
+        }
+    }
+
+    async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
+        let _queue_permit = self.queued_reads.try_acquire().map_err(|_| QueryError::Overloaded)?;
+        let run_permit = self.running_reads.clone().acquire_owned().await;
+        let shared = self.shared.clone();
+        let read = tokio::task::spawn_blocking(move || {
+            let _run_permit = run_permit;
+            shared.replica.answer_query(&query, shared.get_monotonic_us())
+        });
+        read.await.unwrap_or(Err(QueryError::NotReady))
+    }
+}
+
+#[async_trait]
+impl QueryService for NodeService {
+    async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {
+        let shared = &self.shared;
+        let build_reply =
+            |answer| QueryReply { height: shared.readable_height.borrow().unwrap_or(0), answer };
+        match query {
+            Query::Status => {
+                let status = shared.build_status();
+                let height = status.head.map_or(0, |head| head.height);
+                return Ok(QueryReply { height, answer: Answer::Status(Box::new(status)) });
+            }
+            // Reports matter most when the node is not ready.
+            Query::Reports => return Ok(build_reply(Answer::Reports(shared.reports.list_reports()))),
+            _ => self.wait_for_height(min_height, MAX_WAIT_MS).await?,
+        }
+        match query {
+            Query::Blocks { from_height, wait_ms, .. } => {
+                match self.wait_for_height(from_height, wait_ms).await {
+                    Ok(()) | Err(QueryError::HeightNotReached { .. }) => self.run_slow_read(query).await,
+                    Err(error) => Err(error),
+                }
+            }
+            // A balance takes microseconds, unless a block is executing.
+            Query::Account { .. } if !shared.replica.ledger.is_locked_exclusive() => {
+                shared.replica.answer_query(&query, shared.get_monotonic_us())
+            }
+            _ => self.run_slow_read(query).await,
+        }
+    }
+
+    fn encode_metrics(&self) -> String {
+        self.shared.refresh_gauges();
+        self.shared.metrics.encode_text()
+    }
+}

@@ -1,0 +1,65 @@
+//! What the threads of a node share besides the replica.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use attestlog_consensus::{Input, Time};
+use attestlog_replica::Replica;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+
+use crate::metrics::Metrics;
+use crate::reports::ReportLog;
+use crate::status::StatusBoard;
+
+pub enum Event {
+    Input(Input),
+    /// A peer's message. The permit bounds the bytes that wait for the core.
+    PeerInput(Input, OwnedSemaphorePermit),
+    /// The pool is no longer empty.
+    PoolFilled,
+    Shutdown,
+    /// The node cannot continue safely.
+    Failure(anyhow::Error),
+}
+
+pub struct Shared {
+    pub replica: Arc<Replica>,
+    pub data_directory: PathBuf,
+    pub metrics: Metrics,
+    pub reports: ReportLog,
+    pub status: Mutex<StatusBoard>,
+    /// The published height, or `None` while the node must not answer reads.
+    pub readable_height: watch::Sender<Option<u64>>,
+    pub events: mpsc::UnboundedSender<Event>,
+    pub start: Instant,
+}
+
+impl Shared {
+    pub fn send_event(&self, event: Event) {
+        // The driver is gone only while the process exits.
+        let _ = self.events.send(event);
+    }
+
+    pub fn get_monotonic_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    pub fn read_clocks(&self) -> Time {
+        let wall_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Time { monotonic_us: self.get_monotonic_us(), wall_us }
+    }
+
+    /// Starts a thread whose error stops the node.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run: impl FnOnce(&Shared) -> anyhow::Result<()> + Send + 'static,
+    ) -> std::io::Result<()> {
+        let shared = self.clone();
+        let report_failure =
+            move || run(&shared).unwrap_or_else(|error| shared.send_event(Event::Failure(error)));
+        std::thread::Builder::new().name(name.into()).spawn(report_failure).map(drop)
+    }
+}

@@ -1,0 +1,223 @@
+//! Opens the store, recovers the state and starts every thread.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use attestlog_api::{ApiState, HttpListener, create_router};
+use attestlog_config::{ClusterDirectory, NodeConfig, TuningConfig, get_worker_thread_count};
+use attestlog_consensus::{Core, CoreConfig, Input};
+use attestlog_ledger::LedgerConfig;
+use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
+use attestlog_replica::{Executor, Replica, recover_ledger};
+use attestlog_storage::{RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, open_store};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+
+use crate::background::{start_maintenance, start_snapshots};
+use crate::clients::serve_clients;
+use crate::driver::Driver;
+use crate::execution::start_executor;
+use crate::journal::Journal;
+use crate::metrics::Metrics;
+use crate::peers::{PeerReceiver, PeerSender};
+use crate::reports::ReportLog;
+use crate::service::NodeService;
+use crate::shared::{Event, Shared};
+
+/// More threads do not help at any measured load.
+const MAX_COMPUTE_THREADS: usize = 8;
+const MAX_IO_THREADS: usize = 4;
+
+/// Runs the node `name` until SIGTERM, SIGINT or a failure.
+pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
+    let genesis = directory.load_genesis()?;
+    let node = genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
+    let (config, key) = (directory.load_node_config(name)?, directory.load_node_key(name)?);
+    anyhow::ensure!(
+        key.get_public_key() == genesis.get_node(node).public_key,
+        "the key of {name} is not the one in the genesis"
+    );
+    let data_directory = directory.get_data_directory(name)?;
+    let store = open_store(
+        Arc::new(RealFileSystem),
+        &data_directory,
+        genesis.clone(),
+        create_storage_config(&config),
+    )?;
+    tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
+
+    let (event_sender, events) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared {
+        replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
+        data_directory,
+        metrics: Metrics::new(),
+        reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl")),
+        status: Default::default(),
+        readable_height: watch::Sender::new(None),
+        events: event_sender,
+        start: Instant::now(),
+    });
+    let thread_count = get_worker_thread_count(config.worker_threads);
+    let client_runtime = create_runtime("clients", thread_count)?;
+    client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
+
+    let ledger_config = create_ledger_config(thread_count)?;
+    load_state(&shared, directory, &ledger_config, &store.snapshots);
+    let journal = Journal::start(&shared, store.writer)?;
+    let executor = Executor::new(shared.replica.clone(), ledger_config.thread_pool.clone());
+    let executor = start_executor(&shared, executor, journal.clone())?;
+    start_maintenance(&shared, store.maintenance)?;
+    start_snapshots(&shared, store.snapshots, config.tuning.snapshot_interval_entries)?;
+
+    let control_runtime = Builder::new_current_thread().enable_all().build()?;
+    let bulk_runtime = create_runtime("bulk", thread_count)?;
+    let runtimes =
+        Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
+    let addresses = directory.load_addresses()?;
+    let peer_config = PeerConfig {
+        genesis: genesis.clone(),
+        node,
+        key: key.clone(),
+        listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
+        peer_addresses: genesis
+            .nodes
+            .iter()
+            .map(|peer| Ok(addresses.get(&peer.name)?.peer.clone()))
+            .collect::<Result<_>>()?,
+        dissemination: config.tuning.dissemination,
+    };
+    let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
+    let peers = PeerSender::new(shared.clone(), network, bulk_runtime.handle().clone());
+    let core = Core::new(
+        create_core_config(&config.tuning),
+        genesis,
+        node,
+        key,
+        store.recovered,
+        rand::random(),
+        shared.read_clocks(),
+    );
+
+    let result = control_runtime.block_on(async {
+        forward_signals(&shared)?;
+        Driver::new(shared, core, peers, journal, executor).run(events).await
+    });
+    for runtime in [client_runtime, bulk_runtime, control_runtime] {
+        runtime.shutdown_background();
+    }
+    result
+}
+
+fn create_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(thread_count.min(MAX_IO_THREADS))
+        .enable_all()
+        .build()
+}
+
+fn create_storage_config(config: &NodeConfig) -> StorageConfig {
+    let archive_directory = config.archive_directory.clone();
+    let retention = config.retention.map(|max_age| RetentionConfig { max_age, archive_directory });
+    StorageConfig { retention, ..StorageConfig::default() }
+}
+
+fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
+    let builder = rayon::ThreadPoolBuilder::new().thread_name(|_| "compute".into());
+    let thread_pool =
+        (thread_count > 1).then(|| builder.num_threads(thread_count.min(MAX_COMPUTE_THREADS)).build());
+    Ok(LedgerConfig {
+        hash_seed: rand::random(),
+        thread_pool: thread_pool.transpose()?.map(Arc::new),
+        ..LedgerConfig::default()
+    })
+}
+
+fn create_core_config(tuning: &TuningConfig) -> CoreConfig {
+    let defaults = CoreConfig::default();
+    let to_us = |duration: std::time::Duration| duration.as_micros() as u64;
+    CoreConfig {
+        max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
+        min_block_spacing_us: tuning.min_block_spacing.map_or(defaults.min_block_spacing_us, to_us),
+        max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
+        term_us: tuning.term.map_or(defaults.term_us, to_us),
+        progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
+        state_sync_threshold: None,
+        ..defaults
+    }
+}
+
+/// Leaves the ledger empty if the disk cannot provide it. The core then downloads a state.
+fn load_state(
+    shared: &Shared,
+    directory: &ClusterDirectory,
+    config: &LedgerConfig,
+    snapshots: &SnapshotStore,
+) {
+    let (replica, start) = (&shared.replica, Instant::now());
+    let read_genesis_accounts = || {
+        // An error ends the accounts early, which fails the check against the genesis.
+        let log_error =
+            |error: &anyhow::Error| tracing::error!("cannot read the genesis accounts: {error:#}");
+        Ok(directory
+            .read_genesis_accounts(&replica.genesis)?
+            .map_while(move |account| account.inspect_err(log_error).ok()))
+    };
+    match recover_ledger(
+        &replica.genesis,
+        config,
+        replica.chain.get_reader(),
+        snapshots,
+        read_genesis_accounts,
+    ) {
+        Ok(ledger) => {
+            tracing::info!(accounts = ledger.get_account_count(), duration = ?start.elapsed(), "loaded the state");
+            *replica.ledger.write() = Some(ledger);
+        }
+        Err(error) => {
+            tracing::warn!(%error, "cannot load the state from disk");
+            shared.send_event(Event::Input(Input::StateDamaged));
+        }
+    }
+}
+
+async fn start_client_servers(
+    shared: &Arc<Shared>,
+    directory: &ClusterDirectory,
+    name: &str,
+    config: &NodeConfig,
+) -> Result<()> {
+    let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
+    let tokens = directory.open_token_store()?;
+    let authorize = move |token: &str| tokens.authorize(token);
+    let service = Arc::new(NodeService::new(shared.clone()));
+
+    let listener = ClientListener::bind(
+        &addresses.client.to_string(),
+        &replica.key,
+        replica.genesis.get_cluster_id(),
+        Arc::new(authorize.clone()),
+        ClientLimits::default(),
+    )?;
+    tokio::spawn(serve_clients(listener, shared.clone(), service.clone()));
+
+    let listener = HttpListener::bind(addresses.http, &config.http)?;
+    tracing::info!(url = listener.get_url(), "listening");
+    let router = create_router(ApiState::new(replica.genesis.clone(), service, authorize));
+    tokio::spawn(attestlog_api::serve(listener, router, std::future::pending()));
+    Ok(())
+}
+
+fn forward_signals(shared: &Arc<Shared>) -> std::io::Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, shared) = (signal(kind)?, shared.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            tracing::info!("shutting down");
+            shared.send_event(Event::Shutdown);
+        });
+    }
+    Ok(())
+}

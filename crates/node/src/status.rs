@@ -1,0 +1,101 @@
+//! What a node reports about itself, in its status and its gauges.
+
+use attestlog_consensus::{CoreStatus, StallReason};
+use attestlog_network::{Lane, PeerNetwork};
+use attestlog_types::wire::{CatchUpProgress, NodeStatus};
+
+use crate::shared::Shared;
+
+/// A verifier counts as live if its last vote is at most this many blocks below the newest.
+const LIVE_VOTE_DISTANCE: u64 = 32;
+
+/// Written by the driver.
+#[derive(Default)]
+pub struct StatusBoard {
+    /// `None` while the state is loading.
+    pub core: Option<CoreStatus>,
+    pub catch_up: Option<CatchUpProgress>,
+    pub finality_latency_us: u64,
+    pub vote_heights: Vec<u64>,
+}
+
+impl Shared {
+    pub fn build_status(&self) -> NodeStatus {
+        let replica = &self.replica;
+        let ready = self.readable_height.borrow().is_some();
+        let head = replica.chain.get_head();
+        let ranges = replica.chain.get_reader().get_ranges();
+        let board = self.status.lock();
+        let replay_progress = board.core.and_then(|core| match core.stall_reason? {
+            StallReason::AwaitingBlocks { certified_height } => Some(certified_height),
+            _ => None,
+        });
+        let replay_progress = replay_progress.map(|total| CatchUpProgress {
+            phase: "replay".into(),
+            completed: head.height,
+            total,
+            remaining_seconds: None,
+        });
+        NodeStatus {
+            name: replica.genesis.get_node(replica.node).name.clone(),
+            ready,
+            voting: ready && board.core.is_some_and(|core| core.voting),
+            head: ready.then_some(head),
+            view: board.core.map_or(0, |core| core.view),
+            sequencer: board.core.map_or(replica.genesis.get_view_sequencer(0), |core| core.sequencer),
+            history_start_height: ranges.last().map_or(head.height + 1, |range| range.first_height),
+            catch_up: board.catch_up.clone().or(replay_progress),
+            problem: match board.core {
+                None => Some("loading the state".into()),
+                Some(core) => core.stall_reason.map(|reason| reason.to_string()),
+            },
+            finality_latency_us: board.finality_latency_us,
+            vote_heights: board.vote_heights.clone(),
+        }
+    }
+
+    /// Refreshes the gauges that nothing updates between scrapes.
+    pub fn refresh_gauges(&self) {
+        let (metrics, genesis) = (&self.metrics, &self.replica.genesis);
+        let status = self.build_status();
+        let core = self.status.lock().core;
+        let head = self.replica.chain.get_head();
+        metrics.final_height.set(head.height as i64);
+        metrics.final_timestamp_seconds.set(head.timestamp_us as f64 / 1e6);
+        metrics.clock_seconds.set(self.read_clocks().wall_us as f64 / 1e6);
+        metrics.certified_height.set(core.map_or(0, |core| core.certified_height) as i64);
+        metrics.view.set(status.view as i64);
+        metrics.ready.set(status.ready.into());
+        metrics.voting.set(status.voting.into());
+        metrics.leading.set(core.is_some_and(|core| core.leading).into());
+        metrics.pool_operations.set(self.replica.submissions.lock().get_pending_operation_count() as i64);
+
+        let newest_vote = status.vote_heights.iter().copied().max().unwrap_or(0);
+        let votes = genesis.get_verifiers().zip(&status.vote_heights);
+        let live_votes =
+            votes.filter(|(_, height)| **height > 0 && newest_vote - **height <= LIVE_VOTE_DISTANCE);
+        let live_stake: u64 = live_votes.map(|(verifier, _)| genesis.get_stake(verifier)).sum();
+        metrics.live_stake_ratio.set(live_stake as f64 / genesis.get_total_stake() as f64);
+
+        if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
+            metrics.disk_available_ratio.set(disk.f_bavail as f64 / disk.f_blocks.max(1) as f64);
+        }
+        if let Some(memory) = memory_stats::memory_stats() {
+            metrics.resident_memory_bytes.set(memory.physical_mem as i64);
+        }
+    }
+
+    pub fn record_network_statistics(&self, network: &PeerNetwork) {
+        for lane in Lane::ALL {
+            let (statistics, labels) = (network.get_statistics(lane), [("lane", lane.get_name())]);
+            let totals = [
+                (&self.metrics.peer_sent_bytes, statistics.sent_bytes),
+                (&self.metrics.peer_dropped_frames, statistics.dropped_frames),
+            ];
+            for (family, total) in totals {
+                let counter = family.get_or_create(&labels);
+                counter.inc_by(total - counter.get());
+            }
+        }
+    }
+}
