@@ -44,9 +44,9 @@ fn verify_envelopes(
     range: Range<usize>,
 ) -> Result<(), ExecutionError> {
     let mut batch = SignatureBatch::default();
-    for index in range.clone() {
-        let (digest, signature) = body.get_signed_digest(genesis, &body.get_envelopes()[index]);
-        batch.add(signers.get_envelope_signer(body, index)?.public_key, digest, signature);
+    for span in &body.get_envelopes()[range.clone()] {
+        let (digest, signature) = body.get_signed_digest(genesis, span);
+        batch.add_decompressed(signers.get_decompressed_key(span.signer), digest, signature);
     }
     let Some(offset) = batch.find_invalid().first().copied() else { return Ok(()) };
     let envelope_index = range.start + offset;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use attestlog_types::state::compute_signers_hash;
-use attestlog_types::{BlockBody, Hash, Permissions, PublicKey, Signer, SignerIndex};
+use attestlog_types::{BlockBody, DecompressedKey, Hash, Permissions, PublicKey, Signer, SignerIndex};
 
 use crate::ExecutionError;
 
@@ -16,6 +16,8 @@ pub(crate) fn is_active_administrator(signer: &Signer) -> bool {
 #[derive(Clone, Debug, Default)]
 pub struct SignerTable {
     signers: Vec<Signer>,
+    /// By signer, filled on first use.
+    decompressed_keys: Vec<OnceLock<DecompressedKey>>,
     indexes: BTreeMap<PublicKey, SignerIndex>,
     administrator_count: usize,
     hash: OnceLock<Hash>,
@@ -71,6 +73,12 @@ impl SignerTable {
         Ok(())
     }
 
+    /// `index` must name a signer.
+    pub(crate) fn get_decompressed_key(&self, index: SignerIndex) -> &DecompressedKey {
+        let index = usize::from(index);
+        self.decompressed_keys[index].get_or_init(|| self.signers[index].public_key.decompress())
+    }
+
     pub(crate) fn get_hash(&self) -> Hash {
         *self.hash.get_or_init(|| compute_signers_hash(&self.signers))
     }
@@ -83,11 +91,13 @@ impl SignerTable {
         self.indexes.insert(signer.public_key, self.signers.len() as SignerIndex);
         self.administrator_count += usize::from(is_active_administrator(&signer));
         self.signers.push(signer);
+        self.decompressed_keys.push(OnceLock::new());
         self.hash.take();
     }
 
     pub(crate) fn pop_signer(&mut self) {
         if let Some(signer) = self.signers.pop() {
+            self.decompressed_keys.pop();
             self.indexes.remove(&signer.public_key);
             self.administrator_count -= usize::from(is_active_administrator(&signer));
             self.hash.take();

@@ -38,6 +38,6 @@ pub use header::{FORMAT_VERSION, Header};
 pub use operation::{Operation, OperationKind};
 pub use receipt::{AbsenceStatement, RangeReceipt, ReceiptSplitter};
 pub use result_code::ResultCode;
-pub use signature::{PublicKey, Signature, SignatureBatch, SigningKey};
+pub use signature::{DecompressedKey, PublicKey, Signature, SignatureBatch, SigningKey};
 pub use signer::{MAX_SIGNERS, Permissions, Signer, SignerIndex};
 pub use transfer_id::TransferId;
