@@ -10,8 +10,11 @@ use parking_lot::RwLock;
 use crate::SignerTable;
 use crate::undo::{BlockUndo, OldValues};
 
-/// Proofs and traces are available for retained heights down to this many below the final height.
+/// Proofs and traces are available for retained heights down to at least this many below the final height.
 pub const PROVABLE_FINAL_HEIGHTS: u64 = 16;
+/// Small blocks follow each other quickly and their undo logs are small, so they stay provable for longer.
+const MAX_PROVABLE_FINAL_HEIGHTS: u64 = 256;
+const PROVABLE_ENTRY_COUNT: u64 = 65_536;
 const MAX_SPARE_UNDO_COUNT: usize = 8;
 
 /// Everything about the state at one height except its records and tree.
@@ -133,7 +136,12 @@ impl History {
         }
     }
 
-    pub fn push_version(&mut self, version: Version, undo: BlockUndo) {
+    pub fn push_version(&mut self, version: Version, mut undo: BlockUndo) {
+        // Otherwise every retained undo log would in time grow to the size of the largest block.
+        if undo.is_oversized() {
+            let exact_copy = undo.clone();
+            self.recycle_undo(std::mem::replace(&mut undo, exact_copy));
+        }
         self.versions.push_back(version);
         self.undos.push_back(undo);
     }
@@ -156,13 +164,22 @@ impl History {
 
     pub fn finalize(&mut self, height: u64) {
         self.final_height = self.final_height.max(height);
-        while self.min_provable_height + PROVABLE_FINAL_HEIGHTS < self.final_height {
+        while self.is_compactable(self.min_provable_height) {
             let index = (self.min_provable_height - self.get_oldest().header.height) as usize;
             let compact_undo = self.undos[index].create_compact_copy();
             let undo = std::mem::replace(&mut self.undos[index], compact_undo);
             self.recycle_undo(undo);
             self.min_provable_height += 1;
         }
+    }
+
+    fn is_compactable(&self, height: u64) -> bool {
+        let get_position =
+            |height| self.get_version(height).expect("a retained height").header.get_end_position();
+        let (depth, entry_count) =
+            (self.final_height - height, get_position(self.final_height) - get_position(height));
+        depth > MAX_PROVABLE_FINAL_HEIGHTS
+            || (depth > PROVABLE_FINAL_HEIGHTS && entry_count > PROVABLE_ENTRY_COUNT)
     }
 
     pub fn release_below(&mut self, height: u64) {

@@ -215,12 +215,12 @@ impl Ledger {
 
     /// Returns the record of account `id` at `height`, or `None` if it did not exist then.
     ///
-    /// More than `PROVABLE_FINAL_HEIGHTS` below the final height, this costs as much as `read_chunk`.
+    /// At a height too old for `prove_account`, this costs as much as `read_chunk`.
     pub fn read_account(&self, id: u64, height: u64) -> Result<Option<Account>, ReadError> {
         Ok(self.open_view(height)?.find_verified_account(id)?.map(|(_, account)| account))
     }
 
-    /// Proves the record of account `id` at `height`, at most `PROVABLE_FINAL_HEIGHTS` below the final height.
+    /// Proves the record of account `id` at a recent `height`; see `PROVABLE_FINAL_HEIGHTS`.
     pub fn prove_account(&self, id: u64, height: u64) -> Result<Option<AccountProof>, ReadError> {
         let view = self.open_view(height)?;
         view.check_provable()?;

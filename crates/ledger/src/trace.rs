@@ -39,8 +39,8 @@ impl ExecutionTrace {
 }
 
 impl Ledger {
-    /// Executes `block` without changing the ledger. Its parent may be below the tip, and up to
-    /// `PROVABLE_FINAL_HEIGHTS` below the final height.
+    /// Executes `block` without changing the ledger. Its parent may be below the tip or the final
+    /// height; see `PROVABLE_FINAL_HEIGHTS`.
     ///
     /// A trace uses no prefetch, threads or vector hashing. `path` only selects which injected faults apply.
     pub fn trace_block(&self, block: &Block, path: ExecutionPath) -> Result<ExecutionTrace, ExecutionError> {

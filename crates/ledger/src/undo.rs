@@ -52,7 +52,7 @@ impl<T: Copy> OldValues<T> {
 }
 
 /// Takes the state after a block back to the state of its parent. Every list has ascending indexes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BlockUndo {
     pub records: OldValues<Account>,
     /// By tree level, from the leaves.
@@ -60,6 +60,11 @@ pub(crate) struct BlockUndo {
 }
 
 impl BlockUndo {
+    /// Returns whether the buffers were last grown for a far larger block.
+    pub fn is_oversized(&self) -> bool {
+        self.records.values.capacity() > 8 * self.records.values.len() + 256
+    }
+
     /// Returns a copy without spare capacity and without the tree levels below the chunk roots.
     pub fn create_compact_copy(&self) -> Self {
         let copy_level = |level: usize| {

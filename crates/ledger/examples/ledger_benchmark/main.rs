@@ -14,6 +14,10 @@ use attestlog_types::Block;
 use clap::Parser;
 use traffic::{Traffic, generate_accounts, get_account_id};
 
+/// The allocator of the `attestlog` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 /// Blocks above the final height, as in a running pipeline.

@@ -22,7 +22,7 @@ fn release_keeps_the_final_height_and_reports_others_as_not_retained() {
 #[test]
 fn old_retained_height_has_records_but_no_proofs() {
     let mut fixture = Fixture::new(2);
-    let tip_height = PROVABLE_FINAL_HEIGHTS + 5;
+    let tip_height = 256 + 5;
     (0..tip_height).for_each(|_| drop(fixture.build_transfer_block(1, 2, 10)));
     let speculative_bytes = fixture.ledger.get_retained_bytes();
     fixture.ledger.finalize(tip_height);
@@ -30,6 +30,30 @@ fn old_retained_height_has_records_but_no_proofs() {
     assert_eq!(fixture.ledger.read_account(2, 4).unwrap().unwrap().balance, 1_000_040);
     assert_eq!(fixture.ledger.prove_account(2, 4), Err(ReadError::HeightNotRetained { height: 4 }));
     assert_eq!(fixture.ledger.prove_account(2, 5).unwrap().unwrap().get_account().balance, 1_000_050);
+}
+
+#[test]
+fn large_blocks_lose_their_proofs_sooner() {
+    let mut fixture = Fixture::new(2);
+    let transfers: Vec<_> = (0..65_536).map(|_| fixture.create_transfer(1, 2, 1)).collect();
+    fixture.build_block(&transfers);
+    (0..PROVABLE_FINAL_HEIGHTS + 2).for_each(|_| drop(fixture.build_transfer_block(1, 2, 10)));
+    for (final_height, is_provable) in [(PROVABLE_FINAL_HEIGHTS, true), (PROVABLE_FINAL_HEIGHTS + 2, false)] {
+        fixture.ledger.finalize(final_height);
+        assert_eq!(fixture.ledger.prove_account(1, 0).is_ok(), is_provable, "final height {final_height}");
+        assert!(fixture.ledger.prove_account(1, 1).is_ok());
+        assert_eq!(fixture.ledger.read_account(1, 0).unwrap().unwrap().balance, 1_000_000);
+    }
+}
+
+#[test]
+fn small_block_does_not_retain_the_buffers_of_a_large_one() {
+    let mut fixture = Fixture::new(10_000);
+    let transfers: Vec<_> = (2..10_000).map(|credit| fixture.create_transfer(1, credit, 1)).collect();
+    fixture.build_block(&transfers);
+    fixture.finalize_and_release();
+    fixture.build_transfer_block(1, 2, 10);
+    assert!(fixture.ledger.get_retained_bytes() < 4096, "{} bytes", fixture.ledger.get_retained_bytes());
 }
 
 #[test]

@@ -147,7 +147,9 @@ fn both_paths_match_the_model() {
     let mut observed_results = BTreeSet::new();
     for seed in 0..if cfg!(debug_assertions) { 12 } else { 100 } {
         let mut scenario = Scenario::new(seed);
-        (0..60).for_each(|_| scenario.run_step());
+        // The long scenario reaches heights whose low tree levels have been dropped.
+        let step_count = if seed == 1 { 600 } else { 60 };
+        (0..step_count).for_each(|_| scenario.run_step());
         scenario.check_final_state();
         observed_results
             .extend(scenario.blocks.iter().flat_map(Block::get_results).map(|result| *result as u8));
