@@ -15,8 +15,8 @@ use super::message::{Layout, Manifest, Message, MessageError, PayloadId, Session
 pub(super) const MAX_ASSEMBLY_COUNT: usize = 256;
 /// Past this, the shards of the oldest incomplete payloads are discarded.
 pub(super) const MAX_BUFFERED_BYTES: usize = 64 << 20;
-/// A repair is requested after this time plus the time for all outstanding payloads at
-/// `MIN_BYTES_PER_MICROSECOND`. A backlog must not trigger repairs, which would add to it.
+/// A repair is requested when no new shard has arrived for this time plus the time for all outstanding
+/// payloads at `MIN_BYTES_PER_MICROSECOND`. A backlog must not trigger repairs, which would add to it.
 const BASE_REPAIR_TIMEOUT: Duration = Duration::from_millis(50);
 const MIN_BYTES_PER_MICROSECOND: usize = 40;
 
@@ -115,13 +115,19 @@ impl AssemblyWindow {
         Ok(self.assemblies.get_mut(&sequence))
     }
 
-    fn insert_assembly(&mut self, manifest: Manifest, now: Instant) {
+    /// Counts `new_bytes` on top of the waiting payloads.
+    fn compute_repair_deadline(&self, new_bytes: usize, now: Instant) -> Instant {
         let waiting =
-            self.assemblies.values().filter(|other| matches!(other.progress, Progress::Waiting { .. }));
+            self.assemblies.values().filter(|assembly| matches!(assembly.progress, Progress::Waiting { .. }));
         let outstanding_bytes =
-            manifest.payload_bytes + waiting.map(|other| other.manifest.payload_bytes).sum::<usize>();
-        let transfer_time = Duration::from_micros((outstanding_bytes / MIN_BYTES_PER_MICROSECOND) as u64);
-        let progress = Progress::Waiting { repair_deadline: now + BASE_REPAIR_TIMEOUT + transfer_time };
+            new_bytes + waiting.map(|assembly| assembly.manifest.payload_bytes).sum::<usize>();
+        now + BASE_REPAIR_TIMEOUT
+            + Duration::from_micros((outstanding_bytes / MIN_BYTES_PER_MICROSECOND) as u64)
+    }
+
+    fn insert_assembly(&mut self, manifest: Manifest, now: Instant) {
+        let progress =
+            Progress::Waiting { repair_deadline: self.compute_repair_deadline(manifest.payload_bytes, now) };
         let sequence = manifest.id.sequence;
         self.assemblies
             .insert(sequence, Assembly { manifest, progress, shards: BTreeMap::new(), is_relayed: false });
@@ -131,9 +137,13 @@ impl AssemblyWindow {
     }
 
     /// Stores a verified shard, and returns the action that delivers the payload if that completes it.
-    pub fn add_shard(&mut self, sequence: u64, index: u8, shard: Bytes) -> Option<Action> {
+    pub fn add_shard(&mut self, sequence: u64, index: u8, shard: Bytes, now: Instant) -> Option<Action> {
+        let extended_deadline = self.compute_repair_deadline(0, now);
         let assembly = self.assemblies.get_mut(&sequence).filter(|assembly| !assembly.is_finished())?;
-        assembly.shards.insert(index.into(), shard);
+        let is_new = assembly.shards.insert(index.into(), shard).is_none();
+        if is_new && let Progress::Waiting { repair_deadline } = &mut assembly.progress {
+            *repair_deadline = extended_deadline.max(*repair_deadline);
+        }
         if assembly.shards.len() == assembly.manifest.get_data_shard_count() {
             return Some(assembly.complete());
         }

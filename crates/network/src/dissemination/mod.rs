@@ -148,7 +148,7 @@ impl Disseminator {
                 if must_relay || !assembly.is_finished() {
                     signed.manifest.verify_shard(index, &data)?;
                     assembly.is_relayed |= must_relay;
-                    let delivery = window.add_shard(signed.manifest.id.sequence, index, data);
+                    let delivery = window.add_shard(signed.manifest.id.sequence, index, data, now);
                     if must_relay {
                         self.relay_shard(&signed, &encoded, actions);
                     }

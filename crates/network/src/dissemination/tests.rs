@@ -229,6 +229,20 @@ fn stripes_are_repaired_when_one_relay_alone_is_honest() {
 }
 
 #[test]
+fn only_a_new_shard_postpones_the_repair() {
+    let mut simulation = Simulation::new(7, 1);
+    simulation.send_payload(Disseminator::send_stripes, 10_000);
+    let shards = std::mem::take(&mut simulation.in_flight);
+    let deadlines = [0, 0, 1].map(|index| {
+        simulation.now += Duration::from_millis(10);
+        simulation.deliver_message(0, 6, shards[index].2.clone()).unwrap();
+        simulation.nodes[6].request_overdue_repairs(simulation.now, &mut Vec::new()).unwrap()
+    });
+    assert_eq!(deadlines[1], deadlines[0]);
+    assert_eq!(deadlines[2], deadlines[0] + Duration::from_millis(20));
+}
+
+#[test]
 fn origin_egress_is_a_small_multiple_of_the_payload() {
     for (method, max_bytes) in
         [(Disseminator::send_stripes as SendMethod, 1_550_000), (Disseminator::send_tree, 6_010_000)]
