@@ -11,7 +11,12 @@ pub struct CoreConfig {
     pub min_block_spacing_us: u64,
     /// An idle sequencer cuts an empty block this long after the previous one.
     pub max_block_spacing_us: u64,
+    /// Overload lowers the limit in use, down to an eighth of this.
     pub max_block_operations: usize,
+    /// A verifier checks the view's finality certificates at most this often, and only the latest, which
+    /// covers the others. At 250 blocks a second the default saves over a third of its consensus work. Its
+    /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
+    pub verifier_finality_spacing_us: u64,
 
     /// The length of a term, from the first finality of its view.
     pub term_us: u64,
@@ -57,6 +62,7 @@ impl Default for CoreConfig {
             min_block_spacing_us: 4_000,
             max_block_spacing_us: 200_000,
             max_block_operations: MAX_BLOCK_ENTRIES,
+            verifier_finality_spacing_us: 15_000,
             term_us: 2_000_000,
             term_grace_us: 500_000,
             min_term_us: 200_000,

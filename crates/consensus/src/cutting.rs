@@ -4,7 +4,6 @@ use crate::{CoreConfig, Time};
 
 /// Leaves room below `MAX_ATTESTED_DEPTH` for verifiers that learn of finality late.
 const MAX_UNFINALIZED_BLOCKS: u64 = 16;
-const MIN_OPERATION_LIMIT: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pipeline {
@@ -46,25 +45,35 @@ pub(crate) fn get_cut_time_us(
     })
 }
 
-/// Shrinks blocks after a term that finalized nothing, in case they were too large for the verifiers to
-/// execute within the progress timeout.
+/// Keeps the time from cutting a block to its lock below the progress timeout, so that an overloaded
+/// cluster slows down instead of timing out of every view.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OperationLimit {
     pub current: usize,
     maximum: usize,
+    target_us: u64,
 }
 
 impl OperationLimit {
     pub fn new(config: &CoreConfig) -> Self {
-        Self { current: config.max_block_operations, maximum: config.max_block_operations }
+        let maximum = config.max_block_operations;
+        Self { current: maximum, maximum, target_us: config.progress_timeout_us * 3 / 4 }
     }
 
-    pub fn record_failed_term(&mut self) {
-        self.current = (self.current / 4).max(MIN_OPERATION_LIMIT).min(self.maximum);
+    /// Records that a block of `entry_count` entries needed at least `age_us` to get its lock.
+    pub fn record_delay(&mut self, entry_count: usize, age_us: u64) {
+        // A small block is late because of the disk or the network, which smaller blocks would not help.
+        let minimum = self.maximum.div_ceil(8);
+        if age_us > self.target_us && entry_count > minimum {
+            self.current = self.current.min(entry_count / 2).max(minimum);
+        }
     }
 
-    pub fn record_finality(&mut self) {
-        self.current = (self.current + self.current.div_ceil(8)).min(self.maximum);
+    pub fn record_lock(&mut self, entry_count: usize, age_us: u64) {
+        self.record_delay(entry_count, age_us);
+        if age_us < self.target_us / 2 {
+            self.current = (self.current + self.current.div_ceil(16)).min(self.maximum);
+        }
     }
 }
 

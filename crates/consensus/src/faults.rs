@@ -33,17 +33,20 @@ pub enum CrashStage {
 #[derive(Debug)]
 pub(crate) struct CrashInjector {
     crash_point: Option<CrashPoint>,
+    last_built_view: u64,
     is_armed: bool,
     has_crashed: bool,
 }
 
 impl CrashInjector {
     pub fn new(crash_point: Option<CrashPoint>) -> Self {
-        Self { crash_point, is_armed: false, has_crashed: false }
+        Self { crash_point, last_built_view: 0, is_armed: false, has_crashed: false }
     }
 
-    pub fn record_built_block(&mut self, height: u64) {
-        self.is_armed |= self.crash_point.is_some_and(|point| point.height == height);
+    pub fn record_built_block(&mut self, view: u64, height: u64, follows_scheduled_handover: bool) {
+        let is_first_of_term = std::mem::replace(&mut self.last_built_view, view) != view;
+        self.is_armed |= (follows_scheduled_handover || !is_first_of_term)
+            && self.crash_point.is_some_and(|point| point.height == height);
     }
 
     pub fn filter_actions(&mut self, actions: &mut Vec<Action>) {

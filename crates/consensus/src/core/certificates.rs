@@ -9,12 +9,17 @@ use crate::handover::get_view_block;
 use crate::{Certificates, HandoverCertificate, Message, Recipients};
 
 const MAX_CACHED_CERTIFICATES: usize = 32;
+/// With the sequencer's window, this stays within `MAX_ATTESTED_DEPTH`.
+const MAX_DEFERRED_HEIGHTS: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct CertificateStore {
     pub highest: Certificates,
     /// Recently verified certificates, so that none is verified twice.
     verified: VecDeque<Certificate>,
+    /// The latest finality certificate from the view's sequencer, not yet verified.
+    deferred_finality: Option<Certificate>,
+    next_finality_us: u64,
 }
 
 impl CertificateStore {
@@ -74,6 +79,33 @@ impl Core {
         }
         for certificate in certificates.finality.iter().chain(&certificates.lock) {
             self.accept_certificate(certificate);
+        }
+    }
+
+    pub(super) fn handle_certificate(&mut self, from: NodeIndex, certificate: Certificate) {
+        // Only the view's sequencer can displace a deferred certificate, and only its own view suffers.
+        let is_deferrable = self.role == Role::Verifier
+            && certificate.vote.phase == Phase::Commit
+            && certificate.vote.view == self.rules.get_view()
+            && from == self.get_view_sequencer();
+        if is_deferrable {
+            self.certificates.deferred_finality = Some(certificate);
+        } else {
+            self.accept_certificate(&certificate);
+        }
+    }
+
+    pub(super) fn accept_deferred_finality(&mut self) {
+        let Some(vote) = self.certificates.deferred_finality.as_ref().map(|certificate| certificate.vote)
+        else {
+            return;
+        };
+        let is_due = vote.height >= self.get_certified_height() + MAX_DEFERRED_HEIGHTS
+            || self.clock.poll_deadline(self.certificates.next_finality_us);
+        if let Some(certificate) = self.certificates.deferred_finality.take_if(|_| is_due) {
+            self.certificates.next_finality_us =
+                self.clock.get_now_us() + self.config.verifier_finality_spacing_us;
+            self.accept_certificate(&certificate);
         }
     }
 

@@ -52,7 +52,7 @@ pub struct Core {
     fetcher: fetch::Fetcher,
     replay: replay::Replay,
     state_sync: Option<StateSyncReason>,
-    /// The sizes of `tree` at which to collect garbage next.
+    /// The size of `tree` at which to collect garbage next.
     collection_threshold: usize,
     last_finalized_us: u64,
 
@@ -155,7 +155,7 @@ impl Core {
         let is_to_sequencer = self.role == Role::Sequencer && self.genesis.is_verifier(from);
         match message {
             Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),
-            Message::Certificate(certificate) => self.accept_certificate(&certificate),
+            Message::Certificate(certificate) => self.handle_certificate(from, certificate),
             Message::TermEnding { view } => self.handle_term_ending(from, view),
             Message::EndTerm { view, lock } => self.handle_end_term(from, view, lock),
             Message::BlockingTimeouts(timeouts) => self.handle_blocking_timeouts(&timeouts),
@@ -189,6 +189,7 @@ impl Core {
     }
 
     fn advance(&mut self) {
+        self.accept_deferred_finality();
         // Following either side of a fork would hide it, and state sync would overwrite the evidence.
         if self.tree.get_fork_height().is_some() {
             self.clock.poll_deadline(self.clock.get_now_us() + self.config.max_progress_timeout_us);

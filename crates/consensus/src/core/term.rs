@@ -8,8 +8,8 @@ use super::Core;
 use super::carry_over::CarryOver;
 use crate::block_tree::{BlockId, RETAINED_DEPTH, Verdict, get_block_id};
 use crate::cutting::{self, OperationLimit, Pipeline};
-use crate::handover::get_lock_rank;
-use crate::{Action, CoreConfig, ExecutionRequest, Message, Proposal, Recipients};
+use crate::handover::{get_lock_rank, get_view_block};
+use crate::{Action, CoreConfig, ExecutionRequest, Message, Proposal, Recipients, Time};
 
 /// A sequencer declines its term if more certified entries than this await execution.
 const MAX_BACKLOG_ENTRIES: usize = 1 << 18;
@@ -34,7 +34,6 @@ pub(super) struct Term {
     /// The blocks up to this height need no more attestations.
     locked_height: u64,
     tip_cut_us: u64,
-    has_built_block: bool,
     /// The latest lock certificate, until `advance_term` knows whether it is the last of the term.
     unsent_lock: Option<Certificate>,
 }
@@ -61,21 +60,22 @@ impl SequencerState {
     pub fn get_stage(&self) -> Option<&Stage> {
         self.term.as_ref().map(|term| &term.stage)
     }
+}
 
-    pub fn record_lock(&mut self, lock: Certificate) {
-        if let Some(term) = &mut self.term {
-            term.locked_height = lock.vote.height;
-            term.unsent_lock = Some(lock);
-        }
-    }
+fn get_age_us(block: &Block, now: Time) -> u64 {
+    now.wall_us.saturating_sub(block.get_header().timestamp_us)
 }
 
 impl Core {
     /// Discards the previous view's term, and starts one if the current view belongs to this node.
     pub(super) fn replace_term(&mut self) {
-        let previous_term = self.sequencer.term.take();
-        if previous_term.is_some_and(|term| term.has_built_block) && self.view.failed_view_count > 0 {
-            self.sequencer.operation_limit.record_failed_term();
+        if let Some(term) = self.sequencer.term.take() {
+            let unlocked_blocks =
+                self.tree.iter_ancestors(term.tip).take(self.count_unlocked_blocks(&term) as usize);
+            for node in unlocked_blocks.filter(|node| node.is_built_locally) {
+                let age_us = get_age_us(&node.block, self.clock.now);
+                self.sequencer.operation_limit.record_delay(node.block.get_results().len(), age_us);
+            }
         }
         let view = self.rules.get_view();
         self.votes.reset_view(view.saturating_sub(self.genesis.get_sequencers().len() as u64));
@@ -91,7 +91,6 @@ impl Core {
             tip: base,
             locked_height: base.height,
             tip_cut_us: 0,
-            has_built_block: false,
             unsent_lock: None,
         });
         if !follows_scheduled_handover && self.can_lead(view) {
@@ -157,17 +156,8 @@ impl Core {
 
     /// Whether the view cannot produce another lock, so that verifiers should not wait for their timers.
     fn must_abandon_term(&self, term: &Term) -> bool {
-        let has_node =
-            |test: fn(&crate::block_tree::TreeNode) -> bool| self.tree.iter_ancestors(term.tip).any(test);
-        if matches!(term.stage, Stage::Preparing(_)) {
-            let lacks_base = term.tip.height < self.tree.get_final_height();
-            if !self.can_lead(self.rules.get_view())
-                || self.is_far_behind()
-                || lacks_base
-                || has_node(|node| node.verdict == Verdict::Failed)
-            {
-                return true;
-            }
+        if matches!(term.stage, Stage::Preparing(_)) && !self.can_build_on(term.tip) {
+            return true;
         }
         let timeouts = &self.timeouts.tally;
         let voters = self
@@ -179,6 +169,13 @@ impl Core {
         self.state_sync.is_some()
             || (timeouts.get_stake() > 0 && !self.genesis.is_quorum(self.sum_stake(voters)))
             || unlocked_blocks.into_iter().any(|node| node.has_blocking_dissent)
+    }
+
+    fn can_build_on(&self, base: BlockId) -> bool {
+        self.can_lead(self.rules.get_view())
+            && !self.is_far_behind()
+            && base.height >= self.tree.get_final_height()
+            && self.tree.iter_ancestors(base).all(|node| node.verdict != Verdict::Failed)
     }
 
     fn is_term_over(&mut self) -> bool {
@@ -278,6 +275,8 @@ impl Core {
         {
             node.verdict = Verdict::Matched;
             node.is_built_locally = true;
+            let age_us = get_age_us(block, self.clock.now);
+            self.sequencer.operation_limit.record_delay(block.get_results().len(), age_us);
             self.executor.append_built_block(get_block_id(block));
         }
         let is_current = view == self.rules.get_view();
@@ -286,15 +285,28 @@ impl Core {
         match block {
             Some(block) => {
                 #[cfg(feature = "fault-injection")]
-                if term.has_built_block || term.follows_scheduled_handover {
-                    self.crash_injector.record_built_block(block.get_height());
-                }
-                term.has_built_block = true;
+                self.crash_injector.record_built_block(
+                    view,
+                    block.get_height(),
+                    term.follows_scheduled_handover,
+                );
                 self.propose_block(&mut term, get_block_id(&block), Some(block));
             }
             None => self.end_term(&mut term),
         }
         self.sequencer.term = Some(term);
+    }
+
+    pub(super) fn record_own_lock(&mut self, lock: Certificate) {
+        let node = self.tree.get_node(get_view_block(&lock.vote).block);
+        if let Some(node) = node.filter(|node| node.is_built_locally) {
+            let age_us = get_age_us(&node.block, self.clock.now);
+            self.sequencer.operation_limit.record_lock(node.block.get_results().len(), age_us);
+        }
+        if let Some(term) = &mut self.sequencer.term {
+            term.locked_height = lock.vote.height;
+            term.unsent_lock = Some(lock);
+        }
     }
 
     /// Sends again whatever `to` needs in order to vote.

@@ -81,12 +81,9 @@ impl Core {
         match vote.phase {
             Phase::Attest => {
                 self.votes.open_tally(Vote { phase: Phase::Commit, ..vote });
-                self.sequencer.record_lock(certificate);
+                self.record_own_lock(certificate);
             }
-            Phase::Commit => {
-                self.sequencer.operation_limit.record_finality();
-                self.outbox.send(Recipients::All, Message::Certificate(certificate));
-            }
+            Phase::Commit => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
         }
     }
 }

@@ -10,7 +10,6 @@ fn measure_gap_us(count: u64, fault: impl Fn(&mut Cluster, &[u16])) -> u64 {
     let sequencers: Vec<_> = (0..count).map(|offset| cluster.get_sequencer(offset)).collect();
     fault(&mut cluster, &sequencers);
     cluster.run_for(10 * SECOND);
-    println!("{count} sequencers: {} us", cluster.get_longest_gap_us(start_us));
     cluster.get_longest_gap_us(start_us)
 }
 

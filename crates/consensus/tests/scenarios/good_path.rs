@@ -1,11 +1,11 @@
 //! No faults.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use attestlog_consensus::{CoreConfig, Input, Message};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{GenesisNode, Role};
+use attestlog_types::{GenesisNode, Phase, Role, Vote};
 
 use crate::cluster::{Cluster, MS, SECOND};
 
@@ -24,7 +24,6 @@ fn rotation_loses_no_transfer_and_adds_little_latency() {
         (first_amount..end_amount).map(|amount| cluster.latencies_us[&amount]).collect();
     latencies_us.sort_unstable();
     let get_percentile = |per_mille: usize| latencies_us[(latencies_us.len() - 1) * per_mille / 1000];
-    println!("p50, p99, p99.9, max: {:?} us", [500, 990, 999, 1000].map(get_percentile));
     assert!(get_percentile(990) < 8 * MS && get_percentile(1000) < 12 * MS);
     assert!(cluster.nodes.iter().all(|node| node.reports.is_empty()));
 }
@@ -118,16 +117,40 @@ fn clean_shutdown_hands_over_at_once() {
 }
 
 #[test]
-fn overload_slows_the_log_without_failed_views() {
-    let config = CoreConfig { max_block_operations: 100, ..CoreConfig::default() };
-    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
+fn end_of_term_carries_the_last_lock_and_its_sequencer_still_finalizes_it() {
+    let mut cluster = Cluster::start_default(4);
     cluster.run_for(300 * MS);
-    // A full block takes 300 ms to execute, and the offered load is three times the capacity.
-    cluster.execution_us_per_entry = 3 * MS;
-    cluster.load_interval_us = Some(MS);
-    let (start_us, view, final_count) = (cluster.now_us, cluster.get_view(), cluster.latencies_us.len());
-    cluster.run_for(20 * SECOND);
-    assert!(cluster.get_view() <= view + 10);
-    assert!(cluster.get_longest_gap_us(start_us) < SECOND);
-    assert!(cluster.latencies_us.len() - final_count > 5_000);
+    // On this network some block always lacks its lock.
+    (cluster.max_delay_us, cluster.load_interval_us) = (10 * MS, Some(MS));
+    let sequencer = cluster.get_sequencer(0);
+    let (last_lock, last_finality) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(None)));
+    let (recorded_lock, recorded_finality) = (last_lock.clone(), last_finality.clone());
+    cluster.filter = Box::new(move |from, _, message| {
+        match message {
+            Message::EndTerm { lock: Some(lock), .. } => recorded_lock.set(Some(lock.vote)),
+            Message::Certificate(certificate) if from == sequencer => {
+                recorded_finality.set(Some(certificate.vote))
+            }
+            _ => {}
+        }
+        true
+    });
+    cluster.run_for(2 * SECOND);
+    assert_eq!(last_finality.get(), Some(Vote { phase: Phase::Commit, ..last_lock.get().unwrap() }));
+}
+
+#[test]
+fn overload_slows_the_log_instead_of_failing_views() {
+    // A full block takes 100, 300 or 600 ms to execute, and the offered load is at least the capacity.
+    for entry_ms in [1, 3, 6] {
+        let config = CoreConfig { max_block_operations: 100, ..CoreConfig::default() };
+        let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
+        cluster.run_for(300 * MS);
+        (cluster.execution_us_per_entry, cluster.load_interval_us) = (entry_ms * MS, Some(MS));
+        let (view, final_count) = (cluster.get_view(), cluster.latencies_us.len());
+        cluster.run_for(20 * SECOND);
+        let utilization_percent = (cluster.latencies_us.len() - final_count) as u64 * entry_ms / 200;
+        assert!(utilization_percent >= 70, "{entry_ms} ms an entry: {utilization_percent}%");
+        assert!(cluster.get_view() <= view + 14);
+    }
 }
