@@ -1,0 +1,23 @@
+import tempfile
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster
+from postgres_server import PostgresServer
+
+
+@pytest.fixture
+def start_local_cluster(tmp_path):
+    """Returns a function that starts 2 sequencers, 4 verifiers and an observer, with more `cluster up` options."""
+    with LocalCluster(tmp_path) as cluster:
+        yield lambda *options: cluster.start_nodes("--sequencers=2", "--verifiers=4", "--observers=1", *options)
+
+
+@pytest.fixture
+def postgres_server():
+    # Another user runs the server, and cannot enter pytest's temporary directories.
+    with tempfile.TemporaryDirectory() as directory:
+        server = PostgresServer(Path(directory))
+        server.start_server()
+        yield server
+        server.crash_server()
