@@ -27,6 +27,7 @@ mod signer_table;
 mod sort;
 mod trace;
 mod tree;
+mod tree_update;
 mod undo;
 
 pub use builder::{StateBuilder, compute_manifest};

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use crate::{ExecutionError, SignerTable};
 
-/// A smaller batch does not repay waking a thread. See `journal/execution.md`.
+/// A smaller batch costs more for each signature and does not repay waking a thread.
 const MIN_TASK_ENVELOPE_COUNT: usize = 16;
 
 /// Checks that every envelope of `block` is signed by an active signer in `signers`, the table of its parent.

@@ -3,27 +3,19 @@
 use std::io;
 use std::ops::Range;
 
-use attestlog_types::hash::VectorWidth;
 use attestlog_types::state::{
     CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, get_tree_depth,
 };
 use attestlog_types::{Account, Domain, Hash};
 use rayon::prelude::*;
 
-use crate::memory::{MappedArray, prefetch};
+use crate::memory::MappedArray;
+use crate::tree_update::update_levels;
 use crate::undo::{BlockUndo, OldValues};
 use crate::{ExecutionPath, LedgerConfig, MAX_ACCOUNTS};
 
 /// The leaves and the node levels of a tree with `MAX_ACCOUNTS` slots.
 pub(crate) const MAX_LEVEL_COUNT: usize = (MAX_ACCOUNTS / LEAF_ACCOUNTS - 1).ilog(NODE_ARITY) as usize + 2;
-
-/// The lanes of the widest vector unit.
-const HASH_BATCH_SIZE: usize = 16;
-/// Blocks that change fewer records use one thread, because waking others costs more than they save.
-/// See `journal/state-commitment.md`.
-const MIN_PARALLEL_RECORD_COUNT: usize = 4096;
-/// A thread hashes at most this many nodes as one task.
-const TASK_NODE_COUNT: usize = 1024;
 
 /// Returns how many nodes `level` has in a tree over `account_count` accounts.
 pub(crate) fn get_level_length(level: usize, account_count: usize) -> usize {
@@ -122,39 +114,9 @@ impl StateTree {
         path: ExecutionPath,
     ) {
         self.resize(records.len(), None);
-        let is_large = undo.records.indexes.len() >= MIN_PARALLEL_RECORD_COUNT;
-        let method = HashMethod { path, width: config.vector_width, is_parallel: false };
-        match config.get_pool().filter(|pool| is_large && pool.current_num_threads() > 1) {
-            Some(pool) if path == ExecutionPath::Tuned => {
-                pool.install(|| self.update_levels(records, undo, HashMethod { is_parallel: true, ..method }))
-            }
-            _ => self.update_levels(records, undo, method),
-        }
-    }
-
-    fn update_levels(&mut self, records: &MappedArray<Account>, undo: &mut BlockUndo, method: HashMethod) {
-        let [leaf_undo, node_undos @ ..] = &mut undo.nodes;
-        list_parents::<{ LEAF_ACCOUNTS as u32 }>(&undo.records.indexes, leaf_undo);
-        let leaves = LevelUpdate::<LEAF_BYTES> {
-            domain: &Domain::STATE_LEAF,
-            inputs: records.as_padded_groups(),
-            method,
-        };
-        leaves.hash_nodes(&mut self.levels[0], 0, &leaf_undo.indexes, &mut leaf_undo.values);
-
-        let mut child_indexes = &leaf_undo.indexes[..];
-        for (level, node_undo) in (1..).zip(node_undos) {
-            if level > self.depth {
-                node_undo.clear();
-                continue;
-            }
-            list_parents::<{ NODE_ARITY as u32 }>(child_indexes, node_undo);
-            let (lower, upper) = self.levels.split_at_mut(level);
-            let inputs = lower[level - 1].as_padded_groups();
-            let update = LevelUpdate::<NODE_BYTES> { domain: &Domain::STATE_NODE, inputs, method };
-            update.hash_nodes(&mut upper[0], 0, &node_undo.indexes, &mut node_undo.values);
-            child_indexes = &node_undo.indexes;
-        }
+        let (used_undos, unused_undos) = undo.nodes.split_at_mut(self.depth + 1);
+        unused_undos.iter_mut().for_each(OldValues::clear);
+        update_levels(records, &undo.records.indexes, &mut self.levels, used_undos, config, path);
     }
 
     /// Reverts `update`. The block's parent had `account_count` accounts.
@@ -182,77 +144,5 @@ fn hash_all<const N: usize>(
             inputs.par_chunks(TASK_SIZE).zip(outputs.par_chunks_mut(TASK_SIZE)).for_each(hash_task)
         }),
         None => hash_task((inputs, outputs)),
-    }
-}
-
-/// Sets `parents.indexes` to the distinct parents of the ascending `children`, and sizes `parents.values` to match.
-fn list_parents<const ARITY: u32>(children: &[u32], parents: &mut OldValues<Hash>) {
-    parents.indexes.resize(children.len(), 0);
-    let (mut count, mut previous) = (0, u32::MAX);
-    for parent in children.iter().map(|child| child / ARITY) {
-        // Branch-free, because whether two children share a parent is unpredictable.
-        parents.indexes[count] = parent;
-        count += usize::from(parent != previous);
-        previous = parent;
-    }
-    parents.indexes.truncate(count);
-    parents.values.resize(count, Hash::ZERO);
-}
-
-#[derive(Clone, Copy)]
-struct HashMethod {
-    path: ExecutionPath,
-    width: VectorWidth,
-    is_parallel: bool,
-}
-
-/// Rehashes nodes of one level, where node `i` is the hash of `inputs[i]`.
-struct LevelUpdate<'a, const N: usize> {
-    domain: &'a Domain,
-    inputs: &'a [[u8; N]],
-    method: HashMethod,
-}
-
-impl<const N: usize> LevelUpdate<'_, N> {
-    /// Rehashes the nodes at `indexes` and moves their old values to `old_nodes`. `nodes` starts at `first_index`.
-    fn hash_nodes(&self, nodes: &mut [Hash], first_index: usize, indexes: &[u32], old_nodes: &mut [Hash]) {
-        if self.method.is_parallel && indexes.len() > TASK_NODE_COUNT {
-            let middle = (indexes.len() / 2).next_multiple_of(HASH_BATCH_SIZE);
-            let split_index = indexes[middle] as usize;
-            let (left_nodes, right_nodes) = nodes.split_at_mut(split_index - first_index);
-            let (left_old_nodes, right_old_nodes) = old_nodes.split_at_mut(middle);
-            rayon::join(
-                || self.hash_nodes(left_nodes, first_index, &indexes[..middle], left_old_nodes),
-                || self.hash_nodes(right_nodes, split_index, &indexes[middle..], right_old_nodes),
-            );
-        } else if self.method.path == ExecutionPath::Tuned {
-            self.hash_batches(nodes, first_index, indexes, old_nodes);
-        } else {
-            for (&index, old_node) in indexes.iter().zip(old_nodes) {
-                let hash = self.domain.hash_bytes(&self.inputs[index as usize]);
-                *old_node = std::mem::replace(&mut nodes[index as usize - first_index], hash);
-            }
-        }
-    }
-
-    fn hash_batches(&self, nodes: &mut [Hash], first_index: usize, indexes: &[u32], old_nodes: &mut [Hash]) {
-        let mut later_batches = indexes.chunks(HASH_BATCH_SIZE);
-        let mut prefetch_next_batch = |nodes: &[Hash]| {
-            for &index in later_batches.next().unwrap_or_default() {
-                prefetch(self.inputs, index as usize, 1);
-                prefetch(nodes, index as usize - first_index, 1);
-            }
-        };
-        prefetch_next_batch(nodes);
-        let mut hashes = [Hash::ZERO; HASH_BATCH_SIZE];
-        for (batch, old_nodes) in indexes.chunks(HASH_BATCH_SIZE).zip(old_nodes.chunks_mut(HASH_BATCH_SIZE)) {
-            prefetch_next_batch(nodes);
-            let mut inputs = [&self.inputs[0]; HASH_BATCH_SIZE];
-            inputs.iter_mut().zip(batch).for_each(|(input, &index)| *input = &self.inputs[index as usize]);
-            self.method.width.hash_many(self.domain, &inputs[..batch.len()], &mut hashes[..batch.len()]);
-            for ((&index, old_node), hash) in batch.iter().zip(old_nodes).zip(&hashes) {
-                *old_node = std::mem::replace(&mut nodes[index as usize - first_index], *hash);
-            }
-        }
     }
 }
