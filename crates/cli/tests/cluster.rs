@@ -74,3 +74,57 @@ fn demo_survives_the_loss_of_a_sequencer() {
     let output = Workspace::new().expect_success("demo --rate 200 --duration 4s");
     assert!(output.contains("Killed the active sequencer") && output.contains("passed"), "{output}");
 }
+
+#[test]
+fn bench_records_the_outcome_of_each_trace_row_directly_and_through_the_gateway() {
+    let cluster = RunningCluster::start();
+    let workspace = &cluster.0;
+    let trace = "at_us,client,debit,credit,amount,linked,retry_of\n\
+                 0,0,1,2,5,0,\n0,1,3,4,5,1,\n0,1,3,999,5,0,\n1000,0,1,2,5,0,0\n2000,0,1,2,6,0,0\n";
+    fs::write(workspace.get_path("trace.csv"), trace).unwrap();
+    fs::write(workspace.get_path("reads.csv"), "at_us,client,account\n0,0,1\n500,1,999\n").unwrap();
+    // One connection keeps the gateway's requests in order.
+    for route in ["--linger 0s", "--gateway --gateway-connections 1"] {
+        let files = "--trace trace.csv --reads reads.csv --history history.csv";
+        let output = workspace.expect_success(&format!("bench --dir cluster {files} {route} --json"));
+        let report: Value = serde_json::from_str(&output).unwrap();
+        let counts = [
+            &report["unresolved_count"],
+            &report["reads"]["offered_count"],
+            &report["reads"]["failed_count"],
+        ];
+        assert_eq!(counts, [0, 2, 0], "{report}");
+
+        let history = fs::read_to_string(workspace.get_path("history.csv")).unwrap();
+        let rows: Vec<Vec<_>> = history.lines().skip(1).map(|line| line.split(',').collect()).collect();
+        assert_eq!(rows[1][4..6], ["rejected", "linked_failed"]);
+        assert_eq!(rows[2][4..6], ["rejected", "unknown_account"]);
+        // Rows 0, 3 and 4 share an id. Whichever content is logged first, the other conflicts with it.
+        let mut statuses = [rows[3][4], rows[4][4]];
+        statuses.sort_unstable();
+        assert_eq!((statuses, rows[0][4]), (["committed", "conflict"], rows[3][4]));
+        assert!(
+            [3, 4].iter().all(|&row| rows[row][1] == rows[0][1] && rows[row][6..] == rows[0][6..]),
+            "{history}"
+        );
+    }
+}
+
+#[test]
+fn bench_counts_every_transfer_as_unresolved_while_the_log_is_stalled() {
+    let cluster = RunningCluster::start();
+    let workspace = &cluster.0;
+    for name in ["verifier-0", "verifier-1"] {
+        kill_process(cluster.read_pid(name).unwrap(), Signal::STOP).unwrap();
+    }
+    let load = "--rate 1000 --duration 100ms --unlinked --max-in-flight 10 --drain-timeout 100ms";
+    let output = workspace
+        .expect_success(&format!("bench --dir cluster {load} --gateway --histogram run.json --json"));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(
+        (&report["unresolved_count"], &report["final_per_second"]),
+        (&report["offered_count"], &0.0.into())
+    );
+    assert!(report["unsent_count"].as_u64().unwrap() >= 89, "{report}");
+    assert_eq!(workspace.expect_success("bench merge run.json --json"), output);
+}
