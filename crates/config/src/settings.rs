@@ -88,7 +88,12 @@ pub fn get_worker_thread_count(worker_threads: Option<NonZeroUsize>) -> usize {
 
 impl Default for HttpConfig {
     fn default() -> Self {
-        Self { tls_certificate: None, tls_private_key: None, allow_plain_http: false, max_connections: 4096 }
+        Self {
+            tls_certificate: None,
+            tls_private_key: None,
+            allow_plain_http: false,
+            max_connections: 16_384,
+        }
     }
 }
 
