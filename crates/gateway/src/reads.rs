@@ -53,32 +53,30 @@ impl VerifiedReads {
         tracing::info!(height = self.reader.get_floor_height(), "the gateway answers reads");
     }
 
-    /// Runs `read` once the floor height is at least `min_height`. Proving that height first, instead of
-    /// only passing it to the nodes, keeps the next read from stating a lower one.
-    async fn run_read<T>(
-        &self,
-        min_height: u64,
-        read: impl Future<Output = Result<T, QueryError>>,
-    ) -> Result<T, QueryError> {
+    /// Waits until the floor height is at least `min_height`. Proving that height first, instead of only
+    /// passing it to the nodes, keeps the next read from stating a lower one.
+    async fn admit_read(&self, min_height: u64) -> Result<(), QueryError> {
         if !self.is_past_fence.load(Ordering::SeqCst) {
             return Err(QueryError::NotReady);
         }
         if min_height > self.reader.get_floor_height() {
-            self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest).await?;
+            Box::pin(self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest)).await?;
         }
-        read.await
+        Ok(())
+    }
+
+    async fn read_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
+        let read = self.reader.read_account(id).await?;
+        let (height, account) = (read.height, read.get_account().copied());
+        let proof = read.proof.filter(|_| with_proof).map(Box::new);
+        Ok(QueryReply { height, answer: Answer::Account { account, proof } })
     }
 
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
         let reader = &self.reader;
         let answer = match query {
             Query::Status => return Ok(self.read_status().await),
-            Query::Account { id, with_proof } => {
-                let read = reader.read_account(id).await?;
-                let (height, account) = (read.height, read.get_account().copied());
-                let proof = read.proof.filter(|_| with_proof).map(Box::new);
-                return Ok(QueryReply { height, answer: Answer::Account { account, proof } });
-            }
+            Query::Account { id, with_proof } => return self.read_account(id, with_proof).await,
             Query::Lookup { ids } => {
                 let (height, results) = self.read_id_results(&ids).await?;
                 return Ok(QueryReply { height, answer: Answer::Lookup(collect_receipts(&results)) });
@@ -185,9 +183,13 @@ fn convert_lookup_result(result: LookupResult) -> IdState {
 #[async_trait]
 impl QueryService for VerifiedReads {
     async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {
+        if query != Query::Status {
+            self.admit_read(min_height).await?;
+        }
+        // A future is as large as its largest branch, so balance reads do not share one with the rest.
         match query {
-            Query::Status => self.answer_query(query).await,
-            _ => self.run_read(min_height, self.answer_query(query)).await,
+            Query::Account { id, with_proof } => self.read_account(id, with_proof).await,
+            _ => Box::pin(self.answer_query(query)).await,
         }
     }
 
@@ -203,13 +205,15 @@ impl QueryService for VerifiedReads {
         wait_ms: u32,
     ) -> Result<BlockPage, QueryError> {
         let wait = Duration::from_millis(wait_ms.into());
-        let read = async { Ok(self.reader.read_blocks(from_height, max_bytes, wait).await?) };
-        let blocks = self.run_read(min_height, read).await?.map(|batch| batch.blocks).unwrap_or_default();
+        self.admit_read(min_height).await?;
+        let batch = self.reader.read_blocks(from_height, max_bytes, wait).await?;
+        let blocks = batch.map(|batch| batch.blocks).unwrap_or_default();
         Ok(BlockPage { height: self.reader.get_floor_height(), blocks })
     }
 
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
-        let (height, results) = self.run_read(min_height, self.read_id_results(ids)).await?;
+        self.admit_read(min_height).await?;
+        let (height, results) = self.read_id_results(ids).await?;
         Ok(LookupReply {
             height,
             states: results.into_iter().map(convert_lookup_result).collect(),
