@@ -1,6 +1,6 @@
 //! Faults that the driver records for operators. Every report serializes to JSON.
 
-use attestlog_types::{Block, Hash, NodeIndex, OperationKind, TransferId};
+use attestlog_types::{Block, Hash, NodeIndex, TransferId};
 use serde::{Serialize, Serializer};
 
 use crate::{Evidence, ExecutionRoots};
@@ -85,18 +85,11 @@ impl DifferingEntry {
         let body = block.get_body();
         let operation = body.get_operations().get(index)?;
         let envelope = body.get_envelopes().iter().find(|span| span.operations.contains(&index))?;
-        let accounts = match operation.kind {
-            OperationKind::Transfer => vec![operation.debit, operation.credit],
-            OperationKind::OpenAccount | OperationKind::Freeze | OperationKind::Unfreeze => {
-                vec![operation.debit]
-            }
-            OperationKind::AddSigner | OperationKind::RevokeSigner => Vec::new(),
-        };
         Some(Self {
             index,
             position: block.get_header().first_position.saturating_add(index as u64),
             id: operation.id,
-            accounts,
+            accounts: operation.iter_accounts().collect(),
             envelope_hash: body.compute_envelope_hash(envelope),
         })
     }

@@ -8,11 +8,13 @@
 //! | `bulk` | large blocks and catch-up traffic |
 //! | `clients` | the client port and HTTP |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
+//! | `history` | an observer's account history index |
 
 mod background;
 mod clients;
 mod driver;
 mod execution;
+mod history;
 mod journal;
 mod metrics;
 mod peers;

@@ -1,12 +1,13 @@
 //! Runs queries for the HTTP API and the client port: waits for heights and keeps slow reads off async threads.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use attestlog_api::{QueryService, async_trait};
 use attestlog_types::wire::{Answer, MAX_WAIT_MS, Query, QueryError, QueryReply};
 use tokio::sync::Semaphore;
 
+use crate::history::HistoryIndex;
 use crate::shared::Shared;
 
 /// Slow reads use at most this many threads, so that they leave cores for execution.
@@ -15,14 +16,17 @@ const MAX_QUEUED_READS: usize = 4096;
 
 pub struct NodeService {
     shared: Arc<Shared>,
+    /// Only an observer has one.
+    history: Option<Arc<HistoryIndex>>,
     queued_reads: Semaphore,
     running_reads: Arc<Semaphore>,
 }
 
 impl NodeService {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>, history: Option<Arc<HistoryIndex>>) -> Self {
         Self {
             shared,
+            history,
             queued_reads: Semaphore::new(MAX_QUEUED_READS),
             running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
         }
@@ -42,13 +46,37 @@ impl NodeService {
         }
     }
 
+    /// Only a state that the ledger has finalized can be served, and the executor does that shortly after
+    /// the block is published.
+    async fn wait_for_final_state(&self) {
+        let replica = &self.shared.replica;
+        let height = replica.chain.get_head().height;
+        let is_final = || {
+            let ledger = replica.ledger.try_read();
+            ledger.is_some_and(|ledger| {
+                ledger.as_ref().is_none_or(|ledger| ledger.get_final_height() >= height)
+            })
+        };
+        let deadline = Instant::now() + Duration::from_millis(MAX_WAIT_MS.into());
+        while !is_final() && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
         let _queue_permit = self.queued_reads.try_acquire().map_err(|_| QueryError::Overloaded)?;
         let run_permit = self.running_reads.clone().acquire_owned().await;
-        let shared = self.shared.clone();
+        let (shared, history) = (self.shared.clone(), self.history.clone());
         let read = tokio::task::spawn_blocking(move || {
             let _run_permit = run_permit;
-            shared.replica.answer_query(&query, shared.get_monotonic_us())
+            match (query, history) {
+                (Query::AccountHistory { account, from_us, to_us, from_position, limit }, Some(history)) => {
+                    history
+                        .read_page(account, from_us..to_us, from_position, limit)
+                        .map_err(|error| QueryError::Unavailable(format!("{error:#}")))
+                }
+                (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
+            }
         });
         read.await.unwrap_or(Err(QueryError::NotReady))
     }
@@ -76,6 +104,10 @@ impl QueryService for NodeService {
                     Ok(()) | Err(QueryError::HeightNotReached { .. }) => self.run_slow_read(query).await,
                     Err(error) => Err(error),
                 }
+            }
+            Query::StateManifest { .. } => {
+                self.wait_for_final_state().await;
+                self.run_slow_read(query).await
             }
             // A balance takes microseconds, unless a block is executing.
             Query::Account { .. } if !shared.replica.ledger.is_locked_exclusive() => {

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use crate::background::{start_maintenance, start_snapshots};
+use crate::background::{start_history, start_maintenance, start_snapshots};
 use crate::clients::serve_clients;
 use crate::driver::Driver;
 use crate::execution::start_executor;
@@ -192,7 +192,7 @@ async fn start_client_servers(
     let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
     let tokens = directory.open_token_store()?;
     let authorize = move |token: &str| tokens.authorize(token);
-    let service = Arc::new(NodeService::new(shared.clone()));
+    let service = Arc::new(NodeService::new(shared.clone(), start_history(shared)?));
 
     let listener = ClientListener::bind(
         &addresses.client.to_string(),

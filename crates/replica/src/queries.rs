@@ -56,7 +56,10 @@ impl Replica {
                 })?;
                 (head, Answer::StateChunk(chunk.encode()))
             }
-            Query::Status | Query::Reports | Query::AccountHistory { .. } => {
+            Query::AccountHistory { .. } => {
+                return Err(QueryError::Unavailable("only observers keep account histories".into()));
+            }
+            Query::Status | Query::Reports => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }
         };

@@ -48,6 +48,11 @@ impl LogReader {
         SealedUntil { height: header.height, timestamp_us: header.timestamp_us }
     }
 
+    /// Returns the highest height that retention has removed, or 0.
+    pub fn get_pruned_height(&self) -> u64 {
+        self.log.state.read().pruned_height
+    }
+
     /// Returns the heights to backfill: final, not held, and not pruned by retention.
     pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
         let state = self.log.state.read();

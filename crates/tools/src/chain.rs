@@ -31,18 +31,8 @@ pub struct BlockBatch {
 
 impl BlockBatch {
     pub fn iter_entries(&self) -> impl Iterator<Item = LoggedEntry> + '_ {
-        self.blocks.iter().flat_map(iter_logged_entries)
+        self.blocks.iter().flat_map(Block::iter_logged_entries)
     }
-}
-
-pub fn iter_logged_entries(block: &Block) -> impl Iterator<Item = LoggedEntry> + '_ {
-    let &Header { height, timestamp_us, first_position, .. } = block.get_header();
-    (first_position..).zip(block.iter_entries()).map(move |(position, entry)| LoggedEntry {
-        position,
-        height,
-        timestamp_us,
-        entry,
-    })
 }
 
 /// Passes the blocks after `start`, up to and including `end`, to `consume` in order.

@@ -8,6 +8,7 @@ use zerocopy::{IntoBytes, TryFromBytes};
 
 use crate::entry_tree::compute_entries_root;
 use crate::envelope::{compute_envelope_hash, get_signed_digest, take_envelope};
+use crate::wire::LoggedEntry;
 use crate::{
     DecodeError, Domain, Entry, EntryTree, Envelope, FORMAT_VERSION, Genesis, Hash, Header, Operation,
     ResultCode, Signature, SignerIndex,
@@ -231,6 +232,17 @@ impl Block {
 
     pub fn iter_entries(&self) -> impl Iterator<Item = Entry> + '_ {
         self.iter_entry_range(0..self.results.len())
+    }
+
+    /// Returns the entries with their positions, height and timestamp.
+    pub fn iter_logged_entries(&self) -> impl Iterator<Item = LoggedEntry> + '_ {
+        let Header { height, timestamp_us, first_position, .. } = self.header;
+        (first_position..).zip(self.iter_entries()).map(move |(position, entry)| LoggedEntry {
+            position,
+            height,
+            timestamp_us,
+            entry,
+        })
     }
 
     /// `range` holds indexes within the block, not log positions.

@@ -103,6 +103,16 @@ impl Operation {
         Self { kind, ..Self::new_transfer(id, target, 0, 0) }
     }
 
+    /// Returns the ids of the accounts that the operation names.
+    pub fn iter_accounts(&self) -> impl Iterator<Item = u64> + use<> {
+        let account_count = match self.kind {
+            OperationKind::Transfer => 2,
+            OperationKind::OpenAccount | OperationKind::Freeze | OperationKind::Unfreeze => 1,
+            OperationKind::AddSigner | OperationKind::RevokeSigner => 0,
+        };
+        [self.debit, self.credit].into_iter().take(account_count)
+    }
+
     /// Returns the currency and kind of an `OpenAccount` operation.
     pub fn get_account_settings(&self) -> (Currency, AccountKind) {
         let [first, second, third, ..] = self.reference;

@@ -45,7 +45,8 @@ pub fn export_transfers(
     let progress = create_progress_bar(end.height - start.height, "blocks");
     scan_chain(source, start, end, |batch| {
         for logged in batch.iter_entries() {
-            if is_selected(&export, &logged.entry) {
+            let mut accounts = logged.entry.operation.iter_accounts();
+            if export.accounts.is_empty() || accounts.any(|id| export.includes_account(id)) {
                 totals.add_entry(&logged.entry);
                 export.write_row(&build_entry_row(&logged))?;
             }
@@ -54,16 +55,4 @@ pub fn export_transfers(
         Ok(())
     })?;
     export.finish(Some(start), end, totals)
-}
-
-fn is_selected(export: &Export, Entry { operation, .. }: &Entry) -> bool {
-    match operation.kind {
-        OperationKind::Transfer => {
-            export.includes_account(operation.debit) || export.includes_account(operation.credit)
-        }
-        OperationKind::OpenAccount | OperationKind::Freeze | OperationKind::Unfreeze => {
-            export.includes_account(operation.debit)
-        }
-        OperationKind::AddSigner | OperationKind::RevokeSigner => export.accounts.is_empty(),
-    }
 }

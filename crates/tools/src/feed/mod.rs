@@ -15,7 +15,6 @@ use attestlog_types::Header;
 use attestlog_types::wire::BlockSelector;
 use clap::Args;
 
-use crate::chain::iter_logged_entries;
 use crate::follow::{FollowArgs, Follower};
 use lag::LagMonitor;
 use output::FeedOutput;
@@ -82,7 +81,7 @@ async fn write_feed(arguments: &FeedArgs) -> Result<()> {
     let mut lines = Vec::new();
     while let Some(blocks) = follower.read_blocks().await? {
         lines.clear();
-        let entries = blocks.iter().flat_map(|block| iter_logged_entries(block));
+        let entries = blocks.iter().flat_map(|block| block.iter_logged_entries());
         for logged in entries.filter(|logged| logged.position >= first_position) {
             serde_json::to_writer(&mut lines, &LogEntry::from(logged))?;
             lines.push(b'\n');

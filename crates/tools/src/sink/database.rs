@@ -12,7 +12,6 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::chain::iter_logged_entries;
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
 use crate::table::{append_csv_row, format_column_names};
 
@@ -135,7 +134,7 @@ impl Database {
             cursor.height
         );
         let mut rows = Vec::new();
-        for logged in blocks.iter().flat_map(|block| iter_logged_entries(block)) {
+        for logged in blocks.iter().flat_map(|block| block.iter_logged_entries()) {
             append_csv_row(&build_entry_row(&logged), &mut rows);
         }
         let transaction = client.transaction().await?;
