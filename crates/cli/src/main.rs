@@ -1,5 +1,6 @@
 //! The `attestlog` binary.
 
+mod backup;
 mod cluster;
 mod demo;
 mod node;
@@ -57,6 +58,10 @@ enum Command {
     Generate(attestlog_bench::GenerateCommand),
     /// Run the HTTP gateway for wallet backends in the foreground.
     Gateway(attestlog_gateway::GatewayArguments),
+    /// Copy a node's log and latest snapshot, while the node runs or not.
+    Backup(backup::BackupArguments),
+    /// Fill the empty data directory of a stopped node from a backup.
+    Restore(backup::RestoreArguments),
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -75,6 +80,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Bench(arguments) => attestlog_bench::run_bench(&arguments),
         Command::Generate(command) => attestlog_bench::run_generate(command),
         Command::Gateway(arguments) => attestlog_gateway::run_gateway(&arguments),
+        Command::Backup(arguments) => backup::run_backup(&arguments),
+        Command::Restore(arguments) => backup::run_restore(&arguments),
         Command::Token(command) => token::run_token_command(command),
         Command::Tool(command) => attestlog_tools::run_tool_command(&command),
     }

@@ -128,3 +128,23 @@ fn bench_counts_every_transfer_as_unresolved_while_the_log_is_stalled() {
     assert!(report["unsent_count"].as_u64().unwrap() >= 89, "{report}");
     assert_eq!(workspace.expect_success("bench merge run.json --json"), output);
 }
+
+#[test]
+fn backup_of_a_running_node_restores_another_node() {
+    let cluster = RunningCluster::start();
+    let workspace = &cluster.0;
+    let run_json = |command: &str| serde_json::from_str::<Value>(&workspace.expect_success(command)).unwrap();
+    workspace.expect_success("bench --dir cluster --rate 200 --duration 1s");
+    let summary = run_json("backup verifier-0 --dir cluster --output backup --json");
+    assert!(summary["height"].as_u64().unwrap() > 0);
+    workspace.expect_success("audit --dir cluster --archive backup --replay");
+
+    let restore_command = "restore verifier-3 --dir cluster --input backup --json";
+    assert!(!workspace.run_command(restore_command).status.success(), "the node is running");
+    workspace.expect_success("cluster stop verifier-3 --dir cluster");
+    fs::remove_dir_all(workspace.open_directory("cluster").get_data_directory("verifier-3").unwrap())
+        .unwrap();
+    assert_eq!(run_json(restore_command), summary);
+    workspace.expect_success("cluster start verifier-3 --dir cluster");
+    workspace.expect_success("audit --dir cluster --node verifier-3 --replay");
+}

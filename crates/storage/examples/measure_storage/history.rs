@@ -46,10 +46,11 @@ pub fn measure_history(path: &Path, shape: Shape, seconds: u64) -> Result<()> {
     println!("start-up: {:.0?}", start.elapsed());
     measure_lookups(&store.reader, outcomes)?;
     for pass in ["first", "second"] {
-        let elapsed = read_in_parallel(&open_archive(path, cluster.genesis.clone())?)?;
+        let (elapsed, cpu_ns) = read_in_parallel(&open_archive(path, cluster.genesis.clone())?)?;
         println!(
-            "{pass} verified read: {:.1} million transfers/s",
-            transfer_count / elapsed.as_secs_f64() / 1e6
+            "{pass} verified read: {:.1} million transfers/s, {:.0} ns of CPU a transfer",
+            transfer_count / elapsed.as_secs_f64() / 1e6,
+            cpu_ns as f64 / transfer_count
         );
     }
     Ok(())
@@ -98,18 +99,24 @@ fn measure_lookups(reader: &LogReader, mut outcomes: Vec<(TransferId, u64)>) -> 
     Ok(())
 }
 
-/// Decodes and hashes every block, as an audit does.
-fn read_in_parallel(reader: &LogReader) -> Result<Duration> {
+/// Decodes and hashes every block, as an audit does. Returns the wall time and the CPU nanoseconds.
+fn read_in_parallel(reader: &LogReader) -> Result<(Duration, u64)> {
     let (start, final_height) = (Instant::now(), reader.get_final_height());
     let read_share = |index: u64| {
-        let mut heights =
-            final_height * index / AUDIT_THREADS + 1..=final_height * (index + 1) / AUDIT_THREADS;
-        heights.try_for_each(|height| anyhow::Ok(Block::decode(reader.read_block_bytes(height)?).map(drop)?))
+        for height in final_height * index / AUDIT_THREADS + 1..=final_height * (index + 1) / AUDIT_THREADS {
+            Block::decode(reader.read_block_bytes(height)?)?;
+        }
+        read_thread_cpu_ns()
     };
-    std::thread::scope(|scope| {
+    let cpu_ns = std::thread::scope(|scope| {
         let threads: Vec<_> =
             (0..AUDIT_THREADS).map(|index| scope.spawn(move || read_share(index))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a reader panicked"))
+        threads.into_iter().map(|thread| thread.join().expect("a reader panicked")).sum::<Result<u64>>()
     })?;
-    Ok(start.elapsed())
+    Ok((start.elapsed(), cpu_ns))
+}
+
+fn read_thread_cpu_ns() -> Result<u64> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(statistics.split(' ').next().unwrap_or_default().parse()?)
 }

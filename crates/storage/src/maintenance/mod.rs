@@ -28,6 +28,9 @@ const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// Leaves the disk and the core to others between two steps of a sealing backlog.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 
+/// A task that failed waits this long, so that for example a full archive disk cannot starve sealing.
+const RETRY_DELAY: Duration = Duration::from_secs(30);
+
 /// Pre-zeroes, seals, merges, scrubs, repairs and prunes. Clones share one lock, which the journal
 /// writer and the readers never take.
 #[derive(Clone)]
@@ -75,6 +78,7 @@ impl Timer {
     /// `step` returns the delay until its next run.
     fn run_if_due(&mut self, step: impl FnOnce() -> Result<Duration>) -> Result<()> {
         if self.remaining.is_zero() {
+            self.remaining = RETRY_DELAY;
             self.remaining = step()?;
         }
         Ok(())
@@ -88,6 +92,7 @@ struct Tasks {
     scrubber: scrub::Scrubber,
     pruner: prune::Pruner,
     zero_timer: Timer,
+    repair_timer: Timer,
     merge_timer: Timer,
     scrub_timer: Timer,
     prune_timer: Timer,
@@ -109,6 +114,7 @@ impl Maintenance {
             scrubber: scrub::Scrubber::default(),
             pruner: prune::Pruner::new(&context)?,
             zero_timer: Timer::default(),
+            repair_timer: Timer::default(),
             merge_timer: Timer::default(),
             scrub_timer: Timer { remaining: context.config.scrub_interval },
             prune_timer: Timer::default(),
@@ -129,14 +135,19 @@ impl Maintenance {
             byte_count => Ok(compute_delay(byte_count, context.config.background_bytes_per_second)),
         })?;
         let has_backlog = tasks.sealer.run_step(context)?;
-        repair::salvage_damaged_segments(context)?;
+        tasks.repair_timer.run_if_due(|| repair::salvage_damaged_segments(context).map(|()| IDLE_PAUSE))?;
         tasks.prune_timer.run_if_due(|| tasks.pruner.run_step(context))?;
         if !has_backlog {
             tasks.merge_timer.run_if_due(|| tasks.merger.run_step(context))?;
             tasks.scrub_timer.run_if_due(|| tasks.scrubber.run_step(context))?;
         }
-        let timers =
-            [&mut tasks.zero_timer, &mut tasks.merge_timer, &mut tasks.scrub_timer, &mut tasks.prune_timer];
+        let timers = [
+            &mut tasks.zero_timer,
+            &mut tasks.repair_timer,
+            &mut tasks.merge_timer,
+            &mut tasks.scrub_timer,
+            &mut tasks.prune_timer,
+        ];
         let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);
         let pause = if has_backlog { BACKLOG_PAUSE } else { next_due.max(BACKLOG_PAUSE) };
         timers.into_iter().for_each(|timer| timer.remaining = timer.remaining.saturating_sub(pause));

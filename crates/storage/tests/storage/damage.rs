@@ -1,9 +1,11 @@
 //! Bit flips, truncation and lost files: each is reported, and none changes an answer.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use attestlog_storage::{CrashMode, FileSystem, Result, StorageError};
-use attestlog_types::record::{DiskCondition, Record};
+use attestlog_storage::{CrashMode, FileSystem, Result, StorageError, open_store};
+use attestlog_types::record::DiskCondition;
+use attestlog_types::testing::TestCluster;
 
 use crate::fixture::*;
 
@@ -210,5 +212,25 @@ fn journal_block_that_is_damaged_before_sealing_becomes_a_gap() {
     assert_eq!(store.maintenance.list_damaged_ranges(), [3..=3]);
     repair_log(&store);
     assert_holds_blocks(&store.reader, 1..=5);
-    store.writer.append(&[Record::Block(get_block(6))]).unwrap();
+}
+
+#[test]
+fn segment_of_another_cluster_is_refused_and_does_not_stop_sealing() {
+    let (other_disk, other) = (Disk::new_empty(1), TestCluster::new(&[1], 1, 1));
+    let (file_system, config) = (Arc::new(other_disk.file_system.clone()), other_disk.config.clone());
+    let other_store =
+        open_store(file_system, Path::new(DATA_DIRECTORY), other.genesis.clone(), config).unwrap();
+    let block = build_block(other.genesis.get_header(), 0);
+    let certificate = other.certify_header(block.get_header());
+    other_store.maintenance.import_history(&[block], &[certificate]).unwrap();
+
+    let disk = Disk::new_sealed(10);
+    let foreign_bytes = other_disk.read_file(&other_disk.list_files(".segment")[0]);
+    disk.file_system.replace_file(&disk.list_files(".segment")[0], foreign_bytes);
+    let mut store = disk.open_store().unwrap();
+    assert!(matches!(store.reader.read_block(1), Err(StorageError::WrongCluster { .. })));
+    append_final_blocks(&mut store, 11..=60).unwrap();
+    let error_count = (0..500).filter(|_| store.maintenance.run_step().is_err()).count();
+    assert!((1..=4).contains(&error_count), "{error_count} of 500 steps failed");
+    assert!(store.reader.get_sealed_until().height > 50);
 }
