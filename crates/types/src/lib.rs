@@ -15,6 +15,8 @@ pub mod error;
 pub mod genesis;
 pub mod hash;
 pub mod header;
+#[cfg(feature = "fault-injection")]
+pub mod mock_signature;
 pub mod operation;
 pub mod receipt;
 pub mod record;

@@ -40,6 +40,10 @@ impl SigningKey {
 
     /// Signs a digest from `Genesis::compute_signing_digest`.
     pub fn sign_digest(&self, digest: &Hash) -> Signature {
+        #[cfg(feature = "fault-injection")]
+        if let Some(signature) = crate::mock_signature::sign_digest(&self.get_public_key(), digest) {
+            return signature;
+        }
         Signature(self.0.sign(&digest.0).to_bytes())
     }
 }
@@ -64,6 +68,10 @@ impl PublicKey {
     }
 
     pub fn verify_digest(&self, digest: &Hash, signature: &Signature) -> Result<(), VerifyError> {
+        #[cfg(feature = "fault-injection")]
+        if let Some(expected) = crate::mock_signature::sign_digest(self, digest) {
+            return (expected == *signature).then_some(()).ok_or(VerifyError::InvalidSignature);
+        }
         VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&signature.0.into(), &digest.0))
             .map_err(|_| VerifyError::InvalidSignature)
@@ -104,6 +112,10 @@ impl SignatureBatch {
         match self.items.as_slice() {
             [] => Ok(()),
             [(key, digest, signature)] => key.verify_digest(digest, signature),
+            #[cfg(feature = "fault-injection")]
+            items if crate::mock_signature::is_enabled() => {
+                items.iter().try_for_each(|(key, digest, signature)| key.verify_digest(digest, signature))
+            }
             _ if self.compute_residue().is_some_and(|residue| residue.is_small_order()) => Ok(()),
             _ => Err(VerifyError::InvalidSignature),
         }

@@ -1,0 +1,94 @@
+//! Runs a range of seeds, or replays one with a trace.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use attestlog_consensus::rules::Rule;
+use attestlog_simulator::{RunOptions, RunSummary, run_seed};
+use clap::{Parser, Subcommand};
+use rayon::prelude::*;
+
+const RULES: [Rule; 7] =
+    [Rule::A2, Rule::A3, Rule::A4, Rule::C1, Rule::C3, Rule::SyncBeforeVote, Rule::RestartFence];
+
+#[derive(Parser)]
+#[command(about = "Simulates attestlog clusters under random faults")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Remove a safety rule: A2, A3, A4, C1, C3, SyncBeforeVote or RestartFence
+    #[arg(long, global = true, value_parser = parse_rule)]
+    disable_rule: Option<Rule>,
+    /// Use Ed25519 and the wire encoding, which is slower
+    #[arg(long, global = true)]
+    real_signatures: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run COUNT seeds from FIRST_SEED, and print each failure and the totals
+    Run {
+        first_seed: u64,
+        count: u64,
+        /// Default: one for each core
+        #[arg(long)]
+        threads: Option<usize>,
+    },
+    /// Run one seed, and print every fault, input, action and status change
+    Replay { seed: u64 },
+}
+
+fn parse_rule(name: &str) -> Result<Rule, String> {
+    let rule = RULES.into_iter().find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
+    rule.ok_or_else(|| format!("expected one of {RULES:?}"))
+}
+
+fn print_totals(summaries: &[RunSummary]) {
+    let sum = |get_value: fn(&RunSummary) -> u64| summaries.iter().map(get_value).sum::<u64>();
+    println!("{:>12} events", sum(|summary| summary.event_count));
+    println!("{:>12} seconds of virtual time", sum(|summary| summary.duration_us) / 1_000_000);
+    println!("{:>12} final blocks", sum(|summary| summary.final_height));
+    let mut coverage = BTreeMap::<&str, u64>::new();
+    for (path, count) in summaries.iter().flat_map(|summary| &summary.coverage) {
+        *coverage.entry(path).or_default() += count;
+    }
+    coverage.iter().for_each(|(path, count)| println!("{count:>12} {path}"));
+    let mut resume_ms: Vec<_> = summaries.iter().map(|summary| summary.resume_us / 1000).collect();
+    resume_ms.sort_unstable();
+    if let Some(max_ms) = resume_ms.last() {
+        let [median_ms, p99_ms] = [50, 99].map(|percent| resume_ms[resume_ms.len() * percent / 100]);
+        println!("a new block after the faults: median {median_ms} ms, p99 {p99_ms} ms, maximum {max_ms} ms");
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let (seeds, threads, prints_trace) = match arguments.command {
+        Command::Run { first_seed, count, threads } => {
+            (first_seed..first_seed.saturating_add(count), threads, false)
+        }
+        Command::Replay { seed } => (seed..seed.saturating_add(1), Some(1), true),
+    };
+    let options = RunOptions {
+        disabled_rule: arguments.disable_rule,
+        uses_real_signatures: arguments.real_signatures,
+        prints_trace,
+    };
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build().expect("threads can start");
+
+    let start = Instant::now();
+    let run_and_report =
+        |seed| run_seed(seed, options).inspect_err(|error| println!("seed {seed}: {error}")).ok();
+    let summaries: Vec<_> =
+        pool.install(|| seeds.clone().into_par_iter().filter_map(run_and_report).collect());
+    print_totals(&summaries);
+    let failure_count = seeds.end - seeds.start - summaries.len() as u64;
+    println!(
+        "seeds {seeds:?}: {} passed, {failure_count} failed, in {:.0?}",
+        summaries.len(),
+        start.elapsed()
+    );
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,189 @@
+//! Byzantine nodes. Each wraps an honest node, whose messages it can drop, delay, alter and add to.
+//!
+//! An adversary sees everything that any node has sent, and holds the keys of all Byzantine nodes.
+
+mod bad_signatures;
+mod censor;
+mod crawl;
+mod double_vote;
+mod equivocate;
+mod false_dissent;
+mod false_time;
+mod false_timeouts;
+mod fork;
+mod invalid_blocks;
+mod lying_server;
+mod silent;
+mod withhold;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use attestlog_consensus::{Message, Proposal, Recipients};
+use attestlog_types::testing::TestCluster;
+use attestlog_types::{Block, Envelope, Genesis, Hash, NodeIndex, SigningKey};
+use rand::rngs::SmallRng;
+
+use self::invalid_blocks::Defect;
+use self::withhold::Withheld;
+use crate::world::{ProcessIndex, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Equivocate,
+    Fork,
+    WrongStateRoot,
+    ForgeEnvelopes,
+    ReplayEnvelopes,
+    WithholdBodies,
+    WithholdCertificates,
+    ShowCertificatesToFew,
+    Censor,
+    Crawl,
+    FalseTime,
+    Silent,
+    LyingServer,
+    DoubleVote,
+    BadSignatures,
+    FalseTimeouts,
+    FalseDissent,
+}
+
+impl Behavior {
+    pub const OF_SEQUENCERS: &[Self] = &[
+        Self::Equivocate,
+        Self::Fork,
+        Self::WrongStateRoot,
+        Self::ForgeEnvelopes,
+        Self::ReplayEnvelopes,
+        Self::WithholdBodies,
+        Self::WithholdCertificates,
+        Self::ShowCertificatesToFew,
+        Self::Censor,
+        Self::Crawl,
+        Self::FalseTime,
+        Self::Silent,
+        Self::LyingServer,
+    ];
+
+    pub const OF_VERIFIERS: &[Self] = &[
+        Self::DoubleVote,
+        Self::BadSignatures,
+        Self::FalseTimeouts,
+        Self::FalseDissent,
+        Self::Silent,
+        Self::LyingServer,
+    ];
+
+    pub(crate) fn create_adversary(self, rng: &mut SmallRng) -> Box<dyn Adversary> {
+        match self {
+            Self::Equivocate => Box::new(equivocate::Equivocate),
+            Self::Fork => Box::new(fork::Fork::default()),
+            Self::WrongStateRoot => Box::new(Defect::WrongStateRoot),
+            Self::ForgeEnvelopes => Box::new(Defect::ForgedEnvelope),
+            Self::ReplayEnvelopes => Box::new(Defect::ReplayedEnvelope),
+            Self::WithholdBodies => Box::new(Withheld::Bodies),
+            Self::WithholdCertificates => Box::new(Withheld::Certificates),
+            Self::ShowCertificatesToFew => Box::new(Withheld::CertificatesFromMost),
+            Self::Censor => Box::new(censor::Censor),
+            Self::Crawl => Box::new(crawl::Crawl::new(rng)),
+            Self::FalseTime => Box::new(false_time::FalseTime::new(rng)),
+            Self::Silent => Box::new(silent::Silent),
+            Self::LyingServer => Box::new(lying_server::LyingServer),
+            Self::DoubleVote => Box::new(double_vote::DoubleVote),
+            Self::BadSignatures => Box::new(bad_signatures::BadSignatures),
+            Self::FalseTimeouts => Box::new(false_timeouts::FalseTimeouts::default()),
+            Self::FalseDissent => Box::new(false_dissent::FalseDissent),
+        }
+    }
+}
+
+/// Every default is honest.
+pub(crate) trait Adversary {
+    /// Replaces the sending of one message by the wrapped node.
+    fn send_message(&mut self, context: &mut Context, to: NodeIndex, message: Message) {
+        context.send_message(to, message);
+    }
+
+    /// Sees each message before the wrapped node does.
+    fn observe_message(&mut self, _context: &mut Context, _from: NodeIndex, _message: &Message) {}
+
+    /// Runs about every 10 ms.
+    fn run_step(&mut self, _context: &mut Context) {}
+
+    fn get_clock_offset_us(&self) -> i64 {
+        0
+    }
+
+    fn drops_envelopes(&self) -> bool {
+        false
+    }
+
+    fn ignores_term_limit(&self) -> bool {
+        false
+    }
+}
+
+pub(crate) struct Context<'a> {
+    world: &'a mut World,
+    cluster: Rc<TestCluster>,
+    index: ProcessIndex,
+    node: NodeIndex,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(world: &'a mut World, index: ProcessIndex) -> Self {
+        Self { cluster: world.cluster.clone(), node: world.network.get_node(index), world, index }
+    }
+
+    fn get_genesis(&self) -> &Genesis {
+        &self.cluster.genesis
+    }
+
+    fn get_key(&self) -> &SigningKey {
+        &self.cluster.node_keys[usize::from(self.node)]
+    }
+
+    fn send_message(&mut self, to: NodeIndex, message: Message) {
+        self.send_message_after(0, to, message);
+    }
+
+    fn send_message_after(&mut self, delay_us: u64, to: NodeIndex, message: Message) {
+        self.world.checker.observe_message(self.node, &message);
+        self.world.send_message(self.index, to, message, delay_us);
+    }
+
+    fn broadcast_message(&mut self, to: Recipients, message: &Message) {
+        to.get_nodes(self.get_genesis()).for_each(|node| self.send_message(node, message.clone()));
+    }
+
+    /// Returns a child of `parent_hash` with correct results, or `None` if the parent is invalid.
+    fn build_block(&self, parent_hash: Hash, timestamp_us: u64, envelopes: &[Envelope]) -> Option<Block> {
+        let chain = &self.world.checker.chain;
+        let (parent, state) =
+            (chain.find_block(parent_hash)?.get_header(), chain.compute_state(parent_hash).ok()?);
+        Some(chain.assemble_block(parent, &state, timestamp_us.max(parent.timestamp_us + 1), envelopes).0)
+    }
+
+    fn sign_proposal(&self, view: u64, block: Block) -> Message {
+        let proposal =
+            Proposal::sign(self.get_genesis(), self.get_key(), view, block.get_height(), block.get_hash());
+        Message::Proposal { proposal, block: Some(Arc::new(block)) }
+    }
+
+    /// Sends `message`, with its proposed block replaced by the result of `replace_block`, if any.
+    fn send_with_replaced_block(
+        &mut self,
+        to: NodeIndex,
+        message: Message,
+        replace_block: impl FnOnce(&Self, &Block) -> Option<Block>,
+    ) {
+        let replacement = match &message {
+            Message::Proposal { proposal, block: Some(block) } => {
+                replace_block(self, block).map(|block| self.sign_proposal(proposal.view, block))
+            }
+            _ => None,
+        };
+        self.send_message(to, replacement.unwrap_or(message));
+    }
+}

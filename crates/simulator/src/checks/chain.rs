@@ -1,0 +1,153 @@
+//! Every block that any node has built, its reference execution, and the one final chain.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use attestlog_types::state::generate_accounts;
+use attestlog_types::{Block, BlockBody, Envelope, Genesis, Hash, Header};
+
+use super::model::Model;
+
+pub(crate) struct KnownBlock {
+    header: Header,
+    /// `None` for the genesis.
+    pub block: Option<Arc<Block>>,
+    /// The state after the block, or the reason why the block is invalid.
+    state: OnceCell<Result<Rc<Model>, String>>,
+}
+
+impl KnownBlock {
+    pub fn get_header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn list_envelopes(&self) -> Vec<Envelope> {
+        let Some(body) = self.block.as_ref().map(|block| block.get_body()) else { return Vec::new() };
+        let envelopes = body.get_envelopes().iter().map(|span| body.as_bytes().slice(span.bytes.clone()));
+        envelopes.map(|bytes| Envelope::decode(bytes).expect("a body holds well-formed envelopes")).collect()
+    }
+}
+
+pub(crate) struct ReferenceChain {
+    genesis: Arc<Genesis>,
+    blocks: BTreeMap<Hash, KnownBlock>,
+    /// By height, the blocks for which a finality certificate could be assembled, and their ancestors.
+    final_hashes: Vec<Hash>,
+}
+
+impl ReferenceChain {
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let header = *genesis.get_header();
+        let model = Model::new(generate_accounts(genesis.account_count).collect(), genesis.signers.clone());
+        let first = KnownBlock { header, block: None, state: Ok(Rc::new(model)).into() };
+        let hash = header.compute_hash();
+        Self { genesis, blocks: BTreeMap::from([(hash, first)]), final_hashes: vec![hash] }
+    }
+
+    pub fn insert_block(&mut self, block: &Arc<Block>) {
+        self.blocks.entry(block.get_hash()).or_insert_with(|| KnownBlock {
+            header: *block.get_header(),
+            block: Some(block.clone()),
+            state: OnceCell::new(),
+        });
+    }
+
+    pub fn find_block(&self, hash: Hash) -> Option<&KnownBlock> {
+        self.blocks.get(&hash)
+    }
+
+    pub fn find_final_hash(&self, height: u64) -> Option<Hash> {
+        self.final_hashes.get(height as usize).copied()
+    }
+
+    pub fn find_final_block(&self, height: u64) -> Option<&KnownBlock> {
+        self.find_block(self.find_final_hash(height)?)
+    }
+
+    pub fn get_head(&self) -> &KnownBlock {
+        &self.blocks[&self.final_hashes[self.final_hashes.len() - 1]]
+    }
+
+    pub fn is_final(&self, header: &Header) -> bool {
+        self.find_final_block(header.height).is_some_and(|known| known.header == *header)
+    }
+
+    /// Iterates from `hash` to the genesis.
+    pub fn iter_ancestors(&self, hash: Hash) -> impl Iterator<Item = (Hash, &KnownBlock)> {
+        let find_entry = |hash| Some((hash, self.find_block(hash)?));
+        std::iter::successors(find_entry(hash), move |(_, known)| find_entry(known.header.parent_hash))
+    }
+
+    pub fn are_on_one_chain(&self, first: Hash, second: Hash) -> bool {
+        let descends = |hash, ancestor| {
+            let min_height = self.find_block(ancestor).map_or(0, |known| known.header.height);
+            let mut path =
+                self.iter_ancestors(hash).take_while(|(_, known)| known.header.height >= min_height);
+            path.any(|(hash, _)| hash == ancestor)
+        };
+        descends(first, second) || descends(second, first)
+    }
+
+    /// Makes the valid block `hash` final, or returns the height at which it leaves the final chain.
+    pub fn finalize_block(&mut self, hash: Hash) -> Result<(), u64> {
+        let mut new_hashes = Vec::new();
+        for (hash, known) in self.iter_ancestors(hash) {
+            match self.find_final_hash(known.header.height) {
+                None => new_hashes.push(hash),
+                Some(final_hash) if final_hash == hash => break,
+                Some(_) => return Err(known.header.height),
+            }
+        }
+        self.final_hashes.extend(new_hashes.into_iter().rev());
+        Ok(())
+    }
+
+    /// Returns the state after the block `hash`, or why that block or one of its ancestors is invalid.
+    pub fn compute_state(&self, hash: Hash) -> Result<Rc<Model>, String> {
+        let known = self.find_block(hash).ok_or_else(|| format!("no node built block {hash}"))?;
+        known.state.get_or_init(|| self.execute_block(known)).clone()
+    }
+
+    pub fn get_final_state(&self, height: u64) -> Option<Rc<Model>> {
+        self.compute_state(self.find_final_hash(height)?).ok()
+    }
+
+    fn execute_block(&self, known: &KnownBlock) -> Result<Rc<Model>, String> {
+        let Header { height, parent_hash, timestamp_us, .. } = known.header;
+        let parent_state = self.compute_state(parent_hash)?;
+        let envelopes = known.list_envelopes();
+        for envelope in &envelopes {
+            let (digest, signature) = envelope.get_signed_digest(&self.genesis);
+            let signer = parent_state.signers.get(usize::from(envelope.get_signer()));
+            if !signer
+                .is_some_and(|it| !it.revoked && it.public_key.verify_digest(&digest, &signature).is_ok())
+            {
+                return Err(format!("height {height} holds an unauthorized envelope"));
+            }
+        }
+        let parent = &self.blocks[&parent_hash].header;
+        let (expected, state) = self.assemble_block(parent, &parent_state, timestamp_us, &envelopes);
+        if timestamp_us <= parent.timestamp_us || *expected.get_header() != known.header {
+            return Err(format!("the header is {:?}, expected {:?}", known.header, expected.get_header()));
+        }
+        Ok(if envelopes.is_empty() { parent_state } else { Rc::new(state) })
+    }
+
+    /// Executes `envelopes` on `parent_state` without checking their signatures.
+    pub fn assemble_block(
+        &self,
+        parent: &Header,
+        parent_state: &Model,
+        timestamp_us: u64,
+        envelopes: &[Envelope],
+    ) -> (Block, Model) {
+        let mut state = parent_state.clone();
+        let results = state.execute_block(&self.genesis, timestamp_us, envelopes);
+        let body = BlockBody::from_envelopes(envelopes).expect("the envelopes fit in one block");
+        let delta_hash = state.compute_delta_hash(parent_state);
+        let state_root = state.compute_manifest().compute_state_root();
+        (Block::assemble(parent, timestamp_us, body, results, delta_hash, state_root), state)
+    }
+}

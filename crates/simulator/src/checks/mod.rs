@@ -1,0 +1,133 @@
+//! Checks the promises from outside the replicas, using only what nodes send, publish and answer.
+
+mod answers;
+mod chain;
+// The ledger's tests compare the ledger with this model, which shares no code with it.
+#[path = "../../../ledger/tests/ledger/model.rs"]
+mod model;
+mod signatures;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use attestlog_consensus::TimeoutSignature;
+use attestlog_types::testing::TestCluster;
+use attestlog_types::{Hash, NodeIndex, TransferId, Vote};
+
+pub(crate) use self::chain::ReferenceChain;
+pub(crate) use self::signatures::MAX_CLOCK_LEAD_US;
+use crate::world::ProcessIndex;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ViolationKind {
+    /// Finality certificates for conflicting blocks could be assembled.
+    Fork,
+    /// An honest verifier attested, or a quorum certified, a block that the reference execution rejects.
+    InvalidBlock,
+    /// An honest node signed conflicting statements.
+    Equivocation,
+    /// A published block, a receipt, a balance or an absence statement contradicts the final chain.
+    WrongAnswer,
+    /// A node became readable at a lower height than before.
+    StaleRead,
+    NoProgress,
+    /// Production code panicked, or failed without an injected fault.
+    UnexpectedFailure,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{kind:?} at {time_us} us: {detail}")]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub time_us: u64,
+    pub detail: String,
+}
+
+/// A verifier that lost synced data, and therefore counts as faulty stake.
+#[derive(Clone, Copy)]
+struct LostRecord {
+    /// The verifier has rejoined once it commits above this view.
+    last_signed_view: u64,
+    /// Nothing on the disk shows the loss, so the verifier may equivocate up to `last_signed_view`.
+    is_hidden: bool,
+}
+
+pub(crate) struct Checker {
+    cluster: Rc<TestCluster>,
+    now_us: u64,
+    /// The first violation.
+    pub violation: Option<Violation>,
+    pub chain: ReferenceChain,
+    /// Byzantine verifiers are assumed to sign every vote and timeout, whether or not they send it.
+    byzantine_nodes: BTreeSet<NodeIndex>,
+    /// Verifiers with an injected execution fault, which may attest an invalid block.
+    pub diverging_nodes: BTreeSet<NodeIndex>,
+    lost_records: BTreeMap<NodeIndex, LostRecord>,
+    last_signed_views: BTreeMap<NodeIndex, u64>,
+    committed_heights: BTreeMap<NodeIndex, u64>,
+    /// The honest signers of each vote.
+    voters: BTreeMap<Vote, BTreeSet<NodeIndex>>,
+    /// The votes for which a certificate could be assembled.
+    certified_votes: BTreeSet<Vote>,
+    /// By view, the timeouts of honest verifiers.
+    timeouts: BTreeMap<u64, Vec<TimeoutSignature>>,
+    /// By view and height, the proposals of honest sequencers.
+    proposals: BTreeMap<(u64, u64), Hash>,
+    readable_heights: BTreeMap<ProcessIndex, u64>,
+    /// The ids in absence statements.
+    absent_ids: BTreeSet<TransferId>,
+}
+
+impl Checker {
+    pub fn new(cluster: Rc<TestCluster>, byzantine_nodes: BTreeSet<NodeIndex>) -> Self {
+        Self {
+            now_us: 0,
+            violation: None,
+            chain: ReferenceChain::new(cluster.genesis.clone()),
+            byzantine_nodes,
+            diverging_nodes: BTreeSet::new(),
+            lost_records: BTreeMap::new(),
+            last_signed_views: BTreeMap::new(),
+            committed_heights: BTreeMap::new(),
+            voters: BTreeMap::new(),
+            certified_votes: BTreeSet::new(),
+            timeouts: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            readable_heights: BTreeMap::new(),
+            absent_ids: BTreeSet::new(),
+            cluster,
+        }
+    }
+
+    pub fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+    }
+
+    pub fn report_violation(&mut self, kind: ViolationKind, detail: String) {
+        self.violation.get_or_insert(Violation { kind, time_us: self.now_us, detail });
+    }
+
+    pub fn is_byzantine(&self, node: NodeIndex) -> bool {
+        self.byzantine_nodes.contains(&node)
+    }
+
+    /// Returns whether less than a third of the stake is faulty even if `node` becomes faulty too.
+    pub fn can_become_faulty(&self, node: NodeIndex) -> bool {
+        let faulty_nodes =
+            self.byzantine_nodes.iter().chain(&self.diverging_nodes).chain(self.lost_records.keys());
+        let faulty_nodes: BTreeSet<_> = faulty_nodes.copied().chain([node]).collect();
+        !self.cluster.genesis.is_blocking(self.sum_stake(faulty_nodes))
+    }
+
+    pub fn record_lost_disk(&mut self, node: NodeIndex, is_hidden: bool) {
+        if self.cluster.genesis.is_verifier(node) {
+            let last_signed_view = self.last_signed_views.get(&node).copied().unwrap_or(0);
+            let is_hidden = is_hidden || self.lost_records.get(&node).is_some_and(|lost| lost.is_hidden);
+            self.lost_records.insert(node, LostRecord { last_signed_view, is_hidden });
+        }
+    }
+
+    fn sum_stake(&self, nodes: impl IntoIterator<Item = NodeIndex>) -> u64 {
+        nodes.into_iter().map(|node| self.cluster.genesis.get_stake(node)).sum()
+    }
+}

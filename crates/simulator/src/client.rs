@@ -1,0 +1,256 @@
+//! A client that submits envelopes, resends them until they are resolved, and reads from random nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use attestlog_consensus::Input;
+use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Replica};
+use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, Refusal, ServerMessage};
+use attestlog_types::{
+    AccountKind, Currency, Entry, FinalityProof, NodeIndex, Operation, RangeReceipt, TransferId,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::process::Process;
+use crate::world::{Event, Task, World};
+use crate::{MILLISECOND, SECOND};
+
+const MAX_RESEND_DELAY_US: u64 = 5 * MILLISECOND;
+const MAX_LOOKUP_SUBMISSIONS: usize = 16;
+
+#[derive(Default)]
+struct FrameQueue(Mutex<Vec<Bytes>>);
+
+impl ClientSink for FrameQueue {
+    fn send_frame(&self, frame: Bytes) {
+        self.0.lock().push(frame);
+    }
+}
+
+/// The client's end of its connection to one sequencer.
+pub(crate) struct Connection {
+    client_id: ClientId,
+    frames: Arc<FrameQueue>,
+    is_accepting: bool,
+    finality: Option<FinalityProof>,
+    /// The indexes of the submissions that the sequencer has not answered.
+    pub unanswered: BTreeSet<usize>,
+}
+
+impl Connection {
+    pub fn open(replica: &Replica) -> Self {
+        let frames = Arc::new(FrameQueue::default());
+        let client_id = replica.submissions.lock().add_client(frames.clone());
+        Self { client_id, frames, is_accepting: false, finality: None, unanswered: BTreeSet::new() }
+    }
+}
+
+pub(crate) struct Submission {
+    pooled: PooledEnvelope,
+    pub created_us: u64,
+    /// Whether an id is as new as the envelope.
+    pub has_new_id: bool,
+    /// When the client first held an outcome for every operation.
+    pub receipt_us: Option<u64>,
+    /// The ids without a receipt, each with the verifiers that signed its absence.
+    open_ids: BTreeMap<TransferId, BTreeSet<NodeIndex>>,
+    /// A sequencer answered in a way that only a lookup can follow up.
+    needs_lookup: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Client {
+    pub is_submitting: bool,
+    pub submissions: Vec<Submission>,
+    /// The indexes of the submissions with an id that has neither a receipt nor a blocking set of absences.
+    pub unresolved: BTreeSet<usize>,
+}
+
+impl Client {
+    pub fn run_step(&mut self, world: &mut World, processes: &mut [Process]) {
+        if self.is_submitting {
+            let operation_count = world.rng.random_range(1..=3);
+            let mut operations: Vec<_> = (0..operation_count).map(|_| self.draw_operation(world)).collect();
+            operations[0].linked = operation_count > 1 && world.rng.random_ratio(1, 4);
+            self.add_submission(world, operations);
+        }
+        self.send_envelopes(world, processes);
+        let lookup = self.draw_lookup(world);
+        for query in [lookup, draw_query(world)] {
+            let process = processes.choose(&mut world.rng).expect("a cluster has nodes");
+            self.run_query(world, process, &query);
+        }
+        let delay_us = world.rng.random_range(1..=2 * world.setup.submission_interval_us);
+        world.schedule_event(delay_us, Event::RunClient);
+    }
+
+    /// Returns the index of the submission.
+    pub fn add_submission(&mut self, world: &World, operations: Vec<Operation>) -> usize {
+        let open_ids = operations.iter().map(|operation| (operation.id, BTreeSet::new())).collect();
+        let has_new_id = operations.iter().any(|it| it.id.get_time_ms() == world.get_wall_us() / 1000);
+        let envelope = world.cluster.sign_envelope(operations);
+        let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+        let index = self.submissions.len();
+        self.submissions.push(Submission {
+            pooled,
+            created_us: world.now_us,
+            has_new_id,
+            receipt_us: None,
+            open_ids,
+            needs_lookup: false,
+        });
+        self.unresolved.insert(index);
+        index
+    }
+
+    /// Mostly valid transfers, and some of every rejection, including a reused id.
+    fn draw_operation(&self, world: &mut World) -> Operation {
+        let id = TransferId::new(world.get_wall_us() / 1000, world.rng.random());
+        let rng = &mut world.rng;
+        let [debit, credit] = [(); 2].map(|()| rng.random_range(1..=world.setup.account_count + 1));
+        let transfer = Operation::new_transfer(id, debit, credit, rng.random_range(0..600_000));
+        match (rng.random_range(0..32), self.submissions.choose(rng)) {
+            (0, _) => Operation::new_open_account(id, debit + 1, Currency::TEST, AccountKind::Wallet),
+            (1, _) => Operation::new_freeze(id, debit),
+            (2, _) => Operation::new_unfreeze(id, debit),
+            (3..6, Some(earlier)) => {
+                Operation { id: earlier.pooled.envelope.get_operations()[0].id, ..transfer }
+            }
+            _ => transfer,
+        }
+    }
+
+    /// Sends each unresolved envelope to each accepting sequencer that does not have it.
+    pub fn send_envelopes(&mut self, world: &mut World, processes: &mut [Process]) {
+        for process in processes.iter_mut().filter(|process| process.paused_tasks.is_none()) {
+            let Some(driver) = &mut process.driver else { continue };
+            let Some(connection) = driver.connection.as_mut().filter(|it| it.is_accepting) else { continue };
+            if process.machine.adversary.as_ref().is_some_and(|adversary| adversary.drops_envelopes()) {
+                continue;
+            }
+            let mut submissions = driver.replica.submissions.lock();
+            let mut has_filled_pool = false;
+            for &index in &self.unresolved {
+                let submission = &self.submissions[index];
+                if !submission.needs_lookup
+                    && !connection.unanswered.contains(&index)
+                    && let Ok(was_empty) = submissions.submit_envelope(
+                        connection.client_id,
+                        index as u64,
+                        submission.pooled.clone(),
+                    )
+                {
+                    connection.unanswered.insert(index);
+                    has_filled_pool |= was_empty;
+                }
+            }
+            let input = Input::PendingOperations(submissions.get_pending_operation_count());
+            drop(submissions);
+            if has_filled_pool {
+                process.run_task(world, Task::Input(Box::new(input)));
+            }
+        }
+    }
+
+    pub fn receive_frames(&mut self, world: &mut World, process: &mut Process) {
+        let Some(connection) = process.driver.as_mut().and_then(|driver| driver.connection.as_mut()) else {
+            return;
+        };
+        let frames = std::mem::take(&mut *connection.frames.0.lock());
+        for frame in frames {
+            match borsh::from_slice(&frame).expect("a sequencer's frame decodes") {
+                ServerMessage::Accepting(is_accepting) => {
+                    connection.is_accepting = is_accepting;
+                    let delay_us = world.draw_delay(MAX_RESEND_DELAY_US);
+                    world.schedule_event(delay_us, Event::ResendEnvelopes);
+                }
+                ServerMessage::Finality(proof) => connection.finality = Some(*proof),
+                ServerMessage::Receipt { request_id, first_index, results, proof } => {
+                    connection.unanswered.remove(&(request_id as usize));
+                    let submission = &mut self.submissions[request_id as usize];
+                    submission.needs_lookup = true;
+                    let operations = submission.pooled.envelope.get_operations().iter();
+                    let entries = operations.zip(results).map(|(&operation, result)| Entry {
+                        operation,
+                        signer: 0,
+                        result,
+                    });
+                    let finality = connection.finality.clone().expect("a finality proof precedes a receipt");
+                    let receipt = RangeReceipt { finality, first_index, entries: entries.collect(), proof };
+                    world.checker.observe_receipt(process.machine.index, &receipt);
+                    self.resolve_ids(world, &LookupAnswer { receipts: vec![receipt], ..Default::default() });
+                }
+                ServerMessage::Refused { request_id, refusal } => {
+                    connection.unanswered.remove(&(request_id as usize));
+                    self.submissions[request_id as usize].needs_lookup |= refusal == Refusal::AlreadyLogged;
+                }
+                ServerMessage::Reply { .. } => unreachable!("queries do not use the connection"),
+            }
+        }
+    }
+
+    /// Asks for the oldest unresolved ids, and for the ids of one earlier submission again.
+    fn draw_lookup(&self, world: &mut World) -> Query {
+        let earlier = (0..self.submissions.len()).choose(&mut world.rng);
+        let indexes = self.unresolved.iter().copied().take(MAX_LOOKUP_SUBMISSIONS).chain(earlier);
+        let operations =
+            indexes.flat_map(|index| self.submissions[index].pooled.envelope.get_operations().iter().take(8));
+        Query::Lookup { ids: operations.map(|operation| operation.id).collect() }
+    }
+
+    fn run_query(&mut self, world: &mut World, process: &Process, query: &Query) {
+        let Some(driver) = process.driver.as_ref().filter(|driver| driver.status.ready) else { return };
+        let Ok(reply) = driver.replica.answer_query(query, 0) else { return };
+        world.checker.observe_reply(process.machine.index, query, &reply);
+        if let Answer::Lookup(answer) = &reply.answer {
+            self.resolve_ids(world, answer);
+        }
+    }
+
+    fn resolve_ids(&mut self, world: &mut World, answer: &LookupAnswer) {
+        let genesis = world.cluster.genesis.clone();
+        self.unresolved.retain(|index| {
+            let submission = &mut self.submissions[*index];
+            for entry in answer.receipts.iter().flat_map(|it| &it.entries).filter(|it| it.result.is_outcome())
+            {
+                submission.open_ids.remove(&entry.operation.id);
+            }
+            if submission.open_ids.is_empty() {
+                submission.receipt_us = Some(world.now_us);
+                world.record_coverage("envelope with a receipt");
+                return false;
+            }
+            let mut is_expired = true;
+            for (id, verifiers) in &mut submission.open_ids {
+                verifiers
+                    .extend(answer.absence.iter().filter(|it| it.ids.contains(id)).map(|it| it.verifier));
+                is_expired &=
+                    genesis.is_blocking(verifiers.iter().map(|node| genesis.get_stake(*node)).sum());
+            }
+            if is_expired {
+                world.record_coverage("envelope with an expired id");
+            }
+            !is_expired
+        });
+    }
+}
+
+fn draw_query(world: &mut World) -> Query {
+    let head = *world.checker.chain.get_head().get_header();
+    let rng = &mut world.rng;
+    let height = rng.random_range(0..=head.height);
+    match rng.random_range(0..8) {
+        0 => Query::Finality(BlockSelector::Latest),
+        1 => Query::Finality(BlockSelector::Height(height)),
+        2 => Query::Finality(BlockSelector::Position(rng.random_range(0..=head.get_end_position()))),
+        3 => Query::Finality(BlockSelector::TimeUs(head.timestamp_us - rng.random_range(0..5 * SECOND))),
+        4 => Query::Blocks { from_height: height, max_bytes: 1000, wait_ms: 0 },
+        _ => Query::Account {
+            id: rng.random_range(1..=world.setup.account_count + 2),
+            with_proof: rng.random(),
+        },
+    }
+}

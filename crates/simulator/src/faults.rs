@@ -1,0 +1,142 @@
+//! The faults that a scenario or a random run can inject.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use attestlog_ledger::ExecutionFault;
+use attestlog_storage::{CrashMode, MemoryFileSystem};
+use attestlog_types::NodeIndex;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::world::Event;
+use crate::{LinkFaults, Simulation};
+
+/// What replaces a node's disk.
+pub enum DiskLoss {
+    Empty,
+    /// An earlier result of `Simulation::copy_disk`.
+    Old(MemoryFileSystem),
+    /// The same disk, with one bit inverted in each of this many random files.
+    FlippedBits(usize),
+}
+
+/// A bug that makes the amount of a transfer depend on more than the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nondeterminism {
+    /// Differs on every execution.
+    ClockRead,
+    /// Differs between processes, and is stable within one.
+    MapOrder,
+}
+
+impl Nondeterminism {
+    /// Returns a fault of the tuned path for every transfer. `process_seed` stands for the process's clock or hash key.
+    pub fn create_fault(self, process_seed: u32) -> ExecutionFault {
+        match self {
+            Self::ClockRead => {
+                let clock = Arc::new(AtomicU64::new(process_seed.into()));
+                ExecutionFault::new(move |transfer| {
+                    transfer.amount + 1 + clock.fetch_add(7, Ordering::Relaxed) % 997
+                })
+            }
+            Self::MapOrder => ExecutionFault::new(move |transfer| {
+                let keys = (1..=7).map(|fee| (process_seed, transfer.id, fee));
+                let fees: HashSet<_, BuildHasherDefault<DefaultHasher>> = keys.collect();
+                transfer.amount + fees.iter().zip(1..).map(|((_, _, fee), weight)| fee * weight).sum::<u64>()
+            }),
+        }
+    }
+}
+
+impl Simulation {
+    /// `node` stays down until `start_node`.
+    pub fn crash_node(&mut self, node: NodeIndex, mode: CrashMode) {
+        self.processes[usize::from(node)].crash_node(&mut self.world, mode);
+    }
+
+    /// Has no effect if `node` is running by then.
+    pub fn start_node(&mut self, node: NodeIndex, delay_us: u64) {
+        self.world.schedule_event(delay_us, Event::Start(node.into()));
+    }
+
+    /// Restarts a Byzantine `node` without its adversary, and removes its twin for good.
+    pub(crate) fn replace_with_honest_node(&mut self, node: NodeIndex) {
+        for index in self.world.network.list_processes(node) {
+            let process = &mut self.processes[index];
+            process.crash_node(&mut self.world, CrashMode::KeepUnsynced);
+            process.machine.adversary = None;
+            process.is_removed = index != usize::from(node);
+        }
+        self.start_node(node, 0);
+    }
+
+    pub fn pause_node(&mut self, node: NodeIndex, duration_us: u64) {
+        let process = &mut self.processes[usize::from(node)];
+        if process.driver.is_some() {
+            process.paused_tasks.get_or_insert_default();
+            self.world.schedule_event(duration_us, Event::Resume(node.into()));
+        }
+    }
+
+    pub fn copy_disk(&self, node: NodeIndex) -> MemoryFileSystem {
+        self.processes[usize::from(node)].machine.disk.copy_disk()
+    }
+
+    /// Cuts the power of `node` and replaces its disk. A verifier counts as faulty stake until it rejoins.
+    pub fn lose_disk(&mut self, node: NodeIndex, loss: DiskLoss) {
+        self.crash_node(node, CrashMode::DropUnsynced);
+        self.world.checker.record_lost_disk(node, matches!(loss, DiskLoss::Old(_)));
+        let (disk, rng) = (&mut self.processes[usize::from(node)].machine.disk, &mut self.world.rng);
+        match loss {
+            DiskLoss::Empty => *disk = MemoryFileSystem::new(rng.random()),
+            DiskLoss::Old(copy) => *disk = copy,
+            DiskLoss::FlippedBits(file_count) => {
+                let files = disk.list_all_files();
+                for (path, length) in files.choose_multiple(rng, file_count).filter(|(_, length)| *length > 0)
+                {
+                    disk.flip_bit(path, rng.random_range(0..length * 8)).expect("the bit is within the file");
+                }
+            }
+        }
+    }
+
+    /// Silently drops everything between `nodes` and the others, in both directions.
+    pub fn isolate_nodes(&mut self, nodes: &[NodeIndex]) {
+        let network = &mut self.world.network;
+        for outside in network.get_processes().filter(|index| !nodes.contains(&(*index as NodeIndex))) {
+            for &inside in nodes {
+                network.block_link(inside.into(), outside);
+                network.block_link(outside, inside.into());
+            }
+        }
+    }
+
+    pub fn set_link_faults(&mut self, faults: LinkFaults) {
+        self.world.network.faults = faults;
+    }
+
+    pub fn heal_partitions(&mut self) {
+        self.world.network.unblock_links();
+        self.world.connect_sequencers();
+    }
+
+    /// The fault survives restarts, as a bug in the binary would.
+    pub fn set_execution_fault(&mut self, node: NodeIndex, fault: Option<ExecutionFault>) {
+        self.world.checker.diverging_nodes.extend(fault.is_some().then_some(node));
+        self.processes[usize::from(node)].machine.execution_fault = fault;
+    }
+
+    /// Changes a balance in the memory of `node`, and returns whether the node holds that account.
+    pub fn corrupt_account(&mut self, node: NodeIndex, account_id: u64) -> bool {
+        let Some(driver) = &self.processes[usize::from(node)].driver else { return false };
+        self.world.checker.diverging_nodes.insert(node);
+        let change = self.world.rng.random_range(1..1 << 30);
+        let mut ledger = driver.replica.ledger.write();
+        ledger
+            .as_mut()
+            .is_some_and(|ledger| ledger.corrupt_account(account_id, |account| account.balance += change))
+    }
+}

@@ -1,0 +1,29 @@
+//! A seeded, deterministic simulator of a whole cluster. `docs/simulator.md` describes it.
+//!
+//! It runs the production consensus core, replica, ledger and storage on one thread in virtual time. Only
+//! the node's threads, its sockets and its disk are replaced.
+
+#![cfg(feature = "fault-injection")]
+
+mod adversaries;
+mod checks;
+mod client;
+mod faults;
+mod network;
+mod process;
+mod random_run;
+mod setup;
+mod simulation;
+mod world;
+
+pub use adversaries::Behavior;
+pub use checks::{Violation, ViolationKind};
+pub use faults::{DiskLoss, Nondeterminism};
+pub use network::LinkFaults;
+pub use random_run::{RunOptions, RunSummary, run_seed};
+pub use setup::Setup;
+pub use simulation::Simulation;
+
+/// Virtual time counts microseconds.
+pub const MILLISECOND: u64 = 1_000;
+pub const SECOND: u64 = 1_000_000;

@@ -1,0 +1,191 @@
+//! One machine: its disk and its clock, which survive a crash, and the node that runs on it.
+
+mod driver;
+mod workers;
+
+use std::sync::Arc;
+
+use attestlog_consensus::{CoreStatus, Message, Report, Time};
+use attestlog_ledger::ExecutionFault;
+use attestlog_storage::{CrashMode, MemoryFileSystem, StorageError, initialize_store};
+use attestlog_types::NodeIndex;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub(crate) use self::driver::Driver;
+use crate::adversaries::{Adversary, Context};
+use crate::world::{Event, ProcessIndex, Task, World};
+use crate::{MILLISECOND, ViolationKind};
+
+pub(crate) const DATA_DIRECTORY: &str = "/data";
+pub(crate) const CRASH_MODES: [CrashMode; 3] =
+    [CrashMode::KeepUnsynced, CrashMode::DropUnsynced, CrashMode::TearUnsynced];
+const MAX_RESTART_DELAY_US: u64 = 300 * MILLISECOND;
+
+/// Why a running node ends by itself.
+pub(crate) enum Exit {
+    /// The countdown of `Machine::remaining_actions` ended.
+    PlannedCrash,
+    /// The core reached its `CrashPoint`. The machine stays down.
+    CrashPoint,
+    Storage(StorageError),
+}
+
+impl From<StorageError> for Exit {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+pub(crate) struct Machine {
+    pub index: ProcessIndex,
+    pub node: NodeIndex,
+    pub disk: MemoryFileSystem,
+    pub has_disk_fault: bool,
+    pub clock_offset_us: i64,
+    /// Multiplies the delays of execution and syncs.
+    pub slowdown: u64,
+    /// The node crashes after performing this many more actions of the core.
+    pub remaining_actions: Option<u32>,
+    pub execution_fault: Option<ExecutionFault>,
+    pub adversary: Option<Box<dyn Adversary>>,
+    pub reports: Vec<Report>,
+    boot_count: u64,
+    boot_us: u64,
+}
+
+impl Machine {
+    fn read_clocks(&self, world: &World) -> Time {
+        let offset_us =
+            self.clock_offset_us + self.adversary.as_ref().map_or(0, |it| it.get_clock_offset_us());
+        Time {
+            monotonic_us: world.now_us - self.boot_us,
+            wall_us: world.get_wall_us().saturating_add_signed(offset_us),
+        }
+    }
+
+    fn schedule_task(&self, world: &mut World, delay_us: u64, task: Task) {
+        world.schedule_event(
+            delay_us,
+            Event::Process { index: self.index, boot: Some(self.boot_count), task },
+        );
+    }
+
+    fn send_message(&mut self, world: &mut World, to: NodeIndex, message: Message) {
+        match self.adversary.is_some() {
+            true => {
+                self.run_adversary(world, |adversary, context| adversary.send_message(context, to, message))
+            }
+            false => world.send_message(self.index, to, message, 0),
+        }
+    }
+
+    fn run_adversary(&mut self, world: &mut World, run: impl FnOnce(&mut dyn Adversary, &mut Context)) {
+        if let Some(adversary) = &mut self.adversary {
+            run(adversary.as_mut(), &mut Context::new(world, self.index));
+        }
+    }
+
+    /// Storage may fail only when a fault was injected.
+    fn check_storage_error(&self, world: &mut World, error: &StorageError) {
+        world.print_trace(format_args!("process {} has a storage error: {error}", self.index));
+        if !self.has_disk_fault {
+            let detail = format!("storage failed on process {}: {error}", self.index);
+            world.checker.report_violation(ViolationKind::UnexpectedFailure, detail);
+        }
+    }
+}
+
+pub(crate) struct Process {
+    pub machine: Machine,
+    /// `None` while the process is down.
+    pub driver: Option<Driver>,
+    /// While the process is paused, the tasks that wait for it.
+    pub paused_tasks: Option<Vec<Task>>,
+    /// The process never starts again.
+    pub is_removed: bool,
+}
+
+impl Process {
+    pub fn new(world: &mut World, index: ProcessIndex) -> Self {
+        let node = world.network.get_node(index);
+        let disk = MemoryFileSystem::new(world.rng.random());
+        initialize_store(Arc::new(disk.clone()), DATA_DIRECTORY.as_ref(), &world.cluster.genesis)
+            .expect("a new disk is empty");
+        let behavior = world.setup.adversaries.get(&node).copied();
+        let machine = Machine {
+            index,
+            node,
+            disk,
+            has_disk_fault: false,
+            clock_offset_us: 0,
+            slowdown: 1,
+            remaining_actions: None,
+            execution_fault: None,
+            adversary: behavior.map(|behavior| behavior.create_adversary(&mut world.rng)),
+            reports: Vec::new(),
+            boot_count: 0,
+            boot_us: 0,
+        };
+        Self { machine, driver: None, paused_tasks: None, is_removed: false }
+    }
+
+    pub fn get_status(&self) -> Option<CoreStatus> {
+        self.driver.as_ref().map(|driver| driver.status)
+    }
+
+    pub fn start_node(&mut self, world: &mut World) {
+        if self.driver.is_some() || self.is_removed {
+            return;
+        }
+        let machine = &mut self.machine;
+        machine.boot_count += 1;
+        machine.boot_us = world.now_us;
+        world.print_trace(format_args!("process {} starts", machine.index));
+        match Driver::start(machine, world) {
+            Ok(driver) => {
+                self.driver = Some(driver);
+                world.network.set_boot(machine.index, Some(machine.boot_count));
+                world.connect_sequencers();
+            }
+            Err(exit) => self.handle_exit(world, exit),
+        }
+    }
+
+    pub fn crash_node(&mut self, world: &mut World, mode: CrashMode) {
+        let machine = &mut self.machine;
+        world.print_trace(format_args!("process {} crashes: {mode:?}", machine.index));
+        // The disk goes first, so that no destructor can write to it.
+        machine.disk.crash(mode);
+        machine.disk.set_capacity(None);
+        (machine.has_disk_fault, machine.remaining_actions) = (false, None);
+        (self.driver, self.paused_tasks) = (None, None);
+        world.network.set_boot(machine.index, None);
+        world.disconnect_process(machine.index, mode == CrashMode::KeepUnsynced);
+    }
+
+    pub fn run_task(&mut self, world: &mut World, task: Task) {
+        if let Some(tasks) = &mut self.paused_tasks {
+            tasks.push(task);
+        } else if let Some(Err(exit)) =
+            self.driver.as_mut().map(|it| it.run_task(&mut self.machine, world, task))
+        {
+            self.handle_exit(world, exit);
+        }
+    }
+
+    fn handle_exit(&mut self, world: &mut World, exit: Exit) {
+        match exit {
+            Exit::CrashPoint => return self.crash_node(world, CrashMode::DropUnsynced),
+            Exit::PlannedCrash => world.record_coverage("crash between two actions"),
+            Exit::Storage(error) => {
+                world.record_coverage("crash at a failed write or sync");
+                self.machine.check_storage_error(world, &error);
+            }
+        }
+        let mode = *CRASH_MODES.choose(&mut world.rng).expect("the list is not empty");
+        self.crash_node(world, mode);
+        let delay_us = world.draw_delay(MAX_RESTART_DELAY_US);
+        world.schedule_event(delay_us, Event::Start(self.machine.index));
+    }
+}

@@ -1,0 +1,153 @@
+//! The node's journal, executor and background threads, each of which runs after a random delay.
+
+use std::collections::VecDeque;
+
+use attestlog_consensus::{ExecutionRequest, ExecutionResult, Input};
+use attestlog_replica::{Executor, SnapshotStep};
+use attestlog_storage::JournalWriter;
+use attestlog_types::record::Record;
+use rand::Rng;
+
+use super::{Driver, Exit, Machine};
+use crate::MILLISECOND;
+use crate::world::{Task, World};
+
+/// The node syncs records and finalizes the ledger at least this often.
+const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
+
+pub(super) struct Journal {
+    writer: JournalWriter,
+    queued_records: Vec<Record>,
+    queued_sequence: Option<u64>,
+    /// While a sync is running, the sequence that it answers, if any.
+    running_sync: Option<Option<u64>>,
+}
+
+impl Journal {
+    pub fn new(writer: JournalWriter) -> Self {
+        Self { writer, queued_records: Vec::new(), queued_sequence: None, running_sync: None }
+    }
+
+    pub fn push_records(
+        &mut self,
+        machine: &Machine,
+        world: &mut World,
+        records: Vec<Record>,
+        sync_sequence: Option<u64>,
+    ) -> Result<(), Exit> {
+        self.queued_records.extend(records);
+        self.queued_sequence = self.queued_sequence.max(sync_sequence);
+        if sync_sequence.is_some() { self.begin_sync(machine, world) } else { Ok(()) }
+    }
+
+    fn begin_sync(&mut self, machine: &Machine, world: &mut World) -> Result<(), Exit> {
+        if self.running_sync.is_none() && (self.queued_sequence.is_some() || !self.queued_records.is_empty())
+        {
+            self.writer.append(&std::mem::take(&mut self.queued_records))?;
+            self.running_sync = Some(self.queued_sequence.take());
+            let delay_us = world.draw_delay(world.setup.max_sync_delay_us * machine.slowdown);
+            machine.schedule_task(world, delay_us, Task::Sync);
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct ExecutionQueue {
+    executor: Executor,
+    requests: VecDeque<ExecutionRequest>,
+    /// A result that is computed but has not reached the core.
+    delayed_result: Option<ExecutionResult>,
+    is_scheduled: bool,
+    /// A published height that the ledger has not finalized.
+    pub final_height: Option<u64>,
+}
+
+impl ExecutionQueue {
+    pub fn new(executor: Executor) -> Self {
+        Self {
+            executor,
+            requests: VecDeque::new(),
+            delayed_result: None,
+            is_scheduled: false,
+            final_height: None,
+        }
+    }
+
+    pub fn push_request(&mut self, machine: &Machine, world: &mut World, request: ExecutionRequest) {
+        self.requests.push_back(request);
+        self.schedule_step(machine, world);
+    }
+
+    fn schedule_step(&mut self, machine: &Machine, world: &mut World) {
+        if !self.is_scheduled && (self.delayed_result.is_some() || !self.requests.is_empty()) {
+            self.is_scheduled = true;
+            let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown);
+            machine.schedule_task(world, delay_us, Task::Execute);
+        }
+    }
+
+    /// Finalization is queued behind the requests that the core issued before it.
+    fn finalize_if_idle(&mut self) {
+        if let Some(height) = self.final_height.take_if(|_| self.requests.is_empty()) {
+            self.executor.finalize_height(height);
+        }
+    }
+}
+
+impl Driver {
+    pub(super) fn complete_sync(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
+        self.journal.writer.sync()?;
+        let sequence = self.journal.running_sync.take().flatten();
+        if self.journal.queued_sequence.is_some() {
+            self.journal.begin_sync(machine, world)?;
+        }
+        sequence.map_or(Ok(()), |sequence| self.handle_input(machine, world, Input::Persisted { sequence }))
+    }
+
+    pub(super) fn run_executor(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
+        let queue = &mut self.execution;
+        queue.is_scheduled = false;
+        let result = queue.delayed_result.take();
+        if result.is_none()
+            && let Some(request) = queue.requests.pop_front()
+        {
+            if let Some(ledger) = self.replica.ledger.write().as_mut() {
+                ledger.set_fault(machine.execution_fault.clone());
+            }
+            queue.delayed_result = Some(queue.executor.handle_request(request));
+            queue.finalize_if_idle();
+        }
+        let result = result.or_else(|| queue.delayed_result.take_if(|_| world.rng.random_ratio(3, 4)));
+        queue.schedule_step(machine, world);
+        if let Some(ExecutionResult::Built(Some(block))) = &result {
+            world.checker.chain.insert_block(block);
+        }
+        result.map_or(Ok(()), |result| self.handle_input(machine, world, Input::Executed(result)))
+    }
+
+    /// As in the node, a failure of maintenance or of a snapshot does not end the process.
+    pub(super) fn run_background_work(
+        &mut self,
+        machine: &mut Machine,
+        world: &mut World,
+    ) -> Result<(), Exit> {
+        self.journal.begin_sync(machine, world)?;
+        self.execution.finalize_if_idle();
+        self.replica.release_served_states(machine.read_clocks(world).monotonic_us);
+        if let Err(error) = self.maintenance.run_step() {
+            machine.check_storage_error(world, &error);
+        }
+        match self.snapshotter.run_step() {
+            Ok(SnapshotStep::Committed { .. }) => world.record_coverage("snapshot"),
+            Ok(SnapshotStep::Idle | SnapshotStep::InProgress) => {}
+            Err(error) => machine.check_storage_error(world, &error),
+        }
+        let delay_us = world.draw_delay(MAX_BACKGROUND_INTERVAL_US);
+        machine.schedule_task(world, delay_us, Task::Maintain);
+        if self.replica.take_state_damage() {
+            self.handle_input(machine, world, Input::StateDamaged)
+        } else {
+            Ok(())
+        }
+    }
+}

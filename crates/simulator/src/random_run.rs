@@ -1,0 +1,326 @@
+//! One seed: a random cluster, a period of random faults, and then the checks of progress.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use attestlog_consensus::rules::Rule;
+use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
+use attestlog_types::NodeIndex;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::checks::MAX_CLOCK_LEAD_US;
+use crate::process::CRASH_MODES;
+use crate::world::Event;
+use crate::{
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, SECOND, Setup, Simulation, Violation, ViolationKind,
+};
+
+/// The promised time from the end of the faults to a new final block, with honest sequencers.
+const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
+/// The time from then on until every honest node has rejoined, and again until every id is resolved.
+const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
+const HOUR_US: i64 = 3_600_000_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// Removes a safety rule from every node, to show that a check then fails.
+    pub disabled_rule: Option<Rule>,
+    pub uses_real_signatures: bool,
+    pub prints_trace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunSummary {
+    /// Covers the time and order of every event, and the final chain.
+    pub digest: u64,
+    pub event_count: u64,
+    pub duration_us: u64,
+    pub final_height: u64,
+    /// The time from the end of the faults to a new final block.
+    pub resume_us: u64,
+    /// How often each fault and each rare code path occurred.
+    pub coverage: BTreeMap<&'static str, u64>,
+}
+
+/// The result depends only on the arguments and the code.
+pub fn run_seed(seed: u64, options: RunOptions) -> Result<RunSummary, Violation> {
+    let mut run = RandomRun::new(seed, options);
+    catch_unwind(AssertUnwindSafe(|| run.run_phases())).unwrap_or_else(|panic| {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let detail = format!("panic: {}", message.unwrap_or("no message"));
+        Err(Violation {
+            kind: ViolationKind::UnexpectedFailure,
+            time_us: run.simulation.get_now_us(),
+            detail,
+        })
+    })
+}
+
+fn choose<T: Copy>(rng: &mut SmallRng, values: &[T]) -> T {
+    *values.choose(rng).expect("the list is not empty")
+}
+
+fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
+    let max_stake = choose(rng, &[1, 1, 3, 10]);
+    let verifier_count = choose(rng, &[1, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7]);
+    let stakes: Vec<u64> = (0..verifier_count).map(|_| rng.random_range(1..=max_stake)).collect();
+    let mut setup = Setup::new(seed, &stakes, choose(rng, &[1, 2, 2, 2, 3, 3, 4]));
+    setup.observer_count = choose(rng, &[0, 0, 0, 1]);
+    setup.id_window_after_ms = choose(rng, &[600, 1_000, 2_000]);
+    setup.block_interval_ms = choose(rng, &[None, None, None, Some(100)]);
+    setup.snapshot_interval_entries = choose(rng, &[200, 1_000, u64::MAX]);
+    setup.max_network_delay_us = choose(rng, &[200, 2_000, 10_000, 30_000]);
+    setup.max_execution_delay_us = choose(rng, &[100, 2_000, 10_000]);
+    setup.max_sync_delay_us = choose(rng, &[100, 2_000, 20_000]);
+    setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
+    setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
+    setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
+    setup.core.max_block_operations = choose(rng, &[4, 1_000]);
+    setup.core.state_sync_threshold = None;
+    choose_adversaries(&mut setup, rng);
+    setup
+}
+
+/// Byzantine verifiers hold less than a third of the stake. Any number of sequencers may be Byzantine.
+fn choose_adversaries(setup: &mut Setup, rng: &mut SmallRng) {
+    let (verifier_probability, sequencer_probability) =
+        (choose(rng, &[0.0, 0.5]), choose(rng, &[0.0, 0.4, 1.0]));
+    let (total_stake, mut byzantine_stake) = (setup.stakes.iter().sum::<u64>(), 0);
+    let is_coalition = rng.random_ratio(1, 3);
+    for index in 0..setup.stakes.len() + setup.sequencer_count {
+        let behaviors = match setup.stakes.get(index) {
+            Some(stake)
+                if 3 * (byzantine_stake + stake) < total_stake && rng.random_bool(verifier_probability) =>
+            {
+                byzantine_stake += stake;
+                Behavior::OF_VERIFIERS
+            }
+            None if rng.random_bool(sequencer_probability) => match is_coalition {
+                true => &[Behavior::Fork],
+                false => Behavior::OF_SEQUENCERS,
+            },
+            _ => continue,
+        };
+        if rng.random_ratio(1, 6) {
+            setup.twins.insert(index as NodeIndex);
+        } else {
+            setup.adversaries.insert(index as NodeIndex, choose(rng, behaviors));
+        }
+    }
+}
+
+/// Each applies to the given node or to the whole cluster.
+type InjectFault = fn(&mut RandomRun, NodeIndex);
+
+const FAULTS: &[(&str, InjectFault)] = &[
+    ("fault: crash", RandomRun::crash_node),
+    ("fault: crash between actions", RandomRun::plan_crash),
+    ("fault: failing disk", RandomRun::plan_disk_fault),
+    ("fault: power cut of all nodes", RandomRun::cut_power),
+    ("fault: lost disk", RandomRun::lose_disk),
+    ("fault: pause", RandomRun::pause_node),
+    ("fault: slow disk and executor", RandomRun::slow_node),
+    ("fault: clock jump", RandomRun::set_clock),
+    ("fault: partition", RandomRun::partition_network),
+    ("fault: unreliable links", RandomRun::degrade_links),
+    ("fault: connection reset", RandomRun::reset_connections),
+];
+
+struct RandomRun {
+    simulation: Simulation,
+    rng: SmallRng,
+    old_disks: BTreeMap<NodeIndex, MemoryFileSystem>,
+}
+
+impl RandomRun {
+    fn new(seed: u64, options: RunOptions) -> Self {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let mut setup = generate_setup(seed, &mut rng);
+        setup.core.faults.disabled_rule = options.disabled_rule;
+        (setup.uses_real_signatures, setup.prints_trace) =
+            (options.uses_real_signatures, options.prints_trace);
+        let simulation = Simulation::new(setup);
+        simulation.world.print_trace(format_args!("{:?}", simulation.world.setup));
+        Self { simulation, rng, old_disks: BTreeMap::new() }
+    }
+
+    fn run_phases(&mut self) -> Result<RunSummary, Violation> {
+        self.inject_faults()?;
+        self.remove_faults();
+        let resume_us = self.check_progress()?;
+        let world = &self.simulation.world;
+        Ok(RunSummary {
+            digest: world.compute_digest(),
+            event_count: world.scheduled_count,
+            duration_us: world.now_us,
+            final_height: self.simulation.get_certifiable_height(),
+            resume_us,
+            coverage: world.coverage.clone(),
+        })
+    }
+
+    /// Each seed enables only some kinds of fault, so that no kind always masks the effects of another.
+    fn inject_faults(&mut self) -> Result<(), Violation> {
+        let kind_count = self.rng.random_range(1..=FAULTS.len());
+        let kinds: Vec<_> = FAULTS.choose_multiple(&mut self.rng, kind_count).copied().collect();
+        let end_us = self.rng.random_range(SECOND..5 * SECOND);
+        let max_interval_us = choose(&mut self.rng, &[100, 400, 1_000]) * MILLISECOND;
+        while self.simulation.get_now_us() < end_us {
+            self.simulation.run_for(self.rng.random_range(0..max_interval_us))?;
+            let (name, inject_fault) = choose(&mut self.rng, &kinds);
+            let node = self.rng.random_range(self.simulation.get_genesis().get_nodes());
+            self.simulation.world.print_trace(format_args!("{name}, node {node}"));
+            self.simulation.world.record_coverage(name);
+            inject_fault(self, node);
+        }
+        self.simulation.run_for(self.rng.random_range(0..max_interval_us))
+    }
+
+    /// Adversaries stay active, except that one sequencer must be honest.
+    fn remove_faults(&mut self) {
+        let simulation = &mut self.simulation;
+        simulation.world.print_trace(format_args!("the faults end"));
+        simulation.set_link_faults(LinkFaults::default());
+        simulation.heal_partitions();
+        let sequencers = simulation.get_genesis().get_sequencers();
+        if sequencers.clone().all(|node| simulation.world.checker.is_byzantine(node)) {
+            simulation.replace_with_honest_node(sequencers.start);
+        }
+        for (index, process) in simulation.processes.iter_mut().enumerate() {
+            if process.machine.has_disk_fault {
+                process.crash_node(&mut simulation.world, CrashMode::KeepUnsynced);
+            }
+            let machine = &mut process.machine;
+            (machine.clock_offset_us, machine.slowdown, machine.remaining_actions) = (0, 1, None);
+            machine.execution_fault = None;
+            simulation.world.schedule_event(0, Event::Resume(index));
+            simulation.world.schedule_event(0, Event::Start(index));
+        }
+    }
+
+    /// Returns the time until a new block was final.
+    fn check_progress(&mut self) -> Result<u64, Violation> {
+        let simulation = &mut self.simulation;
+        let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
+        // A Byzantine sequencer can stretch one view to the longest progress timeout and its extension.
+        let config = &simulation.world.setup.core;
+        let max_view_us = config.max_progress_timeout_us + 2 * config.progress_timeout_us;
+        let sequencers = simulation.get_genesis().get_sequencers();
+        let byzantine_count = sequencers.filter(|node| simulation.world.checker.is_byzantine(*node)).count();
+        let timeout_us = RESUME_TIMEOUT_US + byzantine_count as u64 * max_view_us;
+        simulation.run_until(timeout_us, "a new final block", |it| it.get_published_height() > height)?;
+        let resume_us = simulation.get_now_us() - start_us;
+        simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
+        simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
+        simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
+        Ok(resume_us)
+    }
+
+    fn draw_duration(&mut self) -> u64 {
+        let max_duration_us = choose(&mut self.rng, &[10, 300, 2_000]) * MILLISECOND;
+        self.rng.random_range(0..max_duration_us)
+    }
+
+    fn crash_node(&mut self, node: NodeIndex) {
+        self.simulation.crash_node(node, choose(&mut self.rng, &CRASH_MODES));
+        let delay_us = self.draw_duration();
+        self.simulation.start_node(node, delay_us);
+    }
+
+    fn plan_crash(&mut self, node: NodeIndex) {
+        self.simulation.processes[usize::from(node)].machine.remaining_actions =
+            Some(self.rng.random_range(0..20));
+    }
+
+    /// On a node that is down, the fault hits the recovery.
+    fn plan_disk_fault(&mut self, node: NodeIndex) {
+        let machine = &mut self.simulation.processes[usize::from(node)].machine;
+        machine.has_disk_fault = true;
+        match self.rng.random_range(0..5) {
+            0 => machine.disk.fail_next_sync(),
+            1 => machine.disk.set_capacity(Some(0)),
+            2 => machine.disk.plan_fault(self.rng.random_range(0..30), Fault::FailOnce),
+            _ => machine.disk.plan_fault(self.rng.random_range(0..30), Fault::FailUntilCrash),
+        }
+    }
+
+    fn cut_power(&mut self, _node: NodeIndex) {
+        for index in 0..self.simulation.processes.len() as NodeIndex {
+            self.simulation.crash_node(index, choose(&mut self.rng, &CRASH_MODES[1..]));
+            self.simulation.start_node(index, self.rng.random_range(0..200 * MILLISECOND));
+        }
+    }
+
+    fn lose_disk(&mut self, node: NodeIndex) {
+        if !self.simulation.world.checker.can_become_faulty(node) {
+            return;
+        }
+        let copy = self.simulation.copy_disk(node);
+        let loss = match (self.old_disks.insert(node, copy), self.rng.random_range(0..4)) {
+            (Some(old_disk), 0 | 1) => DiskLoss::Old(old_disk),
+            (None, 0) => return,
+            (_, 2) => DiskLoss::FlippedBits(self.rng.random_range(1..4)),
+            _ => DiskLoss::Empty,
+        };
+        self.simulation.lose_disk(node, loss);
+        let delay_us = self.draw_duration();
+        self.simulation.start_node(node, delay_us);
+    }
+
+    fn pause_node(&mut self, node: NodeIndex) {
+        let duration_us = self.draw_duration();
+        self.simulation.pause_node(node, duration_us);
+    }
+
+    fn slow_node(&mut self, node: NodeIndex) {
+        self.simulation.processes[usize::from(node)].machine.slowdown = choose(&mut self.rng, &[1, 10, 50]);
+    }
+
+    /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
+    fn set_clock(&mut self, node: NodeIndex) {
+        let is_verifier = self.simulation.get_genesis().is_verifier(node);
+        let max_lead_us = if is_verifier { MAX_CLOCK_LEAD_US as i64 } else { HOUR_US };
+        let max_offset_us = choose(&mut self.rng, &[1, 2_000_000, HOUR_US]);
+        self.simulation.processes[usize::from(node)].machine.clock_offset_us =
+            self.rng.random_range(-max_offset_us..=max_offset_us).min(max_lead_us);
+    }
+
+    /// Replaces the current partition with none, a two-way or one-way split, or random one-way links.
+    fn partition_network(&mut self, _node: NodeIndex) {
+        self.simulation.heal_partitions();
+        let network = &mut self.simulation.world.network;
+        let mut processes: Vec<_> = network.get_processes().collect();
+        processes.shuffle(&mut self.rng);
+        let side = &processes[..self.rng.random_range(1..processes.len())];
+        let shape = self.rng.random_range(0..4);
+        for &from in &processes {
+            for &to in &processes {
+                let is_blocked = match shape {
+                    0 => false,
+                    1 => side.contains(&from) != side.contains(&to),
+                    2 => side.contains(&from) && !side.contains(&to),
+                    _ => self.rng.random_ratio(1, 4),
+                };
+                if is_blocked {
+                    network.block_link(from, to);
+                }
+            }
+        }
+    }
+
+    fn degrade_links(&mut self, _node: NodeIndex) {
+        let [loss_probability, duplicate_probability, late_probability] =
+            [(); 3].map(|()| choose(&mut self.rng, &[0.0, 0.02, 0.1, 0.3]));
+        let max_lateness_us = self.draw_duration();
+        let faults =
+            LinkFaults { loss_probability, duplicate_probability, late_probability, max_lateness_us };
+        self.simulation.set_link_faults(faults);
+    }
+
+    fn reset_connections(&mut self, node: NodeIndex) {
+        self.simulation.world.disconnect_process(node.into(), true);
+    }
+}

@@ -1,0 +1,79 @@
+//! What is fixed for the whole of one simulation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use attestlog_consensus::CoreConfig;
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{GenesisNode, NodeIndex, Role};
+
+use crate::{Behavior, MILLISECOND};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub stakes: Vec<u64>,
+    pub sequencer_count: usize,
+    pub observer_count: usize,
+    pub account_count: u64,
+    pub id_window_after_ms: u32,
+    pub block_interval_ms: Option<u32>,
+    pub core: CoreConfig,
+    pub snapshot_interval_entries: u64,
+    /// The age at which nodes prune their logs.
+    pub retention_us: Option<u64>,
+    pub adversaries: BTreeMap<NodeIndex, Behavior>,
+    /// Nodes that run as two processes with one key.
+    pub twins: BTreeSet<NodeIndex>,
+    /// Each delay is drawn from a tenth of its maximum up to the maximum.
+    pub max_network_delay_us: u64,
+    pub max_execution_delay_us: u64,
+    pub max_sync_delay_us: u64,
+    /// The mean time between two envelopes of the client.
+    pub submission_interval_us: u64,
+    /// Uses Ed25519, and passes every message through its wire encoding.
+    pub uses_real_signatures: bool,
+    pub prints_trace: bool,
+}
+
+impl Setup {
+    /// Returns an honest cluster with the production timers.
+    pub fn new(seed: u64, stakes: &[u64], sequencer_count: usize) -> Self {
+        Self {
+            seed,
+            stakes: stakes.to_vec(),
+            sequencer_count,
+            observer_count: 0,
+            account_count: 12,
+            id_window_after_ms: 60_000,
+            block_interval_ms: None,
+            core: CoreConfig::default(),
+            snapshot_interval_entries: 1_000,
+            retention_us: None,
+            adversaries: BTreeMap::new(),
+            twins: BTreeSet::new(),
+            max_network_delay_us: 2 * MILLISECOND,
+            max_execution_delay_us: MILLISECOND,
+            max_sync_delay_us: 2 * MILLISECOND,
+            submission_interval_us: 100 * MILLISECOND,
+            uses_real_signatures: false,
+            prints_trace: false,
+        }
+    }
+
+    pub(crate) fn list_byzantine_nodes(&self) -> BTreeSet<NodeIndex> {
+        self.adversaries.keys().chain(&self.twins).copied().collect()
+    }
+
+    pub(crate) fn create_cluster(&self) -> TestCluster {
+        TestCluster::with_changes(&self.stakes, self.sequencer_count, self.account_count, |genesis| {
+            genesis.id_window_after_ms = self.id_window_after_ms;
+            genesis.id_window_before_ms = genesis.id_window_before_ms.min(self.id_window_after_ms / 4);
+            genesis.block_interval_ms = self.block_interval_ms;
+            genesis.nodes.extend((0..self.observer_count).map(|index| {
+                let name = format!("observer-{index}");
+                let public_key = derive_test_key(&name).get_public_key();
+                GenesisNode { name, role: Role::Observer, stake: 0, public_key }
+            }));
+        })
+    }
+}

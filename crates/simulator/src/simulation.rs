@@ -1,0 +1,174 @@
+//! The event loop, and what a scenario can observe.
+
+use std::sync::Arc;
+
+use attestlog_consensus::{CoreStatus, Report};
+use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote};
+
+use crate::client::Client;
+use crate::process::Process;
+use crate::world::{Event, World};
+use crate::{Setup, Violation, ViolationKind};
+
+/// A running cluster under client load. Every method that advances time checks safety after each event.
+pub struct Simulation {
+    pub(crate) world: World,
+    pub(crate) processes: Vec<Process>,
+    pub(crate) client: Client,
+}
+
+impl Simulation {
+    pub fn new(setup: Setup) -> Self {
+        let mut world = World::new(setup);
+        let processes = world.network.get_processes().map(|index| Process::new(&mut world, index)).collect();
+        world.network.get_processes().for_each(|index| world.schedule_event(0, Event::Start(index)));
+        world.schedule_event(0, Event::RunClient);
+        Self { world, processes, client: Client { is_submitting: true, ..Client::default() } }
+    }
+
+    pub fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
+        let deadline_us = self.world.now_us + duration_us;
+        while self.run_event(deadline_us)? {}
+        Ok(())
+    }
+
+    /// Runs until `is_done`, and fails if that takes longer than `timeout_us`. `goal` names the condition.
+    pub fn run_until(
+        &mut self,
+        timeout_us: u64,
+        goal: &str,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let deadline_us = self.world.now_us + timeout_us;
+        while !is_done(self) {
+            if !self.run_event(deadline_us)? {
+                let statuses = self.processes.iter().enumerate();
+                let statuses: String =
+                    statuses.map(|(index, it)| format!("\n  {index}: {:?}", it.get_status())).collect();
+                let detail = format!("waited {timeout_us} us for {goal}{statuses}");
+                return Err(Violation { kind: ViolationKind::NoProgress, time_us: deadline_us, detail });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if no event precedes `deadline_us`.
+    fn run_event(&mut self, deadline_us: u64) -> Result<bool, Violation> {
+        let Self { world, processes, client } = self;
+        let Some(event) = world.pop_event(deadline_us) else { return Ok(false) };
+        match event {
+            Event::Process { index, boot, task } => {
+                if boot.is_none() || boot == world.network.get_boot(index) {
+                    processes[index].run_task(world, task);
+                    client.receive_frames(world, &mut processes[index]);
+                }
+            }
+            Event::Start(index) => processes[index].start_node(world),
+            Event::Resume(index) => {
+                for task in processes[index].paused_tasks.take().unwrap_or_default() {
+                    processes[index].run_task(world, task);
+                }
+            }
+            Event::RunClient => client.run_step(world, processes),
+            Event::ResendEnvelopes => client.send_envelopes(world, processes),
+        }
+        world.checker.violation.clone().map_or(Ok(true), Err)
+    }
+
+    pub fn get_genesis(&self) -> Arc<Genesis> {
+        self.world.cluster.genesis.clone()
+    }
+
+    pub fn get_now_us(&self) -> u64 {
+        self.world.now_us
+    }
+
+    /// Returns `None` while `node` is down.
+    pub fn get_status(&self, node: NodeIndex) -> Option<CoreStatus> {
+        self.processes[usize::from(node)].get_status()
+    }
+
+    pub fn get_reports(&self, node: NodeIndex) -> &[Report] {
+        &self.processes[usize::from(node)].machine.reports
+    }
+
+    /// Returns the highest height for which a finality certificate could be assembled.
+    pub fn get_certifiable_height(&self) -> u64 {
+        self.world.checker.chain.get_head().get_header().height
+    }
+
+    pub fn find_final_hash(&self, height: u64) -> Option<Hash> {
+        self.world.checker.chain.find_final_hash(height)
+    }
+
+    /// Iterates over the votes that honest verifiers sent, each with the number of its signers.
+    pub fn iter_vote_counts(&self) -> impl Iterator<Item = (Vote, usize)> {
+        self.world.checker.iter_vote_counts()
+    }
+
+    /// Returns the highest height that a running honest node has published.
+    pub fn get_published_height(&self) -> u64 {
+        self.iter_honest_processes().filter_map(|it| Some(it.get_status()?.final_height)).max().unwrap_or(0)
+    }
+
+    pub(crate) fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(|process| !self.world.checker.is_byzantine(process.machine.node))
+    }
+
+    /// Starts or stops the client's random envelopes. Resending and reading continue.
+    pub fn set_submitting(&mut self, is_submitting: bool) {
+        self.client.is_submitting = is_submitting;
+    }
+
+    /// Submits one envelope, and returns its index for `has_receipt`.
+    pub fn submit_operations(&mut self, operations: Vec<Operation>) -> usize {
+        self.world.schedule_event(0, Event::ResendEnvelopes);
+        self.client.add_submission(&self.world, operations)
+    }
+
+    pub fn has_receipt(&self, submission_index: usize) -> bool {
+        self.client.submissions[submission_index].receipt_us.is_some()
+    }
+
+    /// Runs until the client has a receipt for an envelope that it created after this call.
+    pub fn wait_for_new_receipt(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        let first_index = self.client.submissions.len();
+        self.run_until(timeout_us, "the receipt of a new envelope", |simulation| {
+            // An envelope of reused ids alone has its outcomes without any new block.
+            simulation.client.submissions[first_index..]
+                .iter()
+                .any(|it| it.receipt_us.is_some() && it.has_new_id)
+        })
+    }
+
+    /// Returns the longest time that any envelope has waited for its receipt so far.
+    pub fn compute_max_latency_us(&self) -> u64 {
+        let submissions = self.client.submissions.iter();
+        submissions.map(|it| it.receipt_us.unwrap_or(self.world.now_us) - it.created_us).max().unwrap_or(0)
+    }
+
+    /// Runs until every honest node is ready above the current height, and every honest verifier votes.
+    pub fn wait_for_honest_nodes(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        let (genesis, height) = (self.get_genesis(), self.get_certifiable_height());
+        let mut waiting: Vec<_> = self.iter_honest_processes().map(|process| process.machine.node).collect();
+        self.run_until(timeout_us, "every honest node to be ready and to vote", |simulation| {
+            waiting.retain(|node| {
+                let has_voted = simulation.world.checker.has_committed_above(*node, height);
+                let is_ready =
+                    simulation.get_status(*node).is_some_and(|it| it.ready && it.final_height > height);
+                !is_ready || (genesis.is_verifier(*node) && !has_voted)
+            });
+            waiting.is_empty()
+        })
+    }
+
+    /// Stops the load, and runs until every id is final or expired and honest sequencers have answered everything.
+    pub fn wait_for_resolution(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        self.set_submitting(false);
+        self.run_until(timeout_us, "every id to be final or expired", |it| it.client.unresolved.is_empty())?;
+        self.run_until(timeout_us, "an answer to every submission", |simulation| {
+            let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
+            drivers.filter_map(|driver| driver.connection.as_ref()).all(|it| it.unanswered.is_empty())
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! Everything outside the processes: virtual time, the event queue, the network and the checker.
+
+use std::collections::BTreeMap;
+use std::fmt::Arguments;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+
+use attestlog_consensus::{Input, Message};
+use attestlog_types::NodeIndex;
+use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::checks::Checker;
+use crate::network::Network;
+use crate::{MILLISECOND, Setup};
+
+/// Equals the node index, except that the second process of each twin follows the last node.
+pub(crate) type ProcessIndex = usize;
+
+/// Connection events have one fixed delay, so that they stay in order as they do in the real mesh.
+const CONNECTION_DELAY_US: u64 = MILLISECOND;
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// Is dropped if `boot` is set and the process has restarted since.
+    Process {
+        index: ProcessIndex,
+        boot: Option<u64>,
+        task: Task,
+    },
+    Start(ProcessIndex),
+    Resume(ProcessIndex),
+    RunClient,
+    ResendEnvelopes,
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Input(Box<Input>),
+    Tick,
+    Execute,
+    Sync,
+    Maintain,
+    Misbehave,
+}
+
+pub(crate) struct World {
+    pub setup: Setup,
+    pub cluster: Rc<TestCluster>,
+    pub now_us: u64,
+    pub rng: SmallRng,
+    pub network: Network,
+    pub checker: Checker,
+    /// Keyed by time, then by order of scheduling.
+    events: BTreeMap<(u64, u64), Event>,
+    pub scheduled_count: u64,
+    digest: DefaultHasher,
+    /// How often each rare code path ran, to show what a range of seeds covered.
+    pub coverage: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    pub fn new(setup: Setup) -> Self {
+        attestlog_types::mock_signature::set_enabled(!setup.uses_real_signatures);
+        let cluster = Rc::new(setup.create_cluster());
+        let nodes = cluster.genesis.get_nodes().chain(setup.twins.iter().copied()).collect();
+        Self {
+            now_us: 0,
+            rng: SmallRng::seed_from_u64(setup.seed),
+            network: Network::new(nodes),
+            checker: Checker::new(cluster.clone(), setup.list_byzantine_nodes()),
+            events: BTreeMap::new(),
+            scheduled_count: 0,
+            digest: DefaultHasher::new(),
+            coverage: BTreeMap::new(),
+            cluster,
+            setup,
+        }
+    }
+
+    pub fn get_wall_us(&self) -> u64 {
+        GENESIS_TIMESTAMP_US + self.now_us
+    }
+
+    pub fn draw_delay(&mut self, max_delay_us: u64) -> u64 {
+        self.rng.random_range(max_delay_us / 10..=max_delay_us)
+    }
+
+    pub fn schedule_event(&mut self, delay_us: u64, event: Event) {
+        self.scheduled_count += 1;
+        self.events.insert((self.now_us + delay_us, self.scheduled_count), event);
+    }
+
+    /// Advances the time to the next event, or to `deadline_us` if that is earlier.
+    pub fn pop_event(&mut self, deadline_us: u64) -> Option<Event> {
+        let entry = self.events.first_entry().filter(|entry| entry.key().0 <= deadline_us);
+        self.now_us = entry.as_ref().map_or(deadline_us, |entry| entry.key().0);
+        self.checker.set_time(self.now_us);
+        let (key, event) = entry?.remove_entry();
+        key.hash(&mut self.digest);
+        Some(event)
+    }
+
+    /// Covers the time and order of every event, and the final chain.
+    pub fn compute_digest(&self) -> u64 {
+        let mut digest = self.digest.clone();
+        self.checker.chain.get_head().get_header().compute_hash().hash(&mut digest);
+        digest.finish()
+    }
+
+    pub fn print_trace(&self, line: Arguments) {
+        if self.setup.prints_trace {
+            println!("{:>10.3} ms  {line}", self.now_us as f64 / 1000.0);
+        }
+    }
+
+    pub fn record_coverage(&mut self, path: &'static str) {
+        *self.coverage.entry(path).or_default() += 1;
+    }
+
+    /// Sends `message` to every process of the node `to`, at least `delay_us` from now.
+    pub fn send_message(&mut self, from: ProcessIndex, to: NodeIndex, message: Message, delay_us: u64) {
+        let message = match self.setup.uses_real_signatures {
+            true => Message::decode(&message.encode()).expect("an encoded message decodes"),
+            false => message,
+        };
+        let sender = self.network.get_node(from);
+        for index in self.network.list_processes(to) {
+            self.connect_processes(from, index);
+            let base_delay_us = delay_us + self.draw_delay(self.setup.max_network_delay_us);
+            for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
+                let input = Box::new(Input::Message { from: sender, message: message.clone() });
+                self.schedule_event(delay_us, Event::Process { index, boot: None, task: Task::Input(input) });
+            }
+        }
+    }
+
+    /// Tells both ends if this establishes the connection.
+    fn connect_processes(&mut self, first: ProcessIndex, second: ProcessIndex) {
+        if self.network.open_connection(first, second) {
+            self.notify_process(first, Input::PeerConnected(self.network.get_node(second)));
+            self.notify_process(second, Input::PeerConnected(self.network.get_node(first)));
+        }
+    }
+
+    /// Establishes the links that the mesh keeps open: those of the sequencers. Others open on demand.
+    pub fn connect_sequencers(&mut self) {
+        for first in self.network.get_processes() {
+            if self.cluster.genesis.is_sequencer(self.network.get_node(first)) {
+                self.network.get_processes().for_each(|second| self.connect_processes(first, second));
+            }
+        }
+    }
+
+    /// A peer notices a closed socket at once, but not a machine that lost power.
+    pub fn disconnect_process(&mut self, index: ProcessIndex, is_noticed: bool) {
+        for peer in self.network.get_processes() {
+            if self.network.close_connection(index, peer) && is_noticed {
+                self.notify_process(peer, Input::PeerDisconnected(self.network.get_node(index)));
+            }
+        }
+    }
+
+    fn notify_process(&mut self, index: ProcessIndex, input: Input) {
+        let (boot, task) = (self.network.get_boot(index), Task::Input(Box::new(input)));
+        self.schedule_event(CONNECTION_DELAY_US, Event::Process { index, boot, task });
+    }
+}

@@ -1,0 +1,3 @@
+//! The scenarios of `docs/simulator.md`.
+
+mod random;
