@@ -104,7 +104,6 @@ def test_read_height_does_not_decrease_across_a_restart(cluster):
     assert first_read["height"] > status["height"]
 
 
-@pytest.mark.xfail(strict=True, reason="observers do not answer Query::AccountHistory yet")
 def test_history_lists_the_entries_of_an_account(cluster):
     results = cluster.submit_transfers(make_transfer(11, 12, 1), make_transfer(12, 11, 2))
     history = cluster.fetch_json("/v1/accounts/11/history")["entries"]

@@ -43,7 +43,7 @@ pub fn create_backup(
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
-    source.verify_segments(Some(&segments))?;
+    source.verify_segments(1..=source.get_final_height(), Some(&segments))?;
     seal_journal_blocks(&source, segments)?;
     if let Some(snapshot) = snapshot {
         snapshot.copy_to(&snapshots)?;

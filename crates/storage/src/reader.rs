@@ -170,17 +170,31 @@ impl LogReader {
     /// Verifies the checksums of every segment and snapshot. They also cover the id indexes, which
     /// reading the blocks does not touch.
     pub fn verify_checksums(&self) -> Result<()> {
-        self.verify_segments(None)?;
-        verify_snapshots(&self.log)
+        self.list_checksum_tasks().iter().try_for_each(|task| task())
     }
 
-    /// Verifies each segment that begins at or below the final height, and copies it to
-    /// `copy_directory` if there is one.
-    pub(crate) fn verify_segments(&self, copy_directory: Option<&Directory>) -> Result<()> {
-        let (log, final_height) = (&self.log, self.get_final_height());
-        let mut covered_height = 0;
+    /// Splits [`Self::verify_checksums`] into tasks that may run in parallel, in order of height.
+    pub fn list_checksum_tasks(&self) -> Vec<Box<dyn Fn() -> Result<()> + Send + Sync + '_>> {
+        let mut tasks: Vec<Box<dyn Fn() -> Result<()> + Send + Sync>> = Vec::new();
+        let final_height = self.get_final_height();
+        for segment in self.log.state.read().catalog.get_segments_from(|_| true) {
+            let heights = segment.range.first_height..=segment.range.last_height.min(final_height);
+            tasks.push(Box::new(move || self.verify_segments(heights.clone(), None)));
+        }
+        tasks.push(Box::new(|| verify_snapshots(&self.log)));
+        tasks
+    }
+
+    /// Verifies each segment that overlaps `heights`, and copies it to `copy_directory` if there is one.
+    pub(crate) fn verify_segments(
+        &self,
+        heights: RangeInclusive<u64>,
+        copy_directory: Option<&Directory>,
+    ) -> Result<()> {
+        let log = &self.log;
+        let mut covered_height = heights.start().saturating_sub(1);
         while let Some(segment) = self.find_first_segment(|range| range.last_height > covered_height)
-            && segment.range.first_height <= final_height
+            && segment.range.first_height <= *heights.end()
         {
             let cluster_id = log.genesis.get_cluster_id();
             let open =

@@ -102,7 +102,8 @@ impl LogAccess for ArchiveAccess {
     }
 
     fn verify_checksums(&self) -> Result<()> {
-        self.reader.verify_checksums().map_err(convert_error)
+        let first_error = self.reader.list_checksum_tasks().par_iter().find_map_first(|task| task().err());
+        first_error.map(convert_error).map_or(Ok(()), Err)
     }
 }
 

@@ -1,0 +1,88 @@
+"""The audit names the height of any byte changed on disk."""
+
+import json
+import re
+import shutil
+import uuid
+from pathlib import Path
+
+from local_cluster import wait_until
+
+NODE = "verifier-0"
+HEADER_BYTES = 230
+SIGNATURE_BYTES = 64
+
+
+def audit_changed_byte(cluster, path, offset):
+    """Inverts a bit of the file during one audit, and returns the height that the audit names."""
+    original = path.read_bytes()
+    path.write_bytes(original[:offset] + bytes([original[offset] ^ 1]) + original[offset + 1 :])
+    result = cluster.run_command("audit", "--node", NODE, "--json", check=False)
+    path.write_bytes(original)
+    assert result.returncode == 1 and result.stdout, f"{path.name}, offset {offset}: {result.stdout} {result.stderr}"
+    height = json.loads(result.stdout)["failed_height"]
+    assert f"height {height}" in result.stderr
+    return height
+
+
+def find_bytes(directory, pattern):
+    """Returns the file that holds `pattern`, and its first offset there."""
+    contents = {path: path.read_bytes() for path in directory.iterdir()}
+    return next((path, data.index(pattern)) for path, data in contents.items() if pattern in data)
+
+
+def record_unsealed_transfer(cluster, data_directory):
+    """Stops the node with a transfer and later blocks in its journal. Returns the transfer, or None if it is sealed."""
+    cluster.run_command("cluster", "up")
+    transfer = cluster.run_json("transfer", "--debit=1", "--credit=2", "--amount=250")
+    later_height = cluster.run_json("transfer", "--debit=2", "--credit=1", "--amount=1")["height"]
+    cluster.run_command("compare", "--height", later_height + 2)
+    cluster.run_command("cluster", "stop", NODE)
+    segment_names = [path.name for path in data_directory.glob("segments/*.segment")]
+    return transfer if all(get_heights(name).stop <= transfer["height"] for name in segment_names) else None
+
+
+def get_heights(segment_name):
+    first_height, last_height = re.findall(r"\d+", segment_name)[:2]
+    return range(int(first_height), int(last_height) + 1)
+
+
+def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster):
+    cluster = start_local_cluster("--accounts=10")
+    data_directory = Path(cluster.get_nodes()[NODE]["data_directory"])
+    transfer = wait_until(lambda: record_unsealed_transfer(cluster, data_directory), "a transfer stays unsealed")
+    receipt, height = bytes.fromhex(transfer["receipt"]), transfer["height"]
+    assert cluster.run_json("audit", "--node", NODE, "--replay")["height"] > height
+
+    path, header_offset = find_bytes(data_directory / "journal", receipt[:HEADER_BYTES])
+    _, id_offset = find_bytes(data_directory / "journal", uuid.UUID(transfer["id"]).bytes)
+    # The id is followed by one byte each of debit, credit and amount, the signature, and the result.
+    amount_offset = id_offset + 16 + 2
+    result_offset = amount_offset + 1 + SIGNATURE_BYTES
+    assert [path.read_bytes()[offset] for offset in (amount_offset, result_offset)] == [250, 0]
+    for offset in (header_offset + 200, amount_offset, result_offset):
+        assert audit_changed_byte(cluster, path, offset) == height
+
+    # A finality certificate starts with its phase, view, height and block hash.
+    block_hash = bytes.fromhex(cluster.run_json("cutoff", height)["chain_head"])
+    vote_pattern = b"\x01.{8}" + re.escape(height.to_bytes(8, "little") + block_hash)
+    votes = [match.end() for match in re.finditer(vote_pattern, path.read_bytes(), re.DOTALL)]
+    assert audit_changed_byte(cluster, path, votes[0] + 20) == height
+
+
+def test_changed_or_removed_segment(start_local_cluster):
+    cluster = start_local_cluster("--accounts=100")
+    segment_directory = Path(cluster.get_nodes()[NODE]["data_directory"]) / "segments"
+    load = cluster.start_command("bench", "--rate=500", "--duration=10m")
+    wait_until(lambda: any(segment_directory.glob("*.segment")), "a segment is sealed")
+    load.kill()
+    cluster.run_command("cluster", "down")
+    assert cluster.run_json("audit", "--node", NODE, "--replay")["valid"]
+
+    path = min(segment_directory.glob("*.segment"))
+    length = path.stat().st_size
+    for offset in [*range(0, length, length // 40), *range(length - 100, length, 9)]:
+        assert audit_changed_byte(cluster, path, offset) in get_heights(path.name)
+
+    shutil.move(path, cluster.working_directory)
+    assert "height 1: the block is missing" in cluster.run_failing_command("audit", "--node", NODE)
