@@ -1,6 +1,7 @@
 //! Faults for tests. This module is absent from the normal build.
 
 use attestlog_types::Phase;
+use serde::Deserialize;
 
 use crate::rules::Rule;
 use crate::{Action, Message, Recipients};
@@ -13,7 +14,8 @@ pub struct FaultConfig {
 
 /// Crashes the sequencer that first builds a block at `height`. Every sequencer can have the same crash
 /// point: one that takes over at `height` after a failure does not crash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CrashPoint {
     pub height: u64,
     pub stage: CrashStage,
@@ -22,7 +24,8 @@ pub struct CrashPoint {
 }
 
 /// The sequencer's last message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum CrashStage {
     Proposal,
     LockCertificate,
@@ -41,6 +44,10 @@ pub(crate) struct CrashInjector {
 impl CrashInjector {
     pub fn new(crash_point: Option<CrashPoint>) -> Self {
         Self { crash_point, last_built_view: 0, is_armed: false, has_crashed: false }
+    }
+
+    pub fn set_crash_point(&mut self, crash_point: Option<CrashPoint>) {
+        self.is_armed &= std::mem::replace(&mut self.crash_point, crash_point) == crash_point;
     }
 
     pub fn record_built_block(&mut self, view: u64, height: u64, follows_scheduled_handover: bool) {

@@ -21,6 +21,8 @@ struct ConnectionSink(FrameSender);
 
 impl ClientSink for ConnectionSink {
     fn send_frame(&self, frame: Bytes) {
+        #[cfg(feature = "fault-injection")]
+        let Some(frame) = crate::faults::alter_client_frame(frame) else { return };
         // A client that misses an answer must reconnect and resend.
         if self.0.send(frame).is_err() {
             self.0.close();
@@ -73,6 +75,10 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
 
 impl Session {
     fn submit_envelope(&self, request_id: u64, envelope: Envelope) {
+        #[cfg(feature = "fault-injection")]
+        if crate::faults::is_censored(&envelope) {
+            return;
+        }
         let admission = if self.scopes.submit {
             let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
             self.shared.replica.submissions.lock().submit_envelope(self.client, request_id, pooled)
@@ -109,6 +115,8 @@ impl Session {
         };
         let large_slots = is_large.then(|| self.large_query_slots.clone());
         let (service, sink) = (self.service.clone(), self.sink.clone());
+        #[cfg(feature = "fault-injection")]
+        let service = crate::faults::LyingService { service, replica: self.shared.replica.clone() };
         tokio::spawn(async move {
             let _large_slot = match large_slots {
                 Some(slots) => slots.acquire_owned().await.ok(),

@@ -125,6 +125,8 @@ impl Driver {
         }
         let mut actions = std::mem::take(&mut self.actions);
         self.core.handle_input(self.shared.read_clocks(), input, &mut actions);
+        #[cfg(feature = "fault-injection")]
+        crate::faults::alter_actions(&self.shared.replica, &mut self.core, &mut actions);
         actions.drain(..).for_each(|action| self.perform_action(action));
         self.actions = actions;
         self.publish_status(start);

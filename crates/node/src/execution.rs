@@ -37,6 +37,8 @@ pub fn start_executor(
                     ExecutionJob::Finalize { height } => final_height = Some(height),
                     ExecutionJob::Request(request) => {
                         journal.wait_for_room();
+                        #[cfg(feature = "fault-injection")]
+                        crate::faults::alter_ledger(&shared.replica);
                         let is_build = matches!(request, ExecutionRequest::Build { .. });
                         let stage = if is_build { Stage::Build } else { Stage::Execute };
                         let result = shared.metrics.time_stage(stage, || executor.handle_request(request));

@@ -14,6 +14,8 @@ mod background;
 mod clients;
 mod driver;
 mod execution;
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod history;
 mod journal;
 mod metrics;

@@ -40,12 +40,10 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         "the key of {name} is not the one in the genesis"
     );
     let data_directory = directory.get_data_directory(name)?;
-    let store = open_store(
-        Arc::new(RealFileSystem),
-        &data_directory,
-        genesis.clone(),
-        create_storage_config(&config),
-    )?;
+    let file_system = Arc::new(RealFileSystem);
+    #[cfg(feature = "fault-injection")]
+    let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
+    let store = open_store(file_system, &data_directory, genesis.clone(), create_storage_config(&config))?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
     let (event_sender, events) = mpsc::unbounded_channel();

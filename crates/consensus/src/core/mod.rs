@@ -123,6 +123,12 @@ impl Core {
         actions.append(&mut self.outbox.actions);
     }
 
+    /// Replaces `FaultConfig::crash_point`.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_crash_point(&mut self, crash_point: Option<crate::faults::CrashPoint>) {
+        self.crash_injector.set_crash_point(crash_point);
+    }
+
     /// Returns the monotonic time of the next `Input::Tick`. It is in the past only before the first input.
     pub fn get_next_deadline_us(&self) -> u64 {
         self.clock.get_next_deadline_us()
