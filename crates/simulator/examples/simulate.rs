@@ -78,6 +78,10 @@ fn main() -> ExitCode {
     let pool =
         rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build().expect("threads can start");
 
+    if prints_trace {
+        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+    }
+
     let start = Instant::now();
     let run_and_report =
         |seed| run_seed(seed, options).inspect_err(|error| println!("seed {seed}: {error}")).ok();
