@@ -67,6 +67,11 @@ pub struct TuningConfig {
     pub progress_timeout: Option<Duration>,
     /// How many entries a restart may have to replay.
     pub snapshot_interval_entries: Option<u64>,
+    /// A node that is further behind than this downloads the state. Each block counts as 100 more entries.
+    pub max_replay_entries: Option<u64>,
+    /// The limit on what the node sends to all lagging peers together.
+    pub serve_bytes_per_second: Option<NonZeroU64>,
+    pub backfill_bytes_per_second: Option<NonZeroU64>,
     pub dissemination: DisseminationConfig,
 }
 

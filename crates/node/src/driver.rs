@@ -8,6 +8,8 @@ use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Mess
 use attestlog_types::{Block, Certificate, Hash};
 use tokio::sync::mpsc;
 
+use crate::catch_up::CatchUpEvent;
+use crate::catch_up_server::ServerJob;
 use crate::execution::ExecutionJob;
 use crate::journal::{Completion, Journal};
 use crate::metrics::Stage;
@@ -144,7 +146,11 @@ impl Driver {
             Action::Execute(request) => self.executor.push_item(ExecutionJob::Request(request), true),
             Action::Finalize { blocks, certificate } => self.publish_blocks(&blocks, &certificate),
             Action::ServeBlocks { to, from_height, max_blocks } => {
-                self.peers.serve_blocks(to, from_height, max_blocks)
+                self.shared.catch_up_server.push_job(to, ServerJob::Replay { from_height, max_blocks })
+            }
+            Action::StartStateSync { reason, min_height } => {
+                tracing::info!(?reason, min_height, "starting a state sync");
+                self.shared.send_catch_up_event(CatchUpEvent::StartStateSync { min_height });
             }
             Action::Report(report) => self.store_report(&report),
             action => tracing::error!(?action, "this build cannot perform the action"),

@@ -6,11 +6,14 @@
 //! | `executor` | execution and block building, helped by the `compute` pool |
 //! | `journal` | appends and syncs |
 //! | `bulk` | large blocks and catch-up traffic |
+//! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
 //! | `clients` | the client port and HTTP |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history` | an observer's account history index |
 
 mod background;
+mod catch_up;
+mod catch_up_server;
 mod clients;
 mod driver;
 mod execution;

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Input, Message, Recipients, TrafficClass};
 use attestlog_network::{Lane, PeerHandler, PeerNetwork};
 use attestlog_types::NodeIndex;
 use bytes::Bytes;
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::catch_up::CatchUpEvent;
+use crate::catch_up_server::ServerJob;
 use crate::metrics::Stage;
 use crate::shared::{Event, Shared};
 
@@ -18,9 +20,6 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 /// A smaller block delays a vote by less than a second connection's wake-ups would.
 const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
-/// Each takes a thread and up to about 8 MB.
-const MAX_CONCURRENT_BLOCK_READS: usize = 2;
-const MAX_QUEUED_BLOCK_READS: usize = 64;
 
 pub struct PeerReceiver {
     shared: Arc<Shared>,
@@ -39,6 +38,21 @@ impl PeerHandler for PeerReceiver {
         let Ok(permit) = self.queue_budgets[lane as usize].clone().try_acquire_many_owned(cost) else {
             return;
         };
+        // A frame that fails here is reported below, because it is no consensus message either.
+        match SyncMessage::decode(&frame) {
+            Some(SyncMessage::Request(request)) => {
+                return self.shared.catch_up_server.push_job(from, ServerJob::Sync(request));
+            }
+            Some(SyncMessage::Reply(request, reply)) => {
+                return self.shared.send_catch_up_event(CatchUpEvent::Reply {
+                    from,
+                    request,
+                    reply,
+                    _permit: permit,
+                });
+            }
+            None => {}
+        }
         let start = std::time::Instant::now();
         match Message::decode(&frame) {
             Ok(message) => {
@@ -59,6 +73,7 @@ impl PeerHandler for PeerReceiver {
 
     fn handle_disconnected(&self, peer: NodeIndex) {
         self.shared.send_event(Event::Input(Input::PeerDisconnected(peer)));
+        self.shared.send_catch_up_event(CatchUpEvent::Disconnected(peer));
     }
 }
 
@@ -66,16 +81,11 @@ impl PeerHandler for PeerReceiver {
 pub struct PeerSender {
     shared: Arc<Shared>,
     network: PeerNetwork,
-    background: Handle,
-    queued_block_reads: Arc<Semaphore>,
-    running_block_reads: Arc<Semaphore>,
 }
 
 impl PeerSender {
-    pub fn new(shared: Arc<Shared>, network: PeerNetwork, background: Handle) -> Self {
-        let queued_block_reads = Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS));
-        let running_block_reads = Arc::new(Semaphore::new(MAX_CONCURRENT_BLOCK_READS));
-        Self { shared, network, background, queued_block_reads, running_block_reads }
+    pub fn new(shared: Arc<Shared>, network: PeerNetwork) -> Self {
+        Self { shared, network }
     }
 
     pub fn get_network(&self) -> &PeerNetwork {
@@ -93,21 +103,5 @@ impl PeerSender {
         for peer in to.get_nodes(&replica.genesis).filter(|peer| *peer != replica.node) {
             self.network.send(peer, lane, frame.clone());
         }
-    }
-
-    /// Answers from the log on another thread. Past the limits the request is dropped, and the peer asks elsewhere.
-    pub fn serve_blocks(&self, to: NodeIndex, from_height: u64, max_blocks: u32) {
-        let Ok(queue_permit) = self.queued_block_reads.clone().try_acquire_owned() else { return };
-        let sender = self.clone();
-        self.background.spawn(async move {
-            let run_permit = sender.running_block_reads.clone().acquire_owned().await;
-            tokio::task::spawn_blocking(move || {
-                sender.send_message(
-                    Recipients::Node(to),
-                    &sender.shared.replica.serve_blocks(from_height, max_blocks),
-                );
-                drop((queue_permit, run_permit));
-            });
-        });
     }
 }

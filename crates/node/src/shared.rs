@@ -9,6 +9,8 @@ use attestlog_replica::Replica;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
+use crate::catch_up::CatchUpEvent;
+use crate::catch_up_server::CatchUpServer;
 use crate::metrics::Metrics;
 use crate::reports::ReportLog;
 use crate::status::StatusBoard;
@@ -33,6 +35,8 @@ pub struct Shared {
     /// The published height, or `None` while the node must not answer reads.
     pub readable_height: watch::Sender<Option<u64>>,
     pub events: mpsc::UnboundedSender<Event>,
+    pub catch_up_events: std::sync::mpsc::Sender<CatchUpEvent>,
+    pub catch_up_server: CatchUpServer,
     pub start: Instant,
 }
 
@@ -40,6 +44,11 @@ impl Shared {
     pub fn send_event(&self, event: Event) {
         // The driver is gone only while the process exits.
         let _ = self.events.send(event);
+    }
+
+    pub fn send_catch_up_event(&self, event: CatchUpEvent) {
+        // The thread is gone only after it has reported a failure.
+        let _ = self.catch_up_events.send(event);
     }
 
     pub fn get_monotonic_us(&self) -> u64 {

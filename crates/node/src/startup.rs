@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use attestlog_api::{ApiState, HttpListener, create_router};
+use attestlog_catchup::{CatchUp, CatchUpConfig, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, TuningConfig, get_worker_thread_count};
-use attestlog_consensus::{Core, CoreConfig, Input};
+use attestlog_consensus::{Core, CoreConfig, Input, StateSyncThreshold};
 use attestlog_ledger::LedgerConfig;
 use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, Replica, recover_ledger};
@@ -16,6 +17,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::background::{start_history, start_maintenance, start_snapshots};
+use crate::catch_up::CatchUpThread;
+use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::driver::Driver;
 use crate::execution::start_executor;
@@ -47,6 +50,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
     let (event_sender, events) = mpsc::unbounded_channel();
+    let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
         data_directory,
@@ -55,6 +59,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         events: event_sender,
+        catch_up_events: catch_up_sender,
+        catch_up_server: CatchUpServer::new(config.tuning.serve_bytes_per_second.map(Into::into)),
         start: Instant::now(),
     });
     let thread_count = get_worker_thread_count(config.worker_threads);
@@ -66,8 +72,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let journal = Journal::start(&shared, store.writer)?;
     let executor = Executor::new(shared.replica.clone(), ledger_config.thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
-    start_maintenance(&shared, store.maintenance)?;
-    start_snapshots(&shared, store.snapshots, config.tuning.snapshot_interval_entries)?;
+    start_maintenance(&shared, store.maintenance.clone())?;
+    start_snapshots(&shared, store.snapshots.clone(), config.tuning.snapshot_interval_entries)?;
 
     let control_runtime = Builder::new_current_thread().enable_all().build()?;
     let bulk_runtime = create_runtime("bulk", thread_count)?;
@@ -87,9 +93,24 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         dissemination: config.tuning.dissemination,
     };
     let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
-    let peers = PeerSender::new(shared.clone(), network, bulk_runtime.handle().clone());
+    start_catch_up_server(&shared, network.clone())?;
+    let resources = Resources {
+        replica: shared.replica.clone(),
+        snapshots: store.snapshots,
+        maintenance: store.maintenance,
+        ledger_config,
+    };
+    CatchUpThread {
+        catch_up: CatchUp::new(resources, create_catch_up_config(&config.tuning)),
+        events: catch_up_events,
+        network: network.clone(),
+        journal: journal.clone(),
+        runtime: bulk_runtime.handle().clone(),
+    }
+    .start(&shared)?;
+    let peers = PeerSender::new(shared.clone(), network);
     let core = Core::new(
-        create_core_config(&config.tuning),
+        create_core_config(&config.tuning, genesis.account_count),
         genesis,
         node,
         key,
@@ -133,7 +154,12 @@ fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
     })
 }
 
-fn create_core_config(tuning: &TuningConfig) -> CoreConfig {
+fn create_catch_up_config(tuning: &TuningConfig) -> CatchUpConfig {
+    let default = CatchUpConfig::default().backfill_bytes_per_second;
+    CatchUpConfig { backfill_bytes_per_second: tuning.backfill_bytes_per_second.map_or(default, Into::into) }
+}
+
+fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
     let defaults = CoreConfig::default();
     let to_us = |duration: std::time::Duration| duration.as_micros() as u64;
     CoreConfig {
@@ -142,7 +168,12 @@ fn create_core_config(tuning: &TuningConfig) -> CoreConfig {
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
-        state_sync_threshold: None,
+        state_sync_threshold: Some(StateSyncThreshold {
+            cost_per_account: 0,
+            // Downloading four accounts takes about as long as replaying one entry.
+            fixed_cost: tuning.max_replay_entries.unwrap_or(2_000_000 + account_count / 4),
+            ..Default::default()
+        }),
         ..defaults
     }
 }

@@ -136,7 +136,7 @@ impl FinalChain {
         Ok(block)
     }
 
-    fn read_block_bytes(&self, height: u64) -> Result<Bytes, StorageError> {
+    pub fn read_block_bytes(&self, height: u64) -> Result<Bytes, StorageError> {
         match self.find_recent_block(height)? {
             Some(block) => Ok(block.as_bytes().clone()),
             None => self.reader.read_block_bytes(height),

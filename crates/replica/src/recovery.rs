@@ -97,6 +97,16 @@ pub fn restore_id_window(
     reader: &LogReader,
     pool: Option<&ThreadPool>,
 ) -> Result<(), RecoveryError> {
+    restore_id_window_except(ledger, reader, pool, &[])
+}
+
+/// Like `restore_id_window`, but skips `restored_ranges`, whose blocks went to `Ledger::restore_ids` already.
+pub fn restore_id_window_except(
+    ledger: &mut Ledger,
+    reader: &LogReader,
+    pool: Option<&ThreadPool>,
+    restored_ranges: &[RangeInclusive<u64>],
+) -> Result<(), RecoveryError> {
     let (start_us, tip_height) = (ledger.get_id_window_start_us(), ledger.get_tip().height);
     if tip_height == 0 {
         return Ok(());
@@ -109,7 +119,8 @@ pub fn restore_id_window(
     let window_height = reader.find_height_by_time(start_us)?.unwrap_or(range.first_height);
     let first_height = window_height.min(reader.get_sealed_until().height + 1).max(range.first_height);
     read_in_order(
-        first_height..=tip_height,
+        (first_height..=tip_height)
+            .filter(|height| !restored_ranges.iter().any(|range| range.contains(height))),
         pool,
         |height| reader.read_block(height),
         |block: Arc<Block>| {
@@ -121,7 +132,7 @@ pub fn restore_id_window(
 
 /// Passes each item to `consume` in order, while `pool` reads the next batch.
 fn read_in_order<T: Send>(
-    indexes: RangeInclusive<u64>,
+    indexes: impl Iterator<Item = u64> + Send,
     pool: Option<&ThreadPool>,
     read_item: impl Fn(u64) -> Result<T, StorageError> + Sync,
     mut consume: impl FnMut(T) -> Result<(), RecoveryError> + Send,

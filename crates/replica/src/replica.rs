@@ -63,6 +63,14 @@ impl Replica {
         }
     }
 
+    /// Removes the ledger for a state sync, and ends the downloads of its states.
+    pub fn take_ledger(&self) -> Option<Ledger> {
+        let mut ledger = self.ledger.write();
+        self.served_states.lock().clear();
+        self.is_state_damaged.store(false, Ordering::Relaxed);
+        ledger.take()
+    }
+
     /// Returns the reply of `Action::ServeBlocks`.
     pub fn serve_blocks(&self, from_height: u64, max_blocks: u32) -> Message {
         let max_blocks = max_blocks.min(MAX_FINAL_BLOCKS) as usize;

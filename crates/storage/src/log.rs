@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use attestlog_types::{Block, Genesis, Hash};
+use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
@@ -88,11 +88,15 @@ impl LogState {
 
     /// Returns the held ranges that begin at or below the final height.
     pub fn compute_ranges(&self) -> Vec<HeldRange> {
+        self.compute_ranges_up_to(&self.chain.get_tip().header)
+    }
+
+    pub fn compute_ranges_up_to(&self, last_header: &Header) -> Vec<HeldRange> {
         let entries = self.chain.iter_final_from(|_| true).filter(|entry| entry.source.is_some());
         let mut ranges = coalesce_ranges(entries.map(|entry| HeldRange::from_header(&entry.header)));
         ranges.extend(self.catalog.get_ranges());
         ranges.sort_unstable_by_key(|range| range.first_height);
-        let tip = HeldRange::from_header(&self.chain.get_tip().header);
+        let tip = HeldRange::from_header(last_header);
         let mut ranges =
             coalesce_ranges(ranges.into_iter().filter(|range| range.first_height <= tip.last_height));
         if let Some(last) = ranges.last_mut().filter(|last| last.last_height > tip.last_height) {

@@ -43,6 +43,12 @@ impl LogReader {
         self.log.state.read().compute_ranges()
     }
 
+    /// Like [`Self::get_ranges`], as if `last_header` were the final one. Above the final height, the ranges
+    /// are those imported ahead of a checkpoint.
+    pub fn get_ranges_up_to(&self, last_header: &Header) -> Vec<HeldRange> {
+        self.log.state.read().compute_ranges_up_to(last_header)
+    }
+
     pub fn get_sealed_until(&self) -> SealedUntil {
         let header = self.log.state.read().chain.get_sealed().header;
         SealedUntil { height: header.height, timestamp_us: header.timestamp_us }

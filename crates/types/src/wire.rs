@@ -244,7 +244,7 @@ pub struct NodeStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CatchUpProgress {
-    /// `replay`, `state` or `backfill`.
+    /// `replay` (in blocks), `state` (chunks), `id_window` (milliseconds of the window) or `backfill` (blocks).
     pub phase: String,
     pub completed: u64,
     pub total: u64,

@@ -1,0 +1,150 @@
+//! The downloading side of one node: a state sync when the core asks for one, and otherwise backfill.
+
+use std::sync::Arc;
+
+use attestlog_consensus::Input;
+use attestlog_ledger::{LedgerConfig, ReadError, StateError};
+use attestlog_replica::{RecoveryError, Replica};
+use attestlog_storage::{Maintenance, SnapshotStore, StorageError};
+use attestlog_types::NodeIndex;
+use attestlog_types::record::Record;
+use attestlog_types::wire::CatchUpProgress;
+
+use crate::backfill::Backfill;
+use crate::requests::Requests;
+use crate::state_sync::StateSync;
+use crate::{SyncReply, SyncRequest};
+
+/// The resolution of every timer: during a download, and otherwise.
+const ACTIVE_STEP_INTERVAL_US: u64 = 20_000;
+const IDLE_STEP_INTERVAL_US: u64 = 1_000_000;
+/// After a state sync, replay has the link and the disk to itself for this long.
+const BACKFILL_DELAY_US: u64 = 3_000_000;
+
+/// The parts of a node that catch-up works on.
+pub struct Resources {
+    pub replica: Arc<Replica>,
+    pub snapshots: SnapshotStore,
+    pub maintenance: Maintenance,
+    pub ledger_config: LedgerConfig,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUpConfig {
+    pub backfill_bytes_per_second: u64,
+}
+
+impl Default for CatchUpConfig {
+    fn default() -> Self {
+        Self { backfill_bytes_per_second: 20_000_000 }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Delivery is best effort.
+    Request { to: NodeIndex, request: SyncRequest },
+    /// The driver appends the record after all that the core has issued, syncs the journal, and then calls
+    /// `CatchUp::finish_state_sync`.
+    Checkpoint(Record),
+}
+
+/// Why an attempt failed. Each is followed by another attempt.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CatchUpError {
+    #[error("no peer offers a certified state at height {min_height} or above")]
+    NoTarget { min_height: u64 },
+    #[error("too few peers still serve the state of height {height}")]
+    StateUnavailable { height: u64 },
+    #[error("no reachable peer holds the block at height {height}")]
+    BlockUnavailable { height: u64 },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    State(#[from] StateError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
+}
+
+/// Every `now_us` is monotonic. Calls may block on the disk or on hashing a state, so the driver gives this
+/// its own thread. It calls `run_step` after each batch of other calls, and at the time that it returned.
+pub struct CatchUp {
+    resources: Resources,
+    requests: Requests,
+    state_sync: Option<StateSync>,
+    backfill: Backfill,
+}
+
+impl CatchUp {
+    pub fn new(resources: Resources, config: CatchUpConfig) -> Self {
+        let requests = Requests::new(resources.replica.genesis.clone(), resources.replica.node);
+        Self {
+            resources,
+            requests,
+            state_sync: None,
+            backfill: Backfill::new(config.backfill_bytes_per_second),
+        }
+    }
+
+    /// Performs `Action::StartStateSync`. The core issues no second one before `Input::StateInstalled`.
+    pub fn start_state_sync(&mut self, min_height: u64, now_us: u64) {
+        self.backfill.pause_until(now_us);
+        self.requests.cancel_requests();
+        self.state_sync = Some(StateSync::new(&self.resources, min_height));
+    }
+
+    /// Returns the `Input::StateInstalled` for the core, or `None` if the state sync has to go on.
+    pub fn finish_state_sync(&mut self, now_us: u64) -> Option<Input> {
+        self.requests.set_time(now_us);
+        let input = self.state_sync.as_mut()?.install_state(&self.resources, &mut self.requests)?;
+        self.state_sync = None;
+        self.backfill.pause_until(now_us + BACKFILL_DELAY_US);
+        Some(input)
+    }
+
+    pub fn handle_reply(&mut self, from: NodeIndex, request: SyncRequest, reply: SyncReply, now_us: u64) {
+        self.requests.set_time(now_us);
+        if !self.requests.accept_reply(from, request, &reply) {
+            return;
+        }
+        if let Some(state_sync) = &mut self.state_sync {
+            state_sync.handle_reply(&self.resources, &mut self.requests, from, (request, reply));
+        } else if let Some(download) = &mut self.backfill.download {
+            download.handle_reply(from, request, reply, &mut self.requests);
+        }
+    }
+
+    /// Optional: it saves waiting for a timeout.
+    pub fn handle_disconnection(&mut self, peer: NodeIndex, now_us: u64) {
+        self.requests.set_time(now_us);
+        self.requests.record_disconnection(peer);
+    }
+
+    /// Appends to `outputs`, and returns the time of the next step, which may be `now_us`.
+    pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
+        self.requests.set_time(now_us);
+        self.requests.expire_requests();
+        let is_runnable = match &mut self.state_sync {
+            Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),
+            None => self.backfill.run_step(&self.resources, &mut self.requests),
+        };
+        outputs.extend(self.requests.take_outputs());
+        if is_runnable {
+            now_us
+        } else if self.state_sync.is_some() || self.backfill.download.is_some() {
+            now_us + ACTIVE_STEP_INTERVAL_US
+        } else {
+            now_us + IDLE_STEP_INTERVAL_US
+        }
+    }
+
+    /// Returns `None` while nothing is being downloaded.
+    pub fn compute_progress(&self, now_us: u64) -> Option<CatchUpProgress> {
+        match &self.state_sync {
+            Some(state_sync) => Some(state_sync.compute_progress(now_us)),
+            None => self.backfill.compute_progress(now_us),
+        }
+    }
+}

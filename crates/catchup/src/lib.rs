@@ -1,0 +1,23 @@
+//! State sync, backfill of the log, and the serving side of both. `docs/catch-up.md` describes them.
+//!
+//! The crate opens no socket, starts no thread and reads no clock: requests come out, replies and time go
+//! in, and disk access is synchronous. So the node and the simulator run the same code.
+
+mod assembly;
+mod backfill;
+mod catch_up;
+mod history;
+mod message;
+mod progress;
+mod rate_limit;
+mod requests;
+mod server;
+mod serving_queue;
+mod state_sync;
+mod target;
+mod window;
+
+pub use catch_up::{CatchUp, CatchUpConfig, Output, Resources};
+pub use message::{SyncMessage, SyncReply, SyncRequest};
+pub use server::answer_request;
+pub use serving_queue::{Priority, ServingQueue};

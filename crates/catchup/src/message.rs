@@ -1,0 +1,82 @@
+//! The messages of state sync and backfill. Nothing in a reply is believed without a certificate or a hash.
+
+use attestlog_types::state::StateManifest;
+use attestlog_types::{Certificate, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::Priority;
+
+/// The first byte of every frame. No consensus message begins with it, so both can share a connection.
+const FRAME_TAG: u8 = 0xff;
+/// The most blocks in one reply.
+pub(crate) const MAX_REPLY_BLOCKS: u64 = 512;
+/// A reply takes no further block once it holds this many block bytes.
+pub(crate) const MAX_REPLY_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum SyncRequest {
+    /// The peer's final header.
+    Head,
+    /// Also makes the peer retain the state at `height` while its chunks are being requested.
+    Manifest {
+        height: u64,
+    },
+    Chunk {
+        height: u64,
+        index: u32,
+    },
+    /// The highest blocks of `first_height..=last_height` that fit in one reply.
+    Blocks {
+        first_height: u64,
+        last_height: u64,
+        is_backfill: bool,
+    },
+}
+
+impl SyncRequest {
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            // A state can be pinned for only about a second after it is final.
+            Self::Head | Self::Manifest { .. } => Priority::Urgent,
+            Self::Blocks { is_backfill: true, .. } => Priority::Background,
+            Self::Chunk { .. } | Self::Blocks { .. } => Priority::Normal,
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SyncReply {
+    Head {
+        header: Box<Header>,
+        certificate: Certificate,
+    },
+    Manifest(StateManifest),
+    /// Input for `StateChunk::decode`.
+    Chunk(Bytes),
+    /// Ascending input for `Block::decode`, ending at `last_height`, and certificates of some of the blocks.
+    Blocks {
+        blocks: Vec<Bytes>,
+        certificates: Vec<Certificate>,
+    },
+    /// The peer does not hold the data: not yet, or no longer.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SyncMessage {
+    Request(SyncRequest),
+    /// It repeats the request instead of an id, so a reply to an earlier process cannot look like a lie.
+    Reply(SyncRequest, SyncReply),
+}
+
+impl SyncMessage {
+    pub fn encode(&self) -> Bytes {
+        borsh::to_vec(&(FRAME_TAG, self)).expect("a vector accepts every write").into()
+    }
+
+    /// Returns `None` if `frame` is malformed or belongs to another protocol.
+    pub fn decode(frame: &[u8]) -> Option<Self> {
+        borsh::from_slice(frame.strip_prefix(&[FRAME_TAG])?).ok()
+    }
+}

@@ -1,0 +1,164 @@
+//! The requests in flight, and when each peer may be asked again.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use attestlog_types::{Genesis, NodeIndex};
+
+use crate::{Output, SyncReply, SyncRequest};
+
+/// A request this old is sent to a second peer if progress depends on it. The first reply is used.
+pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
+/// This only frees the peer's slot, so it can be long enough for a slow link.
+const TIMEOUT_US: u64 = 10_000_000;
+/// How long a peer gets no request after a refusal, a disconnection, a timeout and an invalid reply.
+const REFUSAL_DELAY_US: u64 = 40_000;
+const DISCONNECTION_DELAY_US: u64 = 1_000_000;
+const TIMEOUT_DELAY_US: u64 = 5_000_000;
+const INVALID_REPLY_DELAY_US: u64 = 60_000_000;
+
+pub(crate) struct Requests {
+    genesis: Arc<Genesis>,
+    /// Every other node. The verifiers come first, rotated so that lagging nodes begin with different ones.
+    peers: Vec<NodeIndex>,
+    send_times_us: BTreeMap<(NodeIndex, SyncRequest), u64>,
+    /// By node index.
+    retry_times_us: Vec<u64>,
+    last_use_numbers: Vec<u64>,
+    sent_count: u64,
+    now_us: u64,
+    outputs: Vec<Output>,
+}
+
+impl Requests {
+    pub fn new(genesis: Arc<Genesis>, node: NodeIndex) -> Self {
+        let mut peers: Vec<_> = genesis.get_verifiers().collect();
+        let rotation = usize::from(node) % peers.len();
+        peers.rotate_left(rotation);
+        peers.extend(genesis.get_observers().chain(genesis.get_sequencers()));
+        peers.retain(|peer| *peer != node);
+        let zeros = vec![0; genesis.nodes.len()];
+        Self {
+            genesis,
+            peers,
+            send_times_us: BTreeMap::new(),
+            retry_times_us: zeros.clone(),
+            last_use_numbers: zeros,
+            sent_count: 0,
+            now_us: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    pub fn get_now_us(&self) -> u64 {
+        self.now_us
+    }
+
+    pub fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+    }
+
+    pub fn get_peers(&self) -> &[NodeIndex] {
+        &self.peers
+    }
+
+    /// Returns up to `count` verifiers, a different selection for each `attempt`. Attempts after the first
+    /// add the other roles, which are otherwise spared because live blocks need the sequencers' bandwidth.
+    pub fn select_peers(&self, count: usize, attempt: usize) -> Vec<NodeIndex> {
+        let (verifiers, others) =
+            self.peers.split_at(self.peers.partition_point(|peer| self.genesis.is_verifier(*peer)));
+        let select = |peers: &[NodeIndex]| -> Vec<_> {
+            let skipped_count = attempt * count % peers.len().max(1);
+            peers.iter().copied().cycle().skip(skipped_count).take(count.min(peers.len())).collect()
+        };
+        let needs_others = attempt > 0 || verifiers.is_empty();
+        [select(verifiers), if needs_others { select(others) } else { Vec::new() }].concat()
+    }
+
+    /// Whether `peer` has recently disconnected, timed out or lied.
+    pub fn is_suspended(&self, peer: NodeIndex) -> bool {
+        self.retry_times_us[usize::from(peer)] > self.now_us + REFUSAL_DELAY_US
+    }
+
+    /// Whether `peer` may be asked now, and has fewer than `max_requests` in flight.
+    pub fn is_available(&self, peer: NodeIndex, max_requests: usize) -> bool {
+        let in_flight = self.send_times_us.keys().filter(|(asked_peer, _)| *asked_peer == peer);
+        self.retry_times_us[usize::from(peer)] <= self.now_us && in_flight.count() < max_requests
+    }
+
+    /// Returns the least recently used of the available `candidates` that has not been sent `request`.
+    pub fn choose_peer(
+        &self,
+        candidates: impl IntoIterator<Item = NodeIndex>,
+        request: SyncRequest,
+        max_requests: usize,
+    ) -> Option<NodeIndex> {
+        (candidates.into_iter())
+            .filter(|peer| self.is_available(*peer, max_requests))
+            .filter(|peer| !self.send_times_us.contains_key(&(*peer, request)))
+            .min_by_key(|peer| self.last_use_numbers[usize::from(*peer)])
+    }
+
+    pub fn send_request(&mut self, to: NodeIndex, request: SyncRequest) {
+        self.sent_count += 1;
+        self.last_use_numbers[usize::from(to)] = self.sent_count;
+        self.send_times_us.insert((to, request), self.now_us);
+        self.outputs.push(Output::Request { to, request });
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Iterates over the requests in flight, each with its age in microseconds.
+    pub fn iter_requests(&self) -> impl Iterator<Item = (SyncRequest, u64)> {
+        self.send_times_us.iter().map(|((_, request), time_us)| (*request, self.now_us - time_us))
+    }
+
+    /// Returns whether the request was in flight. If not, the reply must be ignored.
+    pub fn accept_reply(&mut self, peer: NodeIndex, request: SyncRequest, reply: &SyncReply) -> bool {
+        let was_in_flight = self.send_times_us.remove(&(peer, request)).is_some();
+        if was_in_flight && matches!(reply, SyncReply::Unavailable) {
+            self.delay_peer(peer, REFUSAL_DELAY_US);
+        }
+        was_in_flight
+    }
+
+    pub fn cancel_requests(&mut self) {
+        self.send_times_us.clear();
+    }
+
+    pub fn expire_requests(&mut self) {
+        while let Some(((peer, _), _)) =
+            self.send_times_us.iter().find(|(_, time_us)| **time_us + TIMEOUT_US <= self.now_us)
+        {
+            self.suspend_peer(*peer, TIMEOUT_DELAY_US);
+        }
+    }
+
+    pub fn record_disconnection(&mut self, peer: NodeIndex) {
+        self.suspend_peer(peer, DISCONNECTION_DELAY_US);
+    }
+
+    /// Only for a reply that no correct node can send.
+    pub fn record_invalid_reply(&mut self, peer: NodeIndex, reason: impl Display) {
+        tracing::warn!(peer = self.genesis.get_node(peer).name, %reason, "received an invalid catch-up reply");
+        self.suspend_peer(peer, INVALID_REPLY_DELAY_US);
+    }
+
+    fn suspend_peer(&mut self, peer: NodeIndex, delay_us: u64) {
+        self.send_times_us.retain(|(asked_peer, _), _| *asked_peer != peer);
+        self.delay_peer(peer, delay_us);
+    }
+
+    fn delay_peer(&mut self, peer: NodeIndex, delay_us: u64) {
+        let retry_us = &mut self.retry_times_us[usize::from(peer)];
+        *retry_us = (self.now_us + delay_us).max(*retry_us);
+    }
+}
+
+/// Returns how many requests each of `peer_count` peers gets, so that about `total_count` are in flight.
+pub(crate) fn divide_requests(total_count: usize, peer_count: usize) -> usize {
+    total_count.div_ceil(peer_count.max(1)).clamp(1, 6)
+}

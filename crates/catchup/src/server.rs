@@ -1,0 +1,68 @@
+//! Answers a peer's request. A node need not be ready for that, because the peer verifies everything.
+
+use attestlog_replica::Replica;
+use attestlog_types::wire::{Answer, BlockSelector, Query};
+use attestlog_types::{Certificate, Header};
+use bytes::Bytes;
+
+use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
+use crate::{SyncReply, SyncRequest};
+
+/// The journal has a certificate for almost every block, and a segment keeps about one a second. A reply
+/// holds one as soon as either distance from the previous one is reached.
+const CERTIFICATE_INTERVAL_US: u64 = 250_000;
+const CERTIFICATE_INTERVAL_BLOCKS: u64 = 64;
+
+/// `now_us` is monotonic.
+pub fn answer_request(replica: &Replica, request: &SyncRequest, now_us: u64) -> SyncReply {
+    let query = match *request {
+        SyncRequest::Head => Query::Finality(BlockSelector::Latest),
+        SyncRequest::Manifest { height } => Query::StateManifest { height: Some(height) },
+        SyncRequest::Chunk { height, index } => Query::StateChunk { height, index },
+        SyncRequest::Blocks { first_height, last_height, .. } => {
+            return read_blocks(replica, first_height, last_height);
+        }
+    };
+    match replica.answer_query(&query, now_us).map(|reply| reply.answer) {
+        Ok(Answer::Finality(proof)) => {
+            let header = Box::new(*proof.get_certified_header());
+            let create_reply = |certificate| SyncReply::Head { header, certificate };
+            proof.certificate.map_or(SyncReply::Unavailable, create_reply)
+        }
+        Ok(Answer::StateManifest { manifest, .. }) => SyncReply::Manifest(manifest),
+        Ok(Answer::StateChunk(bytes)) => SyncReply::Chunk(bytes),
+        _ => SyncReply::Unavailable,
+    }
+}
+
+fn read_blocks(replica: &Replica, first_height: u64, last_height: u64) -> SyncReply {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    let mut heights = (first_height.max(1)..=last_height).rev().take(MAX_REPLY_BLOCKS as usize);
+    while byte_count < MAX_REPLY_BYTES
+        && let Some(Ok(block)) = heights.next().map(|height| replica.chain.read_block_bytes(height))
+    {
+        byte_count += block.len();
+        blocks.push(block);
+    }
+    if blocks.is_empty() {
+        return SyncReply::Unavailable;
+    }
+    blocks.reverse();
+    let certificates = select_certificates(replica, &blocks);
+    SyncReply::Blocks { blocks, certificates }
+}
+
+fn select_certificates(replica: &Replica, blocks: &[Bytes]) -> Vec<Certificate> {
+    let (mut certificates, mut last_certified) = (Vec::new(), None::<Header>);
+    for header in blocks.iter().filter_map(|block| block.first_chunk().map(Header::decode)) {
+        let is_due = last_certified.is_none_or(|last| {
+            header.timestamp_us >= last.timestamp_us + CERTIFICATE_INTERVAL_US
+                || header.height >= last.height + CERTIFICATE_INTERVAL_BLOCKS
+        });
+        if is_due && let Ok(Some(certificate)) = replica.chain.get_reader().read_certificate(header.height) {
+            certificates.push(certificate);
+            last_certified = Some(header);
+        }
+    }
+    certificates
+}

@@ -1,0 +1,223 @@
+//! The phases of a state sync, and the retries that any failure leads to.
+//!
+//! Until the checkpoint is durable, recovery ignores the new snapshot and blocks, because they lie above the
+//! final height. From then on they are complete. So a crash at any step costs only time.
+
+use attestlog_consensus::Input;
+use attestlog_replica::restore_id_window_except;
+use attestlog_types::NodeIndex;
+use attestlog_types::record::Record;
+use attestlog_types::wire::CatchUpProgress;
+
+use crate::assembly::{StateAssembly, StateMemory};
+use crate::catch_up::{CatchUpError, Resources};
+use crate::progress::ProgressMeter;
+use crate::requests::Requests;
+use crate::target::{SearchStatus, TargetSearch, is_representative};
+use crate::window::{StepStatus, WindowDownload};
+use crate::{Output, SyncReply, SyncRequest};
+
+/// Keeps a persistent failure, such as a full disk, from becoming a busy loop.
+const RETRY_DELAY_US: u64 = 500_000;
+/// A target that only a few peers hold is replaced after this long, because they may all be faulty and slow
+/// on purpose. The time doubles with each replacement, so that a few honest peers still suffice.
+const FEW_SOURCES_TIMEOUT_US: u64 = 10_000_000;
+
+enum Phase {
+    Paused {
+        until_us: u64,
+        memory: StateMemory,
+    },
+    Searching {
+        search: Box<TargetSearch>,
+        memory: StateMemory,
+    },
+    State {
+        assembly: Box<StateAssembly>,
+        start_us: u64,
+    },
+    Window(WindowDownload),
+    /// The driver is making the checkpoint durable.
+    Checkpoint(WindowDownload),
+}
+
+impl Phase {
+    const INITIAL: Self = Self::Paused { until_us: 0, memory: StateMemory::Empty };
+
+    fn into_memory(self) -> StateMemory {
+        match self {
+            Self::Paused { memory, .. } | Self::Searching { memory, .. } => memory,
+            Self::State { assembly, .. } => assembly.into_memory(),
+            Self::Window(window) | Self::Checkpoint(window) => StateMemory::Ledger(window.ledger),
+        }
+    }
+}
+
+pub(crate) struct StateSync {
+    min_height: u64,
+    phase: Phase,
+    failure_count: usize,
+    few_sources_timeout_us: u64,
+}
+
+impl StateSync {
+    /// Takes the ledger, so reads fail and queued execution requests find no parent until the end.
+    pub fn new(resources: &Resources, min_height: u64) -> Self {
+        let ledger = resources.replica.take_ledger();
+        let memory = ledger.map_or(StateMemory::Empty, |ledger| StateMemory::Ledger(Box::new(ledger)));
+        let phase = Phase::Paused { until_us: 0, memory };
+        Self { min_height, phase, failure_count: 0, few_sources_timeout_us: FEW_SOURCES_TIMEOUT_US }
+    }
+
+    pub fn compute_progress(&self, now_us: u64) -> CatchUpProgress {
+        match &self.phase {
+            Phase::Paused { .. } | Phase::Searching { .. } => {
+                ProgressMeter::new("state", 0, now_us).compute_progress(0, now_us)
+            }
+            Phase::State { assembly, .. } => assembly.compute_progress(now_us),
+            Phase::Window(window) | Phase::Checkpoint(window) => window.compute_progress(now_us),
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        resources: &Resources,
+        requests: &mut Requests,
+        peer: NodeIndex,
+        (request, reply): (SyncRequest, SyncReply),
+    ) {
+        match (&mut self.phase, request) {
+            (Phase::Searching { search, .. }, _) => {
+                if let Err(reason) = search.handle_reply(&resources.replica.genesis, peer, reply) {
+                    requests.record_invalid_reply(peer, reason);
+                }
+            }
+            (Phase::State { assembly, .. }, SyncRequest::Chunk { index, .. }) => {
+                if let Err(error) = assembly.handle_reply(peer, index, reply, requests) {
+                    self.schedule_retry(&error, requests);
+                }
+            }
+            (Phase::Window(WindowDownload { download: Some(download), .. }), _) => {
+                download.handle_reply(peer, request, reply, requests);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether another step can run at once. A step that takes long sends no request, because the
+    /// request's age would include that time.
+    pub fn run_step(
+        &mut self,
+        resources: &Resources,
+        requests: &mut Requests,
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        let status = match self.poll_phase(resources, requests) {
+            Ok(StepStatus::Complete) => {
+                self.begin_next_phase(resources, requests, outputs).map(|()| StepStatus::Runnable)
+            }
+            status => status,
+        };
+        status
+            .inspect_err(|error| self.schedule_retry(error, requests))
+            .is_ok_and(|status| matches!(status, StepStatus::Runnable))
+    }
+
+    fn poll_phase(
+        &mut self,
+        resources: &Resources,
+        requests: &mut Requests,
+    ) -> Result<StepStatus, CatchUpError> {
+        let (genesis, now_us) = (&resources.replica.genesis, requests.get_now_us());
+        match &mut self.phase {
+            Phase::Paused { until_us, .. } if now_us >= *until_us => Ok(StepStatus::Complete),
+            Phase::Paused { .. } | Phase::Checkpoint(_) => Ok(StepStatus::Waiting),
+            Phase::Searching { search, memory } => match search.run_step(genesis, requests) {
+                SearchStatus::InProgress => Ok(StepStatus::Waiting),
+                SearchStatus::Failed => Err(CatchUpError::NoTarget { min_height: self.min_height }),
+                SearchStatus::Found(target, manifest) => {
+                    let memory = std::mem::replace(memory, StateMemory::Empty);
+                    let assembly = Box::new(StateAssembly::new(resources, target, manifest, memory, now_us)?);
+                    self.phase = Phase::State { assembly, start_us: now_us };
+                    Ok(StepStatus::Runnable)
+                }
+            },
+            Phase::State { assembly, .. } if assembly.is_complete() => Ok(StepStatus::Complete),
+            Phase::State { assembly, start_us } => {
+                let target = &assembly.target;
+                if target.sources.iter().all(|peer| requests.is_suspended(*peer)) {
+                    return Err(CatchUpError::StateUnavailable { height: target.header.height });
+                }
+                if now_us >= *start_us + self.few_sources_timeout_us
+                    && !is_representative(genesis, &target.sources, &target.candidates)
+                {
+                    self.few_sources_timeout_us *= 2;
+                    return Err(CatchUpError::StateUnavailable { height: target.header.height });
+                }
+                assembly.request_chunks(requests);
+                Ok(StepStatus::Waiting)
+            }
+            Phase::Window(window) => window.run_step(resources, requests),
+        }
+    }
+
+    fn begin_next_phase(
+        &mut self,
+        resources: &Resources,
+        requests: &mut Requests,
+        outputs: &mut Vec<Output>,
+    ) -> Result<(), CatchUpError> {
+        requests.cancel_requests();
+        self.phase = match std::mem::replace(&mut self.phase, Phase::INITIAL) {
+            Phase::State { assembly, .. } => {
+                let (target, ledger) = assembly.finish_state()?;
+                tracing::info!(height = target.header.height, "stored the state; downloading the id window");
+                Phase::Window(WindowDownload::new(target, ledger, requests.get_now_us()))
+            }
+            Phase::Window(window) => {
+                let (header, certificate) = (window.target.header, window.target.certificate.clone());
+                outputs
+                    .push(Output::Checkpoint(Record::Checkpoint { header: Box::new(header), certificate }));
+                Phase::Checkpoint(window)
+            }
+            phase => {
+                // Reads must not go backwards, and the genesis has no certificate for a checkpoint.
+                self.min_height = self.min_height.max(resources.replica.chain.get_head().height).max(1);
+                let search = Box::new(TargetSearch::new(self.min_height, self.failure_count, requests));
+                Phase::Searching { search, memory: phase.into_memory() }
+            }
+        };
+        Ok(())
+    }
+
+    /// Returns `None` if the state could not be installed, and another attempt follows.
+    pub fn install_state(&mut self, resources: &Resources, requests: &mut Requests) -> Option<Input> {
+        let Phase::Checkpoint(window) = &mut self.phase else { return None };
+        let (header, certificate) = (window.target.header, window.target.certificate.clone());
+        let replica = &resources.replica;
+        replica.chain.install_checkpoint(header, certificate.clone());
+        let (reader, pool) = (replica.chain.get_reader(), resources.ledger_config.thread_pool.as_deref());
+        if let Err(error) =
+            restore_id_window_except(&mut window.ledger, reader, pool, &window.restored_ranges)
+        {
+            self.schedule_retry(&error.into(), requests);
+            return None;
+        }
+        // Lookups resume only now, so that none can miss an id of the window and sign its absence.
+        if let StateMemory::Ledger(ledger) = std::mem::replace(&mut self.phase, Phase::INITIAL).into_memory()
+        {
+            *replica.ledger.write() = Some(*ledger);
+        }
+        Some(Input::StateInstalled { header, certificate })
+    }
+
+    fn schedule_retry(&mut self, error: &CatchUpError, requests: &mut Requests) {
+        self.failure_count += 1;
+        if self.failure_count.is_power_of_two() {
+            tracing::warn!(%error, failure_count = self.failure_count, "state sync will choose a new height");
+        }
+        requests.cancel_requests();
+        let memory = std::mem::replace(&mut self.phase, Phase::INITIAL).into_memory();
+        self.phase = Phase::Paused { until_us: requests.get_now_us() + RETRY_DELAY_US, memory };
+    }
+}

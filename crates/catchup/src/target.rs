@@ -1,0 +1,141 @@
+//! Chooses the certified height to download, and makes the peers retain its state.
+
+use std::collections::BTreeSet;
+
+use attestlog_types::state::StateManifest;
+use attestlog_types::{Certificate, Genesis, Header, NodeIndex};
+
+use crate::requests::Requests;
+use crate::{SyncReply, SyncRequest};
+
+/// Enough to fill a link at the serving limit, without pinning a state on every node of a large cluster.
+const MAX_SOURCES: usize = 16;
+/// How long a round waits for the remaining peers: once a third of the asked stake has replied, and at most.
+const STRAGGLER_TIMEOUT_US: u64 = 250_000;
+const ROUND_TIMEOUT_US: u64 = 1_500_000;
+
+pub(crate) struct Target {
+    pub header: Header,
+    pub certificate: Certificate,
+    /// The peers that were asked.
+    pub candidates: Vec<NodeIndex>,
+    /// The peers that retain the state.
+    pub sources: BTreeSet<NodeIndex>,
+}
+
+/// Whether `peers` hold a third of the stake of `candidates`, so that they are unlikely to be all faulty.
+pub(crate) fn is_representative(
+    genesis: &Genesis,
+    peers: &BTreeSet<NodeIndex>,
+    candidates: &[NodeIndex],
+) -> bool {
+    let get_stake = |peer: &NodeIndex| u128::from(genesis.get_stake(*peer));
+    !peers.is_empty()
+        && 3 * peers.iter().map(get_stake).sum::<u128>() > candidates.iter().map(get_stake).sum()
+}
+
+pub(crate) enum SearchStatus {
+    InProgress,
+    Failed,
+    Found(Box<Target>, StateManifest),
+}
+
+/// Runs two rounds: the first takes the highest certified head, and the second asks for its manifest.
+pub(crate) struct TargetSearch {
+    min_height: u64,
+    candidates: Vec<NodeIndex>,
+    is_head_chosen: bool,
+    round_start_us: u64,
+    /// The peers with a usable reply in this round.
+    replied_peers: BTreeSet<NodeIndex>,
+    head: Option<(Header, Certificate)>,
+    manifest: Option<StateManifest>,
+}
+
+impl TargetSearch {
+    pub fn new(min_height: u64, attempt: usize, requests: &Requests) -> Self {
+        Self {
+            min_height,
+            candidates: requests.select_peers(MAX_SOURCES, attempt),
+            is_head_chosen: false,
+            round_start_us: requests.get_now_us(),
+            replied_peers: BTreeSet::new(),
+            head: None,
+            manifest: None,
+        }
+    }
+
+    /// The error describes an invalid reply.
+    pub fn handle_reply(
+        &mut self,
+        genesis: &Genesis,
+        peer: NodeIndex,
+        reply: SyncReply,
+    ) -> Result<(), String> {
+        match (reply, self.head.as_ref().filter(|_| self.is_head_chosen)) {
+            (SyncReply::Head { header, certificate }, None) => {
+                let check = certificate.check_finalizes(&header).and_then(|()| certificate.verify(genesis));
+                check.map_err(|error| format!("head at height {}: {error}", header.height))?;
+                let min_height = self.head.as_ref().map_or(self.min_height, |(head, _)| head.height);
+                if header.height >= min_height {
+                    self.head = Some((*header, certificate));
+                }
+            }
+            (SyncReply::Manifest(manifest), Some((header, _))) => {
+                if !manifest.matches_state_root(&header.state_root) {
+                    return Err(format!(
+                        "the manifest does not match the state root of height {}",
+                        header.height
+                    ));
+                }
+                self.manifest = Some(manifest);
+            }
+            // A peer that has not reached the height yet is asked again.
+            (SyncReply::Unavailable, _) => return Ok(()),
+            _ => return Err("the reply does not answer the request".into()),
+        }
+        self.replied_peers.insert(peer);
+        Ok(())
+    }
+
+    pub fn run_step(&mut self, genesis: &Genesis, requests: &mut Requests) -> SearchStatus {
+        if self.is_round_over(genesis, requests) {
+            requests.cancel_requests();
+            let sources = std::mem::take(&mut self.replied_peers);
+            match (self.head.clone(), self.manifest.take()) {
+                (Some((header, certificate)), Some(manifest)) => {
+                    let target = Target { header, certificate, candidates: self.candidates.clone(), sources };
+                    return SearchStatus::Found(Box::new(target), manifest);
+                }
+                (Some(_), None) if !self.is_head_chosen => {
+                    (self.is_head_chosen, self.round_start_us) = (true, requests.get_now_us());
+                }
+                _ => return SearchStatus::Failed,
+            }
+        }
+        let request = match &self.head {
+            Some((header, _)) if self.is_head_chosen => SyncRequest::Manifest { height: header.height },
+            _ => SyncRequest::Head,
+        };
+        for peer in self.candidates.iter().filter(|peer| !self.replied_peers.contains(peer)) {
+            if requests.is_available(*peer, 1) {
+                requests.send_request(*peer, request);
+            }
+        }
+        SearchStatus::InProgress
+    }
+
+    fn is_round_over(&self, genesis: &Genesis, requests: &Requests) -> bool {
+        let is_done = |peer: &NodeIndex| self.replied_peers.contains(peer) || requests.is_suspended(*peer);
+        let timeout_us = if self.head.is_none() || self.replied_peers.is_empty() {
+            ROUND_TIMEOUT_US
+        } else if self.candidates.iter().all(is_done) {
+            0
+        } else if is_representative(genesis, &self.replied_peers, &self.candidates) {
+            STRAGGLER_TIMEOUT_US
+        } else {
+            ROUND_TIMEOUT_US
+        };
+        requests.get_now_us() >= self.round_start_us + timeout_us
+    }
+}

@@ -1,0 +1,110 @@
+//! The thread that downloads a state or missing blocks from peers.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use attestlog_catchup::{CatchUp, Output, SyncMessage, SyncReply, SyncRequest};
+use attestlog_network::{Lane, PeerNetwork};
+use attestlog_types::NodeIndex;
+use tokio::runtime::Handle;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::journal::Journal;
+use crate::shared::{Event, Shared};
+
+/// Progress is logged this often during a state sync, and during a backfill.
+const STATE_LOG_INTERVAL_US: u64 = 2_000_000;
+const BACKFILL_LOG_INTERVAL_US: u64 = 30_000_000;
+/// Replies handled between two steps, so that new requests keep the link busy.
+const MAX_BATCH_EVENTS: usize = 8;
+
+pub enum CatchUpEvent {
+    StartStateSync {
+        min_height: u64,
+    },
+    /// The permit bounds the bytes that wait for the thread.
+    Reply {
+        from: NodeIndex,
+        request: SyncRequest,
+        reply: SyncReply,
+        _permit: OwnedSemaphorePermit,
+    },
+    Disconnected(NodeIndex),
+}
+
+pub struct CatchUpThread {
+    pub catch_up: CatchUp,
+    pub events: mpsc::Receiver<CatchUpEvent>,
+    pub network: PeerNetwork,
+    pub journal: Arc<Journal>,
+    pub runtime: Handle,
+}
+
+impl CatchUpThread {
+    pub fn start(self, shared: &Arc<Shared>) -> std::io::Result<()> {
+        shared.spawn_thread("catch-up", move |shared| self.run(shared))
+    }
+
+    fn run(mut self, shared: &Shared) -> anyhow::Result<()> {
+        let (mut outputs, mut last_log_us) = (Vec::new(), 0);
+        loop {
+            let next_step_us = self.catch_up.run_step(shared.get_monotonic_us(), &mut outputs);
+            outputs.drain(..).try_for_each(|output| self.perform_output(shared, output))?;
+            self.publish_progress(shared, &mut last_log_us);
+            let timeout = Duration::from_micros(next_step_us.saturating_sub(shared.get_monotonic_us()));
+            let first_event = self.events.recv_timeout(timeout).ok();
+            for event in first_event.into_iter().chain(self.events.try_iter()).take(MAX_BATCH_EVENTS) {
+                handle_event(&mut self.catch_up, event, shared.get_monotonic_us());
+            }
+        }
+    }
+
+    fn perform_output(&mut self, shared: &Shared, output: Output) -> anyhow::Result<()> {
+        match output {
+            Output::Request { to, request } => {
+                self.network.send(to, Lane::Sync, SyncMessage::Request(request).encode());
+            }
+            Output::Checkpoint(record) => {
+                self.runtime.block_on(self.journal.sync_records(vec![record]))?;
+                if let Some(input) = self.catch_up.finish_state_sync(shared.get_monotonic_us()) {
+                    tracing::info!(height = shared.replica.chain.get_head().height, "installed the state");
+                    shared.send_event(Event::Input(input));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_progress(&self, shared: &Shared, last_log_us: &mut u64) {
+        let now_us = shared.get_monotonic_us();
+        let progress = self.catch_up.compute_progress(now_us);
+        match &progress {
+            None => *last_log_us = now_us,
+            Some(progress) => {
+                let is_backfill = progress.phase == "backfill";
+                let interval_us = if is_backfill { BACKFILL_LOG_INTERVAL_US } else { STATE_LOG_INTERVAL_US };
+                if now_us >= *last_log_us + interval_us && progress.total > 0 {
+                    *last_log_us = now_us;
+                    tracing::info!(
+                        progress.phase,
+                        progress.completed,
+                        progress.total,
+                        progress.remaining_seconds,
+                        "catching up"
+                    );
+                }
+            }
+        }
+        shared.status.lock().catch_up = progress;
+    }
+}
+
+fn handle_event(catch_up: &mut CatchUp, event: CatchUpEvent, now_us: u64) {
+    match event {
+        CatchUpEvent::StartStateSync { min_height } => catch_up.start_state_sync(min_height, now_us),
+        CatchUpEvent::Reply { from, request, reply, .. } => {
+            catch_up.handle_reply(from, request, reply, now_us)
+        }
+        CatchUpEvent::Disconnected(peer) => catch_up.handle_disconnection(peer, now_us),
+    }
+}
