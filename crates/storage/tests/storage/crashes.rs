@@ -184,3 +184,21 @@ fn torn_multi_page_batch_is_whole_or_absent() {
     }
     assert_eq!(outcomes.len(), 2);
 }
+
+/// The restart sees a segment whose rename is not durable, and retires the journal because of it.
+#[test]
+fn kill_during_sealing_followed_by_power_loss_loses_nothing() {
+    for success_count in 0.. {
+        let disk = Disk::new_initialized(1);
+        let mut store = disk.open_store().unwrap();
+        append_final_blocks(&mut store, 1..=3).unwrap();
+        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
+        let result = store.maintenance.seal_all();
+        let store = disk.restart(store, CrashMode::KeepUnsynced);
+        store.maintenance.seal_all().unwrap();
+        assert_holds_blocks(&disk.restart(store, CrashMode::DropUnsynced).reader, 1..=3);
+        if result.is_ok() {
+            break;
+        }
+    }
+}
