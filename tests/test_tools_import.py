@@ -91,6 +91,7 @@ def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_clus
         ("transfers", "debit,credit,amount\n1,2,-5\n", "line 2, column amount"),
         ("transfers", "debit,credit,amount,linked\n1,2,5,1\n", "no row follows"),
         ("transfers", "id,debit,credit,amount\n01a2f2a0-0000-7000-8000-000000000000,1,2,5\n", "assigns its own"),
+        ("transfers", "debit,credit,amount,reference\n1,2,5,Müller\n", "printable ASCII"),
         ("accounts", "id,currency,balance\n50,KES,100\n", "fund it with a transfer"),
     ]:
         assert expected in import_contents(cluster, kind, text.encode())

@@ -110,7 +110,7 @@ pub struct LabelArgs {
     /// A type or reason code, which the log keeps.
     #[arg(long, default_value_t = 0)]
     code: u16,
-    /// An external reference, which the log keeps: up to 16 bytes of text, or 32 hexadecimal digits.
+    /// An external reference, which the log keeps: up to 16 ASCII characters, or 32 hexadecimal digits.
     #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
     reference: [u8; 16],
 }
@@ -153,11 +153,15 @@ pub struct HistoryArgs {
 /// Text is padded with zero bytes. The hexadecimal form, with or without a UUID's hyphens, is longer
 /// than any text, so the two cannot be confused.
 pub fn parse_reference(text: &str) -> Result<[u8; 16], &'static str> {
+    const CAUSE: &str = "is neither up to 16 printable ASCII characters nor 32 hexadecimal digits";
+    // Other text has several encodings that look alike, so references would silently fail to match.
+    if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
+        return Err(CAUSE);
+    }
     let mut reference = [0; 16];
     match reference.get_mut(..text.len()) {
         Some(prefix) => prefix.copy_from_slice(text.as_bytes()),
-        None => const_hex::decode_to_slice(text.replace('-', ""), &mut reference)
-            .map_err(|_| "is neither text of up to 16 bytes nor 32 hexadecimal digits")?,
+        None => const_hex::decode_to_slice(text.replace('-', ""), &mut reference).map_err(|_| CAUSE)?,
     }
     Ok(reference)
 }
