@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use attestlog_replica::{SnapshotStep, Snapshotter};
 use attestlog_storage::{Maintenance, SnapshotStore};
 
-use crate::history::HistoryIndex;
 use crate::shared::Shared;
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -26,18 +25,6 @@ pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std:
             }));
         }
     })
-}
-
-/// Returns `None` unless this node is an observer.
-pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
-    let replica = &shared.replica;
-    if !replica.genesis.get_observers().contains(&replica.node) {
-        return Ok(None);
-    }
-    let index = Arc::new(HistoryIndex::open(replica.clone(), &shared.data_directory)?);
-    let indexer = index.clone();
-    shared.spawn_thread("history", move |_| indexer.run_indexer())?;
-    Ok(Some(index))
 }
 
 pub fn start_snapshots(

@@ -9,7 +9,7 @@
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
 //! | `clients` | the client port and HTTP |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
-//! | `history` | an observer's account history index |
+//! | `history`, `history-merge` | an observer's account history index |
 
 mod background;
 mod catch_up;

@@ -44,6 +44,7 @@ pub struct Metrics {
     pub leading: Gauge,
     pub live_stake_ratio: FloatGauge,
     pub pool_operations: Gauge,
+    pub history_unindexed_blocks: Gauge,
     pub disk_available_ratio: FloatGauge,
     pub resident_memory_bytes: Gauge,
     pub final_entries: Counter,
@@ -89,6 +90,11 @@ impl Metrics {
                 "Share of the stake seen voting recently",
             ),
             pool_operations: register_metric(registry, "pool_operations", "Operations that wait for a block"),
+            history_unindexed_blocks: register_metric(
+                registry,
+                "history_unindexed_blocks",
+                "Blocks missing from the account history index",
+            ),
             disk_available_ratio: register_metric(
                 registry,
                 "disk_available_ratio",

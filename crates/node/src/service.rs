@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_api::{QueryService, async_trait};
+use attestlog_history::{HistoryIndex, HistoryQuery};
 use attestlog_types::wire::{Answer, MAX_WAIT_MS, Query, QueryError, QueryReply};
 use tokio::sync::Semaphore;
 
-use crate::history::HistoryIndex;
+use crate::history::read_history;
 use crate::shared::Shared;
 
 /// Slow reads use at most this many threads, so that they leave cores for execution.
@@ -71,9 +72,8 @@ impl NodeService {
             let _run_permit = run_permit;
             match (query, history) {
                 (Query::AccountHistory { account, from_us, to_us, from_position, limit }, Some(history)) => {
-                    history
-                        .read_page(account, from_us..to_us, from_position, limit)
-                        .map_err(|error| QueryError::Unavailable(format!("{error:#}")))
+                    let (times_us, limit) = (from_us..to_us, limit as usize);
+                    read_history(&history, &HistoryQuery { account, times_us, from_position, limit })
                 }
                 (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
             }

@@ -16,12 +16,13 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use crate::background::{start_history, start_maintenance, start_snapshots};
+use crate::background::{start_maintenance, start_snapshots};
 use crate::catch_up::CatchUpThread;
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::driver::Driver;
 use crate::execution::start_executor;
+use crate::history::start_history;
 use crate::journal::Journal;
 use crate::metrics::Metrics;
 use crate::peers::{PeerReceiver, PeerSender};
