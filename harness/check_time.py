@@ -1,0 +1,79 @@
+"""The checks that depend on when things happened."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+from statistics import median
+
+from harness.formats import Json
+from harness.report import Report
+
+Interval = tuple[int, int]
+# A process may grow by this factor, plus the slack, from the second quarter of a soak to the last.
+MAX_RESOURCE_GROWTH = 1.25
+RESOURCE_SLACK = {"resident_bytes": 32 * 2**20, "descriptor_count": 32}
+
+
+class ReadOrder:
+    """A read that starts after a server's earlier answer ended must not have a lower height."""
+
+    def __init__(self) -> None:
+        self.answers: defaultdict[str, list[tuple[int, int, int, str]]] = defaultdict(list)
+
+    def add_event(self, event: Json) -> None:
+        if event["type"] == "read":
+            self.answers[event["server"]].append((event["start_us"], event["end_us"], event["height"], event["path"]))
+        elif event["results"]:
+            # A receipt raises the gateway's read height. It can itself be old, so it is only a lower bound.
+            height = max(result.get("height", 0) for result in event["results"])
+            self.answers[event["server"]].append((event["start_us"], event["end_us"], height, "receipt"))
+
+    def check_order(self, report: Report) -> None:
+        for server, answers in self.answers.items():
+            in_progress: list[tuple[int, int, str]] = []
+            highest = (0, 0, "")
+            for start_us, end_us, height, path in sorted(answers):
+                while in_progress and in_progress[0][0] < start_us:
+                    earlier_end_us, earlier_height, earlier_path = heapq.heappop(in_progress)
+                    highest = max(highest, (earlier_height, earlier_end_us, earlier_path))
+                if path != "receipt":
+                    context = (server, path, "at", start_us, "has height", height, "after", highest)
+                    report.expect_true("monotonic_reads", height >= highest[0], *context)
+                heapq.heappush(in_progress, (end_us, height, path))
+
+
+def check_gaps(times_us: list[int], load: Interval, outages: list[Interval], max_gap_us: int, report: Report) -> None:
+    """Every pause in receipts during `load` is a gap. An outage excuses the part of a gap before the outage's end."""
+    boundaries = sorted([*load, *times_us])
+    longest_us = longest_overall_us = 0
+    for start_us, end_us in pairwise(boundaries):
+        gap_us = end_us - start_us
+        longest_overall_us = max(longest_overall_us, gap_us)
+        overlapping = [outage for outage in outages if outage[0] < end_us and outage[1] > start_us]
+        if overlapping:
+            gap_us = max(min(overlapping)[0] - start_us, end_us - max(end for _, end in overlapping))
+        longest_us = max(longest_us, gap_us)
+        report.expect_true("receipt_gap", gap_us <= max_gap_us, gap_us, "us without a receipt, from", start_us)
+    report.figures |= {"longest_gap_ms": longest_us // 1000, "longest_gap_with_outages_ms": longest_overall_us // 1000}
+
+
+def check_resources(samples: Iterable[Json], report: Report) -> None:
+    """Compares each role's upper decile in the last quarter of the samples with that in the second quarter.
+
+    Restarts reset a process, so a median would hide a leak in the processes that stayed up.
+    """
+    by_role: defaultdict[str, list[Json]] = defaultdict(list)
+    for sample in samples:
+        by_role[sample["name"].partition("-")[0]].append(sample)
+    for role, role_samples in by_role.items():
+        quarter = len(role_samples) // 4
+        for resource, slack in RESOURCE_SLACK.items():
+            values = [sample[resource] for sample in role_samples]
+            early, late = get_upper_decile(values[quarter : 2 * quarter + 1]), get_upper_decile(values[-quarter:])
+            report.figures[f"{role}_{resource}"] = f"{early} -> {late}, maximum {max(values)}"
+            report.expect_true("resources", late <= early * MAX_RESOURCE_GROWTH + slack, role, resource, early, late)
+
+
+def get_upper_decile(values: list[int]) -> int:
+    return int(median(sorted(values)[len(values) * 4 // 5 :]))

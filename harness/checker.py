@@ -1,0 +1,77 @@
+"""Checks a collected record against every promise. It needs neither the cluster nor the product."""
+
+import math
+import os
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+
+from harness.check_chain import Chain
+from harness.check_log import LogChecker, check_balances, check_state_root
+from harness.check_time import Interval, ReadOrder, check_gaps, check_resources
+from harness.claims import Claims
+from harness.model import LedgerModel, load_genesis, load_opening_accounts
+from harness.record import Record, read_events
+from harness.report import Report
+
+
+@dataclass
+class CheckOptions:
+    max_gap_seconds: float = 5
+    outages: list[Interval] = field(default_factory=list)
+    has_other_clients: bool = False
+
+
+def check_record(record: Record, options: CheckOptions) -> Report:
+    report = Report()
+    genesis = load_genesis(record.directory)
+    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), 16)) as pool:
+        chain = Chain(record.headers_path.read_bytes(), pool)
+        chain.check_links(genesis, report)
+        chain.check_final_state(genesis, record.read_json("final"), report)
+
+        claims = Claims(chain, report)
+        claims.add_history(record)
+        check_events(record, claims, report)
+        check_liveness(record, claims, options, report)
+        check_resources(read_events(record.resources_path), report)
+
+        model = LedgerModel(genesis, load_opening_accounts(record.directory))
+        first_position = math.inf if options.has_other_clients else record.read_json("schedule")["first_position"]
+        LogChecker(model, claims, report, first_position).check_log(chain, record.log_path)
+        check_balances(model, record.balances_path, report)
+        check_state_root(model, chain.headers[-1], pool, report)
+    report.figures |= {"height": chain.height, "client_results": dict(claims.status_counts)}
+    return report
+
+
+def check_events(record: Record, claims: Claims, report: Report) -> None:
+    read_order = ReadOrder()
+    for event in read_events(record.events_path):
+        if event["type"] == "error":
+            report.expect_true("valid_request", False, event)
+            continue
+        read_order.add_event(event)
+        if event["type"] == "read":
+            claims.add_read(event)
+        else:
+            claims.add_submission(event)
+    read_order.check_order(report)
+
+
+def check_liveness(record: Record, claims: Claims, options: CheckOptions, report: Report) -> None:
+    bench, faults = record.read_json("bench"), list(read_events(record.faults_path))
+    start_us = bench["start_unix_us"]
+    load = (start_us, start_us + record.read_json("schedule")["duration_us"])
+    outages = options.outages + [(fault["start_us"], fault["end_us"]) for fault in faults if fault["type"] == "outage"]
+    times_us = [start_us + time_ms * 1000 for time_ms in claims.receipt_times_ms]
+    check_gaps(times_us, load, outages, int(options.max_gap_seconds * 1_000_000), report)
+    report.expect_equal("resolved", claims.status_counts["pending"], 0, "the count of transfers without an answer")
+    for fault in faults:
+        if fault["type"] == "halt":
+            # A sequencer stamps a block before it is certified, so a block stamped in the interval and acknowledged in
+            # it was certified without a quorum.
+            heights = [h.height for h in claims.chain.headers if fault["start_us"] < h.timestamp_us < fault["end_us"]]
+            seen_height = fault["height"]
+            report.expect_true("no_quorum", not heights or heights[0] > seen_height, "block", heights[:1], "in", fault)
+        report.expect_true("no_crash", fault["type"] != "crash", fault)
+    report.figures |= {name: bench[name] for name in ("final_per_second", "p50_ms", "p99_ms", "max_ms")}

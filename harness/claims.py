@@ -1,0 +1,124 @@
+"""Indexes what clients sent and were told, so that one pass over the log can check it."""
+
+import math
+from array import array
+from collections import Counter, defaultdict
+
+from harness.check_chain import Chain, get_end_position
+from harness.formats import Json
+from harness.model import Entry
+from harness.record import Record
+from harness.report import Report
+
+Content = tuple[str, str, str, bool]
+OUTCOMES = ("committed", "rejected")
+
+
+def get_content(transfer: Json) -> Content:
+    return transfer["debit"], transfer["credit"], transfer["amount"], transfer["linked"]
+
+
+class Claims:
+    def __init__(self, chain: Chain, report: Report) -> None:
+        self.chain = chain
+        self.report = report
+        self.end_position = get_end_position(chain.headers[-1])
+        # By position: the hash of a receipt from `bench`, or 0. At 8 bytes each, an hour's receipts fit in memory.
+        self.receipt_hashes = array("q", bytes(8 * self.end_position))
+        # By position: the check's name, the source, and the fields that the entry must have.
+        self.entry_claims: defaultdict[int, list[tuple[str, str, Json]]] = defaultdict(list)
+        # By position: content that was answered with `conflict`, so the entry must differ from it.
+        self.conflicts: defaultdict[int, list[Content]] = defaultdict(list)
+        # By id: the height up to which the id has no outcome, and who said so.
+        self.absences: dict[str, tuple[float, str]] = {}
+        # By id: content that was sent and has no entry in `receipt_hashes`.
+        self.other_submissions: defaultdict[str, set[Content]] = defaultdict(set)
+        self.account_reads: defaultdict[int, list[tuple[str, Json]]] = defaultdict(list)
+        self.receipt_times_ms: set[int] = set()
+        self.status_counts: Counter[str] = Counter()
+
+    def add_history(self, record: Record) -> None:
+        for row in record.read_submissions():
+            debit, credit, amount, linked, transfer_id, finished_us, status, reason, position, height = row
+            self.status_counts[status] += 1
+            if status in OUTCOMES:
+                self.receipt_times_ms.add(int(finished_us) // 1000)
+                receipt_hash = hash((transfer_id, debit, credit, amount, linked == "1", status, reason, height))
+                index = int(position)
+                if index < self.end_position and self.receipt_hashes[index] in (0, receipt_hash):
+                    self.receipt_hashes[index] = receipt_hash
+                else:
+                    self.report.add_violation("acknowledged", f"{row} is beyond the log, or contradicts a receipt")
+            else:
+                transfer = {"id": transfer_id, "debit": debit, "credit": credit, "amount": amount}
+                result = {"id": transfer_id, "status": status, "position": position, "height": height}
+                self.add_result("bench", transfer | {"linked": linked == "1"}, result)
+        self.report.checked_counts["acknowledged"] += sum(self.status_counts[status] for status in OUTCOMES)
+
+    def add_submission(self, event: Json) -> None:
+        transfers, results = event["transfers"], event["results"]
+        is_expected_code = event["status_code"] in (0, 200, 429, 503)
+        self.report.expect_true("valid_request", is_expected_code, "status", event["status_code"], "for", transfers[:3])
+        pending_results = [{"id": transfer["id"], "status": "pending"} for transfer in transfers]
+        ids = [[item["id"] for item in items] for items in (results or pending_results, transfers)]
+        self.report.expect_equal("valid_request", ids[0], ids[1], "the order of the results")
+        for transfer, result in zip(transfers, results or pending_results, strict=False):
+            self.status_counts[f"gateway_{result['status']}"] += 1
+            self.add_result(event["server"], transfer, result)
+
+    def add_result(self, source: str, transfer: Json, result: Json) -> None:
+        self.other_submissions[transfer["id"]].add(get_content(transfer))
+        if result["status"] in OUTCOMES:
+            self.add_entry_claim("acknowledged", source, transfer | {"reason": None} | result)
+        elif result["status"] == "conflict":
+            fields = {name: result[name] for name in ("id", "position", "height")}
+            self.add_entry_claim("conflict", source, fields)
+            self.conflicts[int(result["position"])].append(get_content(transfer))
+        elif result["status"] == "expired":
+            self.add_absence(transfer["id"], math.inf, source)
+
+    def add_read(self, event: Json) -> None:
+        server, height, reply = event["server"], event["height"], event["reply"]
+        self.report.expect_true("min_height", height >= event["min_height"], event)
+        self.report.expect_true("certified_reads", height <= self.chain.height, "beyond the final log:", event)
+        if height > self.chain.height:
+            return
+        if event["kind"] == "status":
+            self.chain.check_status(server, height, reply, self.report)
+        elif event["kind"] == "block":
+            self.report.expect_equal("agreement", f"/v1/blocks/{reply['height']}", event["path"], server)
+            self.chain.check_block(server, reply, self.report)
+        elif event["kind"] == "account":
+            self.report.expect_equal("balance_reads", f"/v1/accounts/{reply['id']}", event["path"], server)
+            self.account_reads[height].append((server, reply))
+        elif event["kind"] == "log":
+            first_position = int(event["path"].partition("from=")[2].partition("&")[0])
+            for position, entry in enumerate(reply["entries"], first_position):
+                self.report.expect_equal("log_reads", entry["position"], position, server, event["path"])
+                self.add_read_entry("log_reads", server, height, entry)
+        else:
+            for result in reply["results"]:
+                if result["status"] in OUTCOMES:
+                    self.add_read_entry("lookups", server, height, result)
+                else:
+                    is_final = result["status"] == "expired" or "absence" in result
+                    self.add_absence(result["id"], math.inf if is_final else height, server)
+
+    def add_read_entry(self, check: str, server: str, read_height: int, entry: Json) -> None:
+        self.report.expect_true(check, entry["height"] <= read_height, server, "at", read_height, "returned", entry)
+        self.add_entry_claim(check, server, {"reason": None} | entry)
+
+    def add_entry_claim(self, check: str, source: str, fields: Json) -> None:
+        if int(fields["position"]) >= self.end_position:
+            self.report.expect_true(check, False, source, "returned an entry beyond the final log:", fields)
+        claimed = {name: format_field(value) for name, value in fields.items() if name in Entry._fields}
+        self.entry_claims[int(fields["position"])].append((check, source, claimed))
+
+    def add_absence(self, transfer_id: str, height: float, source: str) -> None:
+        self.report.checked_counts["expired" if height == math.inf else "lookups"] += 1
+        self.absences[transfer_id] = max(self.absences.get(transfer_id, (0, "")), (height, source))
+
+
+def format_field(value: object) -> str:
+    """Spells a JSON value as the export does."""
+    return "" if value is None else str(value).lower()

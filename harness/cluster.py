@@ -1,0 +1,98 @@
+"""Access to a cluster through its directory, its HTTP API and the `attestlog` command."""
+
+import http.client
+import json
+import subprocess
+import time
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from harness.formats import Json
+from harness.model import load_genesis
+
+GATEWAY = "gateway"
+Value = TypeVar("Value")
+
+
+class HarnessError(Exception):
+    """A step that the harness depends on failed."""
+
+
+def get_time_us() -> int:
+    return time.time_ns() // 1000
+
+
+def wait_until(condition: Callable[[], Value | None], description: str, timeout: float = 120) -> Value:
+    """Returns the first true value of `condition`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise HarnessError(f"timeout of {timeout} s while waiting until {description}")
+        time.sleep(0.05)
+    return value
+
+
+class HttpClient:
+    """One keep-alive connection to one server, for one thread."""
+
+    def __init__(self, server: str, address: str, token: str, timeout: float) -> None:
+        self.server = server
+        self.connection = http.client.HTTPConnection(address, timeout=timeout)
+        self.headers = {"Authorization": f"Bearer {token}"}
+
+    def send_request(self, path: str, body: Json | None = None) -> tuple[int, Json]:
+        """Returns the status code and the reply. Code 0 is a transport error. A `body` makes the request a POST."""
+        try:
+            method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+            self.connection.request(method, path, data, self.headers)
+            response = self.connection.getresponse()
+            return response.status, json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            self.connection.close()
+            return 0, {"detail": repr(error)}
+
+
+class Cluster:
+    def __init__(self, directory: Path, binary: Path) -> None:
+        self.directory = directory
+        self.binary = binary
+        self.genesis = load_genesis(directory)
+        self.token = (directory / "client" / "token").read_text().strip()
+        self.addresses = tomllib.loads((directory / "addresses.toml").read_text())
+        self.stakes: dict[str, int] = {node["name"]: node["stake"] for node in self.genesis["nodes"]}
+        self.node_names = list(self.stakes)
+        self.server_names = [*self.node_names, GATEWAY]
+
+    def list_names(self, role: str) -> list[str]:
+        return [node["name"] for node in self.genesis["nodes"] if node["role"] == role]
+
+    def get_http_address(self, server: str) -> str:
+        return str(self.addresses[GATEWAY] if server == GATEWAY else self.addresses["nodes"][server]["http"])
+
+    def create_client(self, server: str, timeout: float = 20) -> HttpClient:
+        return HttpClient(server, self.get_http_address(server), self.token, timeout)
+
+    def get_status(self, server: str) -> Json:
+        """Returns an empty object if `server` does not answer."""
+        client = self.create_client(server, timeout=1)
+        status_code, reply = client.send_request("/v1/status")
+        client.connection.close()
+        return reply if status_code == 200 else {}
+
+    def build_command(self, *arguments: object) -> list[str]:
+        return [str(self.binary), *map(str, arguments), "--dir", str(self.directory)]
+
+    def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(self.build_command(*arguments), capture_output=True, text=True)
+
+    def run_command(self, *arguments: object) -> str:
+        result = self.try_command(*arguments)
+        if result.returncode:
+            raise HarnessError(f"{' '.join(result.args)} exited with {result.returncode}: {result.stderr[-2000:]}")
+        return result.stdout
+
+    def run_json(self, *arguments: object) -> Json:
+        reply: Json = json.loads(self.run_command(*arguments, "--json"))
+        return reply

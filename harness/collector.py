@@ -1,0 +1,110 @@
+"""Adds the cluster's final state to a record, once the faults have ended."""
+
+import random
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+from harness.cluster import GATEWAY, Cluster, HttpClient, wait_until
+from harness.formats import Json
+from harness.record import EventLog, Record, read_events
+
+SAMPLE_GROUP_COUNT = 2000
+SAMPLE_HEIGHT_COUNT = 100
+SAMPLE_PAGE_COUNT = 10
+BATCH_SIZE = 500
+HEADER_BATCH_SIZE = 1000
+WORKER_COUNT = 8
+
+
+def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeout: float) -> None:
+    """Every node in `node_names` must catch up and backfill its history within `timeout` seconds."""
+    for name in [*node_names, GATEWAY]:
+        wait_until(partial(has_recovered, cluster, name), f"{name} is ready, votes and holds the whole log", timeout)
+    groups = sample_groups(record)
+    events = EventLog(record.events_path)
+    resend_groups(cluster, events, groups)
+    ids = [transfer["id"] for group in groups for transfer in group]
+    for name in [*node_names, GATEWAY]:
+        sample_server(cluster.create_client(name), events, ids, timeout)
+
+    height = cluster.run_json("export", "transfers", "--output", record.log_path)["height"]
+    cluster.run_command("export", "balances", "--height", height, "--output", record.balances_path)
+    batches = [range(height + 1)[start : start + HEADER_BATCH_SIZE] for start in range(0, height + 1, HEADER_BATCH_SIZE)]
+    sources = [node_names[index % len(node_names)] for index in range(len(batches))]
+    with ProcessPoolExecutor(WORKER_COUNT) as pool:
+        record.headers_path.write_bytes(b"".join(pool.map(partial(fetch_headers, cluster), sources, batches)))
+    heads = {name: fetch_block(cluster.create_client(name), height) for name in node_names}
+    audits = {name: run_audit(cluster, "--node", name, "--min-height", height) for name in node_names}
+    audits["replay"] = run_audit(cluster, "--replay", "--min-height", height)
+    record.write_json("final", {"height": height, "heads": heads, "audits": audits})
+
+
+def has_recovered(cluster: Cluster, name: str) -> bool:
+    status = cluster.get_status(name)
+    is_voting = status.get("voting") or name not in cluster.list_names("verifier")
+    return bool(status.get("ready") and is_voting and status["history_start_height"] <= 1)
+
+
+def sample_groups(record: Record) -> list[list[Json]]:
+    """Returns evenly spaced groups of the trace that had outcomes, and of the gateway clients."""
+    stride = max(record.read_json("bench")["offered_count"] // SAMPLE_GROUP_COUNT // 2, 1)
+    groups, group, group_count, has_outcomes = [], [], 0, True
+    for row in record.read_submissions():
+        if group_count % stride == 0:
+            fields = {"id": row.id, "debit": row.debit, "credit": row.credit, "amount": row.amount}
+            group.append(fields | {"linked": row.linked == "1"})
+            has_outcomes &= row.position != ""
+        if row.linked != "1":
+            groups += [group] if group and has_outcomes else []
+            group, group_count, has_outcomes = [], group_count + 1, True
+    answered = [
+        event["transfers"]
+        for event in read_events(record.events_path)
+        if event["type"] == "submit" and event["results"] and all(r["status"] != "pending" for r in event["results"])
+    ]
+    return groups + answered[:: len(answered) // BATCH_SIZE + 1]
+
+
+def resend_groups(cluster: Cluster, events: EventLog, groups: list[list[Json]]) -> None:
+    """Every id in `groups` had a final answer, so sending it again must give one."""
+    client = cluster.create_client(GATEWAY)
+
+    def resend_batch(transfers: list[Json]) -> bool:
+        results = events.record_submission(client, transfers)
+        return results is not None and all(result["status"] != "pending" for result in results)
+
+    for start in range(0, len(groups), BATCH_SIZE):
+        transfers = [transfer for group in groups[start : start + BATCH_SIZE] for transfer in group]
+        wait_until(partial(resend_batch, transfers), "resent ids get their final answers", 30)
+
+
+def sample_server(client: HttpClient, events: EventLog, ids: list[str], timeout: float) -> None:
+    def read_until_answered(kind: str, path: str, body: Json | None = None) -> Json:
+        description = f"{client.server} answers {path}"
+        return wait_until(partial(events.record_read, client, kind, path, body), description, timeout)
+
+    generator = random.Random(client.server)
+    status = read_until_answered("status", "/v1/status")
+    read_until_answered("lookup", "/v1/transfers/lookup", {"ids": generator.sample(ids, min(len(ids), BATCH_SIZE))})
+    for _ in range(SAMPLE_HEIGHT_COUNT):
+        read_until_answered("block", f"/v1/blocks/{generator.randint(1, status['height'])}")
+    for _ in range(SAMPLE_PAGE_COUNT):
+        read_until_answered("log", f"/v1/log?from={generator.randint(0, status['next_position'])}&limit=50")
+
+
+def fetch_block(client: HttpClient, height: int) -> Json:
+    def request_block() -> Json | None:
+        status_code, reply = client.send_request(f"/v1/blocks/{height}?min_height={height}")
+        return reply if status_code == 200 else None
+
+    return wait_until(request_block, f"{client.server} returns block {height}", 30)
+
+
+def fetch_headers(cluster: Cluster, name: str, heights: range) -> bytes:
+    client = cluster.create_client(name)
+    return b"".join(bytes.fromhex(fetch_block(client, height)["header"]) for height in heights)
+
+
+def run_audit(cluster: Cluster, *options: object) -> Json:
+    result = cluster.try_command("audit", *options, "--json")
+    return {"exit_code": result.returncode, "output": result.stdout, "error": result.stderr[-2000:]}

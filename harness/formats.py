@@ -1,0 +1,187 @@
+"""The encodings of docs/formats.md that the checks need."""
+
+import struct
+import uuid
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from harness.crypto import hash_tagged, hash_unkeyed, sign_message, verify_signature
+
+Json = dict[str, Any]
+
+HEADER = struct.Struct("<H32sQQ32sQQI32s32s32s32s")
+VOTE = struct.Struct("<BQQ32s")
+COMMIT_PHASE = 1
+ZERO_HASH = bytes(32)
+ROLES = ("verifier", "sequencer", "observer")
+KINDS = ("transfer", "open_account", "freeze", "unfreeze", "add_signer", "revoke_signer")
+# The index is the result byte.
+RESULTS = (
+    *("committed", "duplicate", "out_of_window", "zero_amount", "same_account", "unknown_account"),
+    *("currency_mismatch", "account_frozen", "insufficient_funds", "overflow", "linked_failed", "unauthorized"),
+    *("account_exists", "signer_exists", "unknown_signer", "capacity_exceeded", "last_administrator", "not_frozen"),
+)
+
+
+class Header(NamedTuple):
+    version: int
+    cluster_id: bytes
+    epoch: int
+    height: int
+    parent_hash: bytes
+    timestamp_us: int
+    first_position: int
+    entry_count: int
+    body_hash: bytes
+    entries_root: bytes
+    delta_hash: bytes
+    state_root: bytes
+
+
+@dataclass(slots=True)
+class Account:
+    balance: int
+    currency: str
+    is_issuer: bool = False
+    is_frozen: bool = False
+
+
+@dataclass
+class Signer:
+    public_key: bytes
+    permissions: int
+    is_revoked: bool = False
+
+
+def decode_header(encoding: bytes) -> Header:
+    return Header(*HEADER.unpack(encoding))
+
+
+def encode_list(items: Sequence[bytes]) -> bytes:
+    return struct.pack("<I", len(items)) + b"".join(items)
+
+
+def encode_signers(signers: Sequence[Signer]) -> bytes:
+    return encode_list([signer.public_key + bytes([signer.permissions, signer.is_revoked]) for signer in signers])
+
+
+def get_genesis_signers(genesis: Json) -> list[Signer]:
+    return [
+        Signer(bytes.fromhex(signer["public_key"]), signer["permissions"], signer.get("revoked", False))
+        for signer in genesis["signers"]
+    ]
+
+
+def compute_cluster_id(genesis: Json) -> bytes:
+    limits = (genesis["id_window_before_ms"], genesis["id_window_after_ms"], genesis["max_clock_skew_ms"])
+    interval = genesis["block_interval_ms"]
+    nodes = [
+        struct.pack("<I", len(node["name"]))
+        + node["name"].encode()
+        + struct.pack("<BQ", ROLES.index(node["role"]), node["stake"])
+        + bytes.fromhex(node["public_key"])
+        for node in genesis["nodes"]
+    ]
+    fields = [
+        struct.pack("<HQIII", genesis["version"], genesis["timestamp_us"], *limits),
+        b"\0" if interval is None else struct.pack("<BI", 1, interval),
+        struct.pack("<Q?", genesis["account_count"], genesis["generated_accounts"]),
+        bytes.fromhex(genesis["state_root"]),
+        encode_list(nodes),
+        encode_signers(get_genesis_signers(genesis)),
+    ]
+    return hash_tagged("genesis", b"".join(fields))
+
+
+def compute_digest(tag: str, cluster_id: bytes, payload: bytes) -> bytes:
+    return hash_tagged(tag, cluster_id + bytes(8) + hash_unkeyed(payload))
+
+
+def verify_finality_proof(genesis: Json, cluster_id: bytes, proof: bytes) -> bytes:
+    """Returns the header that `proof` finalizes. Raises ValueError if the proof is invalid."""
+    (descendant_count,) = struct.unpack_from("<I", proof, HEADER.size)
+    header, offset = proof[: HEADER.size], HEADER.size + 4
+    for _ in range(descendant_count):
+        descendant = proof[offset : offset + HEADER.size]
+        if decode_header(descendant).parent_hash != hash_tagged("header", header):
+            raise ValueError("a linking header does not follow its parent")
+        header, offset = descendant, offset + HEADER.size
+    if not proof[offset]:
+        raise ValueError("the certificate is absent")
+    vote = proof[offset + 1 : offset + 1 + VOTE.size]
+    phase, _, height, block_hash = VOTE.unpack(vote)
+    if (phase, height, block_hash) != (COMMIT_PHASE, decode_header(header).height, hash_tagged("header", header)):
+        raise ValueError(f"the certificate of phase {phase} and height {height} does not finalize the last header")
+    signatures = dict(struct.iter_unpack("<H64s", proof[offset + 1 + VOTE.size + 4 :]))
+    nodes, digest = genesis["nodes"], compute_digest("vote", cluster_id, vote)
+    for index, signature in signatures.items():
+        if index >= len(nodes) or not verify_signature(bytes.fromhex(nodes[index]["public_key"]), digest, signature):
+            raise ValueError(f"the signature of node {index} is invalid")
+    stake = sum(nodes[index]["stake"] for index in signatures)
+    if 3 * stake <= 2 * sum(node["stake"] for node in nodes):
+        raise ValueError(f"stake {stake} is not a quorum")
+    return proof[: HEADER.size]
+
+
+def encode_envelope(cluster_id: bytes, signer_index: int, seed: bytes, transfers: Sequence[Json]) -> bytes:
+    """Signs `transfers`, which have the fields of the HTTP API but no code or reference."""
+    payload = struct.pack("<HH", signer_index, len(transfers))
+    for transfer in transfers:
+        debit, credit, amount = (
+            int(transfer[field]).to_bytes(8, "little").rstrip(b"\0") for field in ("debit", "credit", "amount")
+        )
+        payload += bytes([0x10 * transfer.get("linked", False), len(debit) | len(credit) << 4, len(amount)])
+        payload += uuid.UUID(transfer["id"]).bytes + debit + credit + amount
+    return payload + sign_message(seed, compute_digest("envelope", cluster_id, payload))
+
+
+def decode_genesis_accounts(data: bytes) -> Iterator[tuple[int, Account]]:
+    """Yields the ids and accounts of a genesis-accounts.bin file, in slot order."""
+    offset = 16
+    while offset < len(data):
+        _, _, account_count = struct.unpack_from("<III", data, offset)
+        offset += 12
+        currency = ""
+        for _ in range(account_count):
+            flags, lengths = data[offset : offset + 2]
+            id_end = offset + 2 + (lengths & 15)
+            account_id = int.from_bytes(data[offset + 2 : id_end], "little")
+            offset = id_end + (lengths >> 4)
+            magnitude = int.from_bytes(data[id_end:offset], "little")
+            if flags & 0x80:
+                currency, offset = data[offset : offset + 3].decode(), offset + 3
+            yield account_id, Account(-magnitude if flags & 0x40 else magnitude, currency, bool(flags & 1))
+
+
+def compute_entries_root(entries: Sequence[bytes]) -> bytes:
+    level = [hash_tagged("entry-leaf", entry + b"\0") for entry in entries] or [ZERO_HASH]
+    while len(level) > 1:
+        pairs = [level[index : index + 2] for index in range(0, len(level), 2)]
+        level = [hash_tagged("entry-node", b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
+    return level[0]
+
+
+def hash_state_subtree(records: bytes, depth: int) -> bytes:
+    """Returns the root of `depth` levels above the leaves that hold the 32-byte `records`."""
+    level = records
+    for tag, width in [("state-leaf", 256)] + [("state-node", 128)] * depth:
+        level = hash_state_level(tag, width, level)
+    return level
+
+
+def hash_state_level(tag: str, width: int, level: bytes) -> bytes:
+    return b"".join(hash_tagged(tag, level[i : i + width].ljust(width, b"\0")) for i in range(0, len(level), width))
+
+
+def encode_account(account_id: int, account: Account) -> bytes:
+    flags = account.is_issuer | account.is_frozen << 1
+    balance = account.balance.to_bytes(16, "little", signed=True)
+    return balance + struct.pack("<Q3sB4x", account_id, account.currency.encode(), flags)
+
+
+def combine_state_root(chunk_roots: bytes, account_count: int, signers: Sequence[Signer]) -> bytes:
+    while len(chunk_roots) > 32:
+        chunk_roots = hash_state_level("state-node", 128, chunk_roots)
+    signers_hash = hash_tagged("signers", encode_signers(signers))
+    return hash_tagged("state-root", struct.pack("<Q", account_count) + (chunk_roots or ZERO_HASH) + signers_hash)

@@ -1,0 +1,117 @@
+"""The files of a record. docs/promises.md describes them."""
+
+import json
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from harness.cluster import HttpClient, get_time_us
+from harness.formats import Json
+
+# The fields of each kind of reply that the checks use.
+READ_FIELDS = {
+    "status": ("chain_head", "state_root", "next_position"),
+    "account": ("id", "currency", "balance", "frozen"),
+    "log": ("entries",),
+    "lookup": ("results",),
+    "block": ("height", "hash", "parent_hash", "delta_hash", "state_root"),
+}
+
+
+class Submission(NamedTuple):
+    """A row of the trace joined with its row of the history, as text."""
+
+    debit: str
+    credit: str
+    amount: str
+    linked: str
+    id: str
+    finished_us: str
+    status: str
+    reason: str
+    position: str
+    height: str
+
+
+class EventLog:
+    """Appends JSON lines, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.lock = threading.Lock()
+        self.file = path.open("a", buffering=1)
+
+    def append_event(self, event_type: str, **fields: object) -> None:
+        line = json.dumps({"type": event_type, **fields}, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+    def record_read(
+        self, client: HttpClient, kind: str, path: str, body: Json | None = None, min_height: int = 0
+    ) -> Json | None:
+        """Sends a read, and records and returns its reply if the server answered it."""
+        start_us = get_time_us()
+        separator = "&" if "?" in path else "?"
+        status_code, reply = client.send_request(path + f"{separator}min_height={min_height}" * (min_height > 0), body)
+        times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
+        if status_code not in (0, 200, 429, 503):
+            self.append_event("error", **times, path=path, status_code=status_code, reply=reply)
+        if status_code != 200 or reply.get("ready") is False:
+            return None
+        height = reply["read_height"] if "read_height" in reply else reply["height"]
+        fields = {field: reply[field] for field in READ_FIELDS[kind]}
+        self.append_event("read", **times, kind=kind, path=path, height=height, min_height=min_height, reply=fields)
+        return reply
+
+    def record_submission(self, client: HttpClient, transfers: list[Json]) -> list[Json] | None:
+        """Sends `transfers` once, and returns the results if the gateway answered."""
+        start_us = get_time_us()
+        status_code, reply = client.send_request("/v1/transfers", {"transfers": transfers})
+        times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
+        results: list[Json] | None = reply.get("results")
+        self.append_event("submit", **times, transfers=transfers, status_code=status_code, results=results)
+        return results
+
+
+class Record:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.trace_path = directory / "trace.csv"
+        self.history_path = directory / "history.csv"
+        self.events_path = directory / "events.jsonl"
+        self.faults_path = directory / "faults.jsonl"
+        self.resources_path = directory / "resources.jsonl"
+        self.log_path = directory / "log.csv"
+        self.balances_path = directory / "balances.csv"
+        self.headers_path = directory / "headers.bin"
+
+    def write_json(self, name: str, value: Json) -> None:
+        temporary_path = self.directory / f"{name}.tmp"
+        temporary_path.write_text(json.dumps(value))
+        temporary_path.rename(self.directory / f"{name}.json")
+
+    def read_json(self, name: str) -> Json:
+        value: Json = json.loads((self.directory / f"{name}.json").read_text())
+        return value
+
+    def read_submissions(self) -> Iterator[Submission]:
+        """Yields one submission for each row of the trace, in order. The history is only nearly in that order."""
+        early_rows: dict[int, list[str]] = {}
+        with self.trace_path.open() as trace, self.history_path.open() as history:
+            next(trace), next(history)
+            for row_index, line in enumerate(trace):
+                while row_index not in early_rows:
+                    fields = history.readline().rstrip("\n").split(",")
+                    if fields == [""]:
+                        raise ValueError(f"{self.history_path} lacks row {row_index}")
+                    early_rows[int(fields[0])] = fields
+                fields = early_rows.pop(row_index)
+                yield Submission._make([*line.split(",")[2:6], fields[1], *fields[3:]])
+
+
+def read_events(path: Path) -> Iterator[Json]:
+    """Yields nothing if the file is absent."""
+    if path.exists():
+        with path.open() as file:
+            yield from map(json.loads, file)

@@ -1,0 +1,134 @@
+"""Sends load and records what every client sent and got back."""
+
+import json
+import random
+import shutil
+import subprocess
+import threading
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
+from harness.formats import Json
+from harness.record import EventLog, Record
+from harness.workload import Workload, create_transfers
+
+GATEWAY_CLIENT_COUNT = 6
+# Shared by all pollers, so that the recorder's cost does not grow with the node count.
+POLLS_PER_SECOND = 200
+MIN_POLL_INTERVAL_SECONDS = 0.02
+
+
+class Recorder:
+    def __init__(self, cluster: Cluster, record: Record, seed: int) -> None:
+        self.cluster = cluster
+        self.record = record
+        self.workload = Workload(cluster.directory, seed)
+        self.random = random.Random(seed)
+        record.directory.mkdir(parents=True, exist_ok=True)
+        if record.events_path.exists():
+            raise HarnessError(f"{record.directory} already holds a record")
+        self.events = EventLog(record.events_path)
+        self.stopped = threading.Event()
+        self.recent_groups: deque[list[Json]] = deque(maxlen=20_000)
+
+    def record_load(self, rate: int, duration_seconds: float) -> Json:
+        """Returns the report of `attestlog bench`."""
+        for path in self.cluster.directory.glob("genesis*"):
+            shutil.copy(path, self.record.directory)
+        self.workload.write_trace(self.record.trace_path, rate, duration_seconds)
+        first_position = wait_until(self.get_next_position, "a node is ready")[0]
+        # The delay lets `bench` parse the trace and connect.
+        start_seconds = get_time_us() // 1_000_000 + 3 + int(rate * duration_seconds) // 1_000_000
+        schedule = {"start_us": start_seconds * 1_000_000, "duration_us": int(duration_seconds * 1_000_000)}
+        self.record.write_json("schedule", schedule | {"first_position": first_position})
+        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + 1) as pool:
+            tasks = [pool.submit(self.poll_server, name) for name in self.cluster.server_names]
+            tasks += [pool.submit(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
+            tasks.append(pool.submit(self.toggle_freeze))
+            try:
+                report = self.run_bench(start_seconds)
+            finally:
+                self.stopped.set()
+            for task in tasks:
+                task.result()
+        return report
+
+    def get_next_position(self) -> list[int]:
+        statuses = map(self.cluster.get_status, self.cluster.node_names)
+        return sorted((status["next_position"] for status in statuses if status.get("ready")), reverse=True)
+
+    def run_bench(self, start_seconds: int) -> Json:
+        files = ("--trace", self.record.trace_path, "--history", self.record.history_path)
+        command = self.cluster.build_command("bench", *files, "--start-at", start_seconds, "--threads", 2, "--json")
+        with (self.record.directory / "bench.log").open("w") as log:
+            result = subprocess.run(command, stdout=subprocess.PIPE, stderr=log)
+        if result.returncode:
+            raise HarnessError(f"bench exited with {result.returncode}; see {log.name}")
+        report: Json = json.loads(result.stdout)
+        self.record.write_json("bench", report)
+        return report
+
+    def poll_server(self, server: str) -> None:
+        """Alternates the status with each other kind of read, whether or not the server says that it is ready."""
+        client = self.cluster.create_client(server, timeout=8)
+        interval = max(len(self.cluster.server_names) / POLLS_PER_SECOND, MIN_POLL_INTERVAL_SECONDS)
+        height = position = 0
+        while not self.stopped.wait(interval):
+            if status := self.events.record_read(client, "status", "/v1/status"):
+                height, position = status["height"], status["next_position"]
+            draw = self.random.random()
+            if draw < 0.6:
+                self.read_hot_account(client)
+            elif draw < 0.7:
+                self.events.record_read(client, "log", f"/v1/log?from={max(position - 2, 0)}&limit=4")
+            elif draw < 0.8:
+                self.events.record_read(client, "block", f"/v1/blocks/{height}")
+            elif self.recent_groups:
+                ids = [self.recent_groups[-1][0]["id"], self.random.choice(self.recent_groups)[0]["id"]]
+                self.events.record_read(client, "lookup", "/v1/transfers/lookup", {"ids": ids})
+
+    def read_hot_account(self, client: HttpClient, min_height: int = 0) -> None:
+        path = f"/v1/accounts/{self.random.choice(self.workload.hot_account_ids)}"
+        self.events.record_read(client, "account", path, min_height=min_height)
+
+    def run_gateway_client(self, client_index: int) -> None:
+        """Client 0 sends the ids near and past the ends of the window, whose answers can take seconds."""
+        client = self.cluster.create_client(GATEWAY)
+        node_client = self.cluster.create_client(self.random.choice(self.cluster.node_names), timeout=1)
+        while not self.stopped.wait(0.05):
+            transfers = self.create_boundary_group() if client_index == 0 else self.create_group()
+            self.recent_groups.append(transfers)
+            results = self.events.record_submission(client, transfers)
+            while results is None and not self.stopped.wait(0.2):
+                results = self.events.record_submission(client, transfers)
+            self.read_hot_account(client)
+            self.read_hot_account(node_client, max((result.get("height", 0) for result in results or []), default=0))
+
+    def create_group(self) -> list[Json]:
+        draw = self.random.random()
+        if draw < 0.6 or not self.recent_groups:
+            return create_transfers(self.workload.create_payment())
+        # The newest group is usually still in flight on another connection.
+        earlier = self.recent_groups[-1] if self.random.random() < 0.5 else self.random.choice(self.recent_groups)
+        if int(earlier[0]["id"].replace("-", "")[:12], 16) > get_time_us() // 1000 + 10_000:
+            return create_transfers(self.workload.create_payment())
+        if draw < 0.8:
+            return earlier
+        if draw < 0.9:
+            return [transfer | {"amount": str(int(transfer["amount"]) ^ 1)} for transfer in earlier]
+        return [earlier[0] | {"linked": True}, *create_transfers(self.workload.create_payment())]
+
+    def create_boundary_group(self) -> list[Json]:
+        before, after = (self.cluster.genesis[f"id_window_{side}_ms"] / 1000 for side in ("before", "after"))
+        near_expiry = -after + self.random.uniform(-0.02, 0.1)
+        offset = self.random.choice([near_expiry] * 6 + [-after - 30, -86_400, before - 2, before + 0.2, 86_400])
+        return create_transfers(self.workload.create_payment(), offset)
+
+    def toggle_freeze(self) -> None:
+        """Makes `account_frozen` occur under load, if this host has the operator's key."""
+        if not (self.cluster.directory / "client" / "operator.key").exists():
+            return
+        while not self.stopped.wait(2):
+            for command in ("freeze", "unfreeze"):
+                self.cluster.try_command(command, self.workload.hot_account_ids[-1], "--timeout", "3s")
