@@ -29,7 +29,9 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
 
     height = cluster.run_json("export", "transfers", "--output", record.log_path)["height"]
     cluster.run_command("export", "balances", "--height", height, "--output", record.balances_path)
-    batches = [range(height + 1)[start : start + HEADER_BATCH_SIZE] for start in range(0, height + 1, HEADER_BATCH_SIZE)]
+    batches = [
+        range(height + 1)[start : start + HEADER_BATCH_SIZE] for start in range(0, height + 1, HEADER_BATCH_SIZE)
+    ]
     sources = [node_names[index % len(node_names)] for index in range(len(batches))]
     with ProcessPoolExecutor(WORKER_COUNT) as pool:
         record.headers_path.write_bytes(b"".join(pool.map(partial(fetch_headers, cluster), sources, batches)))

@@ -86,7 +86,9 @@ class LocalProcesses:
     def copy_disk(self, name: str) -> None:
         """The node must be paused or stopped, so that the copy is what a crash could have left."""
         self.record_action("copy_disk", [name])
-        subprocess.run(["cp", "-a", "--sparse=always", self.data_directories[name], self.get_copy_path(name)], check=True)
+        subprocess.run(
+            ["cp", "-a", "--sparse=always", self.data_directories[name], self.get_copy_path(name)], check=True
+        )
 
     def install_old_disk(self, name: str) -> None:
         self.record_action("old_disk", [name])
