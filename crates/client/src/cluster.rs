@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use attestlog_network::{ClientConnection, FrameReader, connect_client};
 use attestlog_types::wire::ServerMessage;
 use attestlog_types::{FinalityProof, Genesis, NodeIndex, VerifyError};
+use parking_lot::RwLock;
 
 use crate::NodeError;
 use crate::finality_verifier::FinalityVerifier;
@@ -13,7 +14,7 @@ use crate::finality_verifier::FinalityVerifier;
 pub(crate) struct Cluster {
     pub genesis: Arc<Genesis>,
     /// Client-port addresses, by node index.
-    addresses: Vec<String>,
+    addresses: RwLock<Vec<String>>,
     token: String,
     verifier: FinalityVerifier,
     floor_height: AtomicU64,
@@ -21,11 +22,16 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub fn new(genesis: Arc<Genesis>, addresses: Vec<String>, token: String) -> Self {
+        let addresses = RwLock::new(addresses);
         Self { genesis, addresses, token, verifier: Default::default(), floor_height: AtomicU64::new(0) }
     }
 
+    pub fn set_address(&self, node: NodeIndex, address: String) {
+        self.addresses.write()[usize::from(node)] = address;
+    }
+
     pub async fn connect_node(&self, node: NodeIndex) -> Result<ClientConnection, NodeError> {
-        let address = &self.addresses[usize::from(node)];
+        let address = &self.addresses.read()[usize::from(node)].clone();
         let node_key = self.genesis.get_node(node).public_key;
         connect_client(address, node_key, self.genesis.get_cluster_id(), &self.token)
             .await

@@ -53,8 +53,8 @@ struct Shared {
 impl Reader {
     /// Connections open on first use. Fails if `addresses` lacks a node of `genesis`.
     pub fn new(genesis: Arc<Genesis>, addresses: &Addresses, token: &str) -> anyhow::Result<Self> {
-        let client_addresses = genesis.nodes.iter().map(|node| Ok(addresses.get(&node.name)?.client.clone()));
-        let client_addresses = client_addresses.collect::<anyhow::Result<_>>()?;
+        let client_addresses =
+            addresses.list_nodes(&genesis)?.iter().map(|node| node.client.clone()).collect();
         let nodes = genesis.get_nodes();
         let cluster = Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()));
         let shared = Shared {
@@ -85,6 +85,12 @@ impl Reader {
     /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Changes the client-port address that later connections to `node` use, also for clones and submitters.
+    /// Panics if `node` is not in the genesis.
+    pub fn set_node_address(&self, node: NodeIndex, address: String) {
+        self.shared.cluster.set_address(node, address);
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
+use attestlog_types::Genesis;
 use serde::{Deserialize, Serialize};
 
 use crate::HttpConfig;
@@ -37,6 +38,11 @@ pub struct ListenAddresses {
 impl Addresses {
     pub fn get(&self, name: &str) -> Result<&NodeAddresses> {
         self.nodes.get(name).with_context(|| format!("addresses.toml has no node named {name:?}"))
+    }
+
+    /// Returns the addresses by node index.
+    pub fn list_nodes(&self, genesis: &Genesis) -> Result<Vec<&NodeAddresses>> {
+        genesis.nodes.iter().map(|node| self.get(&node.name)).collect()
     }
 
     /// Checks that every address is well formed and is used once.

@@ -2,6 +2,7 @@
 //! `docs/configuration.md` describes each file.
 
 pub mod accounts_file;
+mod address_watcher;
 mod addresses;
 pub mod csv_input;
 mod directory;

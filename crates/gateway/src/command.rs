@@ -34,11 +34,12 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Res
     let shutdown = listen_for_shutdown()?;
     let listener = HttpListener::bind(directory.load_gateway_listen_address()?, config)?;
     let tokens = directory.open_token_store()?;
-    let reader = Reader::new(
-        directory.load_genesis()?,
-        &directory.load_addresses()?,
-        &directory.load_gateway_token()?,
-    )?;
+    let addresses = directory.load_addresses()?;
+    let reader = Reader::new(directory.load_genesis()?, &addresses, &directory.load_gateway_token()?)?;
+    let watched_reader = reader.clone();
+    directory.watch_addresses(addresses, move |node, addresses| {
+        watched_reader.set_node_address(node, addresses.client.clone());
+    })?;
     let submitter = Submitter::start(&reader, directory.load_gateway_key()?, SubmitterConfig::default())
         .await
         .context("the gateway's key cannot sign")?;

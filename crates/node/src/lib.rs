@@ -21,6 +21,7 @@ mod execution;
 mod faults;
 mod history;
 mod journal;
+mod liveness;
 mod metrics;
 mod peers;
 mod reports;

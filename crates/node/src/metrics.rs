@@ -31,6 +31,31 @@ pub enum Stage {
 
 const STAGE_NAMES: [&str; 6] = ["decode", "build", "execute", "sync", "consensus", "finality"];
 
+const REPORT_KINDS: [&str; 4] = ["equivocation", "divergence", "invalid_block", "amnesia"];
+
+/// What only a sequencer can know.
+pub struct LivenessMetrics {
+    pub live_stake_ratio: FloatGauge,
+    pub verifier_live: Family<[(&'static str, String); 1], Gauge>,
+}
+
+impl LivenessMetrics {
+    fn new(registry: &mut Registry) -> Self {
+        Self {
+            live_stake_ratio: register_metric(
+                registry,
+                "live_stake_ratio",
+                "Share of the stake that is live",
+            ),
+            verifier_live: register_metric(
+                registry,
+                "verifier_live",
+                "1 if the verifier voted in the last rotation",
+            ),
+        }
+    }
+}
+
 pub struct Metrics {
     registry: Registry,
     stage_seconds: [Histogram; STAGE_NAMES.len()],
@@ -42,7 +67,12 @@ pub struct Metrics {
     pub ready: Gauge,
     pub voting: Gauge,
     pub leading: Gauge,
-    pub live_stake_ratio: FloatGauge,
+    pub stake: Gauge,
+    pub amnesiac: Gauge,
+    pub diverged: Gauge,
+    pub forked: Gauge,
+    pub liveness: Option<LivenessMetrics>,
+    pub log_missing_blocks: Gauge,
     pub pool_operations: Gauge,
     pub history_unindexed_blocks: Gauge,
     pub disk_available_ratio: FloatGauge,
@@ -62,7 +92,7 @@ fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(is_sequencer: bool) -> Self {
         let mut owned_registry = Registry::with_prefix("attestlog");
         let registry = &mut owned_registry;
         let stages = Family::<Labels, Histogram>::new_with_constructor(|| {
@@ -70,8 +100,12 @@ impl Metrics {
         });
         let stage_seconds = STAGE_NAMES.map(|name| stages.get_or_create_owned(&[("stage", name)]));
         registry.register("stage_seconds", "Time spent in each stage of a block", stages);
+        // `increase` misses the first report unless the series exists before it.
+        let reports: Family<Labels, Counter> = register_metric(registry, "reports", "Fault reports, by kind");
+        REPORT_KINDS.iter().for_each(|kind| drop(reports.get_or_create(&[("kind", kind)])));
         Self {
             stage_seconds,
+            reports,
             final_height: register_metric(registry, "final_height", "Height of the last published block"),
             certified_height: register_metric(registry, "certified_height", "Highest certified height seen"),
             final_timestamp_seconds: register_metric(
@@ -84,10 +118,19 @@ impl Metrics {
             ready: register_metric(registry, "ready", "1 if the node answers reads"),
             voting: register_metric(registry, "voting", "1 if the verifier votes"),
             leading: register_metric(registry, "leading", "1 if the sequencer leads the current view"),
-            live_stake_ratio: register_metric(
+            stake: register_metric(registry, "stake", "This node's stake"),
+            amnesiac: register_metric(registry, "amnesiac", "1 if the verifier has lost its vote record"),
+            diverged: register_metric(registry, "diverged", "1 if a divergence stops this node"),
+            forked: register_metric(
                 registry,
-                "live_stake_ratio",
-                "Share of the stake seen voting recently",
+                "forked",
+                "1 if the node saw conflicting finality certificates",
+            ),
+            liveness: is_sequencer.then(|| LivenessMetrics::new(registry)),
+            log_missing_blocks: register_metric(
+                registry,
+                "log_missing_blocks",
+                "Blocks that await a backfill",
             ),
             pool_operations: register_metric(registry, "pool_operations", "Operations that wait for a block"),
             history_unindexed_blocks: register_metric(
@@ -104,7 +147,6 @@ impl Metrics {
             final_entries: register_metric(registry, "final_entries", "Entries published"),
             snapshots: register_metric(registry, "snapshots", "Snapshots written"),
             refusals: register_metric(registry, "overload_refusals", "Envelopes refused because of overload"),
-            reports: register_metric(registry, "reports", "Fault reports, by kind"),
             peer_sent_bytes: register_metric(registry, "peer_sent_bytes", "Bytes sent to peers, by lane"),
             peer_dropped_frames: register_metric(registry, "peer_dropped_frames", "Frames not sent, by lane"),
             registry: owned_registry,

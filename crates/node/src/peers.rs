@@ -59,6 +59,7 @@ impl PeerHandler for PeerReceiver {
                 if matches!(message, Message::Proposal { .. }) {
                     self.shared.metrics.record_stage(Stage::Decode, start.elapsed());
                 }
+                self.shared.liveness.record_message(from, &message, self.shared.get_monotonic_us());
                 self.shared.send_event(Event::PeerInput(Input::Message { from, message }, permit));
             }
             Err(error) => {

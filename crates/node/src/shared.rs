@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::catch_up::CatchUpEvent;
 use crate::catch_up_server::CatchUpServer;
+use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::reports::ReportLog;
 use crate::status::StatusBoard;
@@ -30,6 +31,7 @@ pub struct Shared {
     pub replica: Arc<Replica>,
     pub data_directory: PathBuf,
     pub metrics: Metrics,
+    pub liveness: VerifierLiveness,
     pub reports: ReportLog,
     pub status: Mutex<StatusBoard>,
     /// The published height, or `None` while the node must not answer reads.

@@ -24,6 +24,7 @@ use crate::driver::Driver;
 use crate::execution::start_executor;
 use crate::history::start_history;
 use crate::journal::Journal;
+use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peers::{PeerReceiver, PeerSender};
 use crate::reports::ReportLog;
@@ -50,12 +51,14 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let store = open_store(file_system, &data_directory, genesis.clone(), create_storage_config(&config))?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
+    let core_config = create_core_config(&config.tuning, genesis.account_count);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
         data_directory,
-        metrics: Metrics::new(),
+        metrics: Metrics::new(genesis.is_sequencer(node)),
+        liveness: VerifierLiveness::new(&genesis, &core_config),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl")),
         status: Default::default(),
         readable_height: watch::Sender::new(None),
@@ -86,14 +89,14 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         node,
         key: key.clone(),
         listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
-        peer_addresses: genesis
-            .nodes
-            .iter()
-            .map(|peer| Ok(addresses.get(&peer.name)?.peer.clone()))
-            .collect::<Result<_>>()?,
+        peer_addresses: addresses.list_nodes(&genesis)?.iter().map(|node| node.peer.clone()).collect(),
         dissemination: config.tuning.dissemination,
     };
     let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
+    let watched_network = network.clone();
+    directory.watch_addresses(addresses, move |node, addresses| {
+        watched_network.set_peer_address(node, addresses.peer.clone());
+    })?;
     start_catch_up_server(&shared, network.clone())?;
     let resources = Resources {
         replica: shared.replica.clone(),
@@ -110,15 +113,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     }
     .start(&shared)?;
     let peers = PeerSender::new(shared.clone(), network);
-    let core = Core::new(
-        create_core_config(&config.tuning, genesis.account_count),
-        genesis,
-        node,
-        key,
-        store.recovered,
-        rand::random(),
-        shared.read_clocks(),
-    );
+    let core =
+        Core::new(core_config, genesis, node, key, store.recovered, rand::random(), shared.read_clocks());
 
     let result = control_runtime.block_on(async {
         forward_signals(&shared)?;

@@ -4,10 +4,11 @@ use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
 
+use crate::metrics::LivenessMetrics;
 use crate::shared::Shared;
 
-/// A verifier counts as live if its last vote is at most this many blocks below the newest.
-const LIVE_VOTE_DISTANCE: u64 = 32;
+/// The log counts as stalled once its last block is this old.
+const STALL_AGE_US: u64 = 2_000_000;
 
 /// Written by the driver.
 #[derive(Default)]
@@ -70,12 +71,17 @@ impl Shared {
         metrics.leading.set(core.is_some_and(|core| core.leading).into());
         metrics.pool_operations.set(self.replica.submissions.lock().get_pending_operation_count() as i64);
 
-        let newest_vote = status.vote_heights.iter().copied().max().unwrap_or(0);
-        let votes = genesis.get_verifiers().zip(&status.vote_heights);
-        let live_votes =
-            votes.filter(|(_, height)| **height > 0 && newest_vote - **height <= LIVE_VOTE_DISTANCE);
-        let live_stake: u64 = live_votes.map(|(verifier, _)| genesis.get_stake(verifier)).sum();
-        metrics.live_stake_ratio.set(live_stake as f64 / genesis.get_total_stake() as f64);
+        metrics.stake.set(genesis.get_stake(self.replica.node).try_into().unwrap_or(i64::MAX));
+        metrics.amnesiac.set(core.is_some_and(|core| core.amnesiac).into());
+        let stall_reason = core.and_then(|core| core.stall_reason);
+        metrics.diverged.set(matches!(stall_reason, Some(StallReason::Divergence { .. })).into());
+        metrics.forked.set(matches!(stall_reason, Some(StallReason::Fork { .. })).into());
+        let missing_ranges = self.replica.chain.get_reader().list_missing_ranges();
+        let missing_blocks: u64 = missing_ranges.iter().map(|range| range.end() + 1 - range.start()).sum();
+        metrics.log_missing_blocks.set(missing_blocks as i64);
+        if let Some(liveness_metrics) = &metrics.liveness {
+            self.refresh_liveness(liveness_metrics, head.timestamp_us);
+        }
 
         if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
             metrics.disk_available_ratio.set(disk.f_bavail as f64 / disk.f_blocks.max(1) as f64);
@@ -83,6 +89,19 @@ impl Shared {
         if let Some(memory) = memory_stats::memory_stats() {
             metrics.resident_memory_bytes.set(memory.physical_mem as i64);
         }
+    }
+
+    fn refresh_liveness(&self, metrics: &LivenessMetrics, head_timestamp_us: u64) {
+        let (genesis, now) = (&self.replica.genesis, self.read_clocks());
+        let is_log_stalled = now.wall_us.saturating_sub(head_timestamp_us) > STALL_AGE_US;
+        let mut live_stake = 0;
+        for verifier in genesis.get_verifiers() {
+            let is_live = self.liveness.is_live(verifier, is_log_stalled, now.monotonic_us);
+            let labels = [("verifier", genesis.get_node(verifier).name.clone())];
+            metrics.verifier_live.get_or_create(&labels).set(is_live.into());
+            live_stake += if is_live { genesis.get_stake(verifier) } else { 0 };
+        }
+        metrics.live_stake_ratio.set(live_stake as f64 / genesis.get_total_stake() as f64);
     }
 
     pub fn record_network_statistics(&self, network: &PeerNetwork) {
