@@ -1,0 +1,51 @@
+"""A client for the attestlog payment log that verifies every outcome, balance and block."""
+
+from .blocks import Block, Entry, Header, Result
+from .client import Client
+from .errors import AttestlogError, RequestError, UnavailableError, VerificationError
+from .genesis import Genesis, Verifier
+from .operations import (
+    Kind,
+    Operation,
+    Permissions,
+    create_add_signer,
+    create_freeze,
+    create_open_account,
+    create_revoke_signer,
+    create_transfer,
+    create_unfreeze,
+    generate_id,
+)
+from .outcomes import Outcome, Status
+from .proofs import AbsenceStatement, Account, ProofVerifier
+from .signer import Signer
+
+__all__ = [
+    "AbsenceStatement",
+    "Account",
+    "AttestlogError",
+    "Block",
+    "Client",
+    "Entry",
+    "Genesis",
+    "Header",
+    "Kind",
+    "Operation",
+    "Outcome",
+    "Permissions",
+    "ProofVerifier",
+    "RequestError",
+    "Result",
+    "Signer",
+    "Status",
+    "UnavailableError",
+    "VerificationError",
+    "Verifier",
+    "create_add_signer",
+    "create_freeze",
+    "create_open_account",
+    "create_revoke_signer",
+    "create_transfer",
+    "create_unfreeze",
+    "generate_id",
+]

@@ -1,0 +1,25 @@
+"""Exceptions. An invalid argument raises the built-in ValueError."""
+
+
+class AttestlogError(Exception):
+    """The base class. No exception is an outcome: none shows that an id did not move money."""
+
+
+class VerificationError(AttestlogError):
+    """Data is malformed, or does not prove what it claims."""
+
+
+class UnavailableError(AttestlogError):
+    """No server returned a verifiable reply before the timeout."""
+
+    def __init__(self, message: str, retry_after: float = 0.0) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+
+
+class RequestError(AttestlogError):
+    """Servers refused the request with a 4xx status that a retry does not change. This is not a proof."""
+
+    def __init__(self, message: str, status_code: int = 0) -> None:
+        super().__init__(message)
+        self.status_code = status_code

@@ -1,0 +1,146 @@
+"""The client against a real cluster, and the examples of docs/python-client.md."""
+
+import itertools
+import os
+import re
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from uuid import UUID
+
+import attestlog
+import pytest
+from attestlog import Client, Genesis, Permissions, RequestError, Signer, Status, create_transfer
+from http_cluster import HttpCluster, generate_id
+from local_cluster import wait_until
+from nacl.signing import SigningKey
+from proof_builder import REPOSITORY
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with HttpCluster(tmp_path_factory.mktemp("python-client")) as cluster:
+        cluster.start_small_cluster()
+        cluster.genesis = Genesis.load_file(cluster.directory / "genesis.json")
+        cluster.operator = Signer.load_file(cluster.genesis, cluster.directory / "client/operator.key")
+        yield cluster
+
+
+def create_client(cluster, **options):
+    node_urls = [url for name, url in cluster.urls.items() if name != "gateway"]
+    defaults = {"gateway_urls": [cluster.urls["gateway"]], "node_urls": node_urls, "timeout": 120}
+    return Client(cluster.genesis, cluster.token, **defaults | options)
+
+
+def get_statuses(outcomes):
+    return [outcome.reason or outcome.status for outcome in outcomes]
+
+
+def test_documented_examples(cluster, monkeypatch, capsys):
+    monkeypatch.chdir(cluster.working_directory)
+    monkeypatch.setenv("GATEWAY_URL", cluster.urls["gateway"])
+    monkeypatch.setenv("NODE_URLS", " ".join(url for name, url in cluster.urls.items() if name != "gateway"))
+    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL)
+    exec("\n".join(examples), {})
+    assert capsys.readouterr().out.splitlines() == re.findall(r"# prints (.*)", "\n".join(examples))
+
+
+def test_repeated_id_keeps_its_first_outcome_under_any_signer(cluster):
+    transfer = create_transfer(11, 12, 5, code=65535, reference=bytes(range(16)))
+    gateway_client, signing_client = create_client(cluster), create_client(cluster, signer=cluster.operator)
+    first, repeated = gateway_client.submit_operation(transfer), signing_client.submit_operation(transfer)
+    conflict = signing_client.submit_operation(transfer._replace(code=1))
+    assert get_statuses([first, repeated, conflict]) == ["committed", "committed", "conflict"]
+    assert first.entry == repeated.entry == conflict.entry == gateway_client.look_up_outcomes([transfer.id])[0].entry
+    assert signing_client.read_account(12).balance == 1_000_005
+
+
+def test_every_kind_of_operation(cluster):
+    client, issuer_id = create_client(cluster, signer=cluster.operator), 2**64 - 1
+    key = SigningKey.generate()
+    operations = [
+        attestlog.create_open_account(issuer_id, "KES", issuer=True),
+        attestlog.create_open_account(0, "KES"),
+        create_transfer(issuer_id, 0, 2**64 - 1),
+        attestlog.create_freeze(issuer_id),
+        attestlog.create_unfreeze(0),
+        attestlog.create_add_signer(bytes(key.verify_key), Permissions.TRANSFER),
+    ]
+    assert get_statuses(client.submit_operations(operations)) == ["committed"] * 4 + ["not_frozen", "committed"]
+    issuer = client.read_account(issuer_id)
+    assert (issuer.balance, issuer.currency, issuer.is_issuer, issuer.is_frozen) == (1 - 2**64, "KES", True, True)
+
+    signer = Signer(cluster.genesis, bytes(key), index=len(cluster.genesis.signer_keys))
+    operations = [create_transfer(13, 14, 1), attestlog.create_freeze(13)]
+    outcomes = create_client(cluster, signer=signer).submit_operations(operations)
+    assert get_statuses(outcomes) == ["committed", "unauthorized"]
+    assert client.submit_operation(attestlog.create_revoke_signer(signer.index)).status is Status.COMMITTED
+
+
+def test_expired_requires_statements_from_verifiers(cluster):
+    transfer = create_transfer(1, 2, 1)._replace(id=UUID(generate_id(age_seconds=3600)))
+    outcome = create_client(cluster).submit_operation(transfer)
+    assert outcome.status is Status.EXPIRED
+    assert attestlog.ProofVerifier(cluster.genesis).is_expired(transfer.id, outcome.absence)
+    unproven = create_client(cluster, node_urls=[]).submit_operation(transfer, timeout=5)
+    assert unproven.status is Status.PENDING
+    assert "node_urls" in unproven.detail
+
+
+def test_refusals_name_their_cause(cluster):
+    with pytest.raises(RequestError, match="account 999 does not exist"):
+        create_client(cluster).read_account(999)
+    unknown_signer = Signer(cluster.genesis, bytes(32), index=60000)
+    with pytest.raises(RequestError, match="403"):
+        create_client(cluster, signer=unknown_signer).submit_operation(create_transfer(1, 2, 1))
+
+
+def test_large_submission_is_split_between_groups(cluster):
+    client = create_client(cluster)
+    transfers = [create_transfer(15, 16, 1, linked=index % 3 < 2) for index in range(2400)]
+    outcomes = client.submit_operations(transfers)
+    assert get_statuses(outcomes) == ["committed"] * 2400
+    assert [outcome.entry for outcome in client.look_up_outcomes(transfers)] == [outcome.entry for outcome in outcomes]
+
+
+def test_each_transfer_commits_once_while_a_sequencer_and_the_gateway_are_killed(cluster):
+    clients = [create_client(cluster), create_client(cluster, signer=cluster.operator)]
+    start = clients[0].read_head()
+    outcomes, stop_event = [], threading.Event()
+
+    def submit_until_stopped(client):
+        while not stop_event.is_set():
+            group = [create_transfer(21, 22, 1, linked=True), create_transfer(21, 23, 1)]
+            while Status.PENDING in get_statuses(results := client.submit_operations(group, timeout=1)):
+                assert set(get_statuses(results)) <= {"pending", "committed"}
+            outcomes.extend(results)
+
+    def wait_for_progress():
+        expected_count = len(outcomes) + 100
+        wait_until(lambda: len(outcomes) >= expected_count, "100 more transfers are final")
+
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(submit_until_stopped, client) for client in clients * 2]
+        try:
+            wait_for_progress()
+            follower = clients[0].follow_log(start.end_position)
+            entries = [next(follower)]
+            cluster.kill_nodes(cluster.fetch_json("/v1/status", server="verifier-0")["sequencer"])
+            wait_for_progress()
+            os.kill(cluster.run_json("cluster", "status")["gateway_pid"], signal.SIGKILL)
+            wait_until(lambda: not cluster.run_json("cluster", "status")["gateway_pid"], "the gateway has exited")
+            entries += itertools.islice(follower, 150)
+        finally:
+            stop_event.set()
+            cluster.run_command("cluster", "up")
+        for future in futures:
+            future.result()
+
+    assert set(get_statuses(outcomes)) == {"committed"}
+    assert clients[0].submit_operation(create_transfer(24, 25, 1)).status is Status.COMMITTED
+    assert clients[0].read_account(21).balance == 1_000_000 - len(outcomes)
+    head = clients[0].verify_chain()
+    entries += itertools.islice(follower, head.end_position - start.end_position - len(entries))
+    assert [entry.position for entry in entries] == list(range(start.end_position, head.end_position))
+    logged_outcomes = [entry for entry in entries if entry.result.is_outcome and entry.operation.debit == 21]
+    assert logged_outcomes == sorted(outcome.entry for outcome in outcomes)

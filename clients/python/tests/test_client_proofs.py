@@ -1,0 +1,173 @@
+"""The test vectors, and the rejection of forged proofs."""
+
+import hashlib
+import json
+import subprocess
+from uuid import UUID
+
+import pytest
+from attestlog import Genesis, ProofVerifier, Result, Signer, VerificationError, create_transfer
+from attestlog._ed25519 import FIELD_PRIME, GROUP_ORDER, verify_signature, verify_zip215
+from attestlog._encoding import compute_digest
+from attestlog.blocks import HEADER_LAYOUT
+from local_cluster import get_binary_path
+from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+from proof_builder import (
+    GENESIS,
+    VECTORS,
+    build_finality,
+    build_header,
+    build_receipt,
+    encode_entry,
+    flip_bit,
+    get_vector,
+    sign_digest,
+)
+
+VERIFIER = ProofVerifier(GENESIS)
+TRANSFER = create_transfer(1, 2, 250, code=7, reference=b"0123456789abcdef")
+BLOCK_HEADER = VERIFIER.verify_finality(get_vector("receipt")[: 2 * HEADER_LAYOUT.size + 5] + get_vector("certificate"))
+BALANCE_ACCOUNT_ID = 10
+
+
+def verify_vector_block(block):
+    return VERIFIER.verify_block(block, build_finality(BLOCK_HEADER))
+
+
+def test_genesis_matches_vectors():
+    assert GENESIS.cluster_id == get_vector("cluster_id")
+    assert HEADER_LAYOUT.pack(*GENESIS.header) == get_vector("genesis_header")
+
+
+def test_block_and_envelope_match_vectors():
+    block = verify_vector_block(get_vector("block"))
+    assert block.header.block_hash == get_vector("block_hash")
+    assert [encode_entry(entry.operation, entry.result).hex() for entry in block.entries] == VECTORS["entries"]
+    envelope = Signer(GENESIS, get_vector("signer_seed")).sign_envelope([entry.operation for entry in block.entries])
+    assert envelope == get_vector("envelope")
+    assert compute_digest("envelope", GENESIS.cluster_id, envelope[:-64]) == get_vector("envelope_digest")
+
+
+def test_proofs_match_vectors():
+    assert compute_digest("vote", GENESIS.cluster_id, get_vector("certificate")[:49]) == get_vector("vote_digest")
+    entries = VERIFIER.verify_entries(get_vector("receipt"))
+    assert entries == verify_vector_block(get_vector("block")).entries[entries[0].position : entries[-1].position + 1]
+    account = VERIFIER.verify_balance(get_vector("balance_proof"), BALANCE_ACCOUNT_ID)
+    assert (account.balance, account.currency, account.is_issuer) == (1_000_000, "XTS", False)
+    statement = VERIFIER.verify_absence(get_vector("absence_statement"))
+    assert (statement.verifier_index, statement.ids) == (2, {UUID("00000000-0001-7000-8000-000000000001")})
+
+
+@pytest.mark.parametrize(
+    ("name", "verify"),
+    [
+        ("receipt", VERIFIER.verify_entries),
+        ("balance_proof", lambda proof: VERIFIER.verify_balance(proof, BALANCE_ACCOUNT_ID)),
+        ("absence_statement", VERIFIER.verify_absence),
+        ("block", verify_vector_block),
+    ],
+)
+def test_every_changed_byte_and_length_is_rejected(name, verify):
+    """Covers each amount, result, position and proof hash of the vectors."""
+    data = get_vector(name)
+    verify(data)
+    for offset in range(len(data)):
+        for changed in (flip_bit(data, offset), data[:offset], data + b"\0"):
+            with pytest.raises(VerificationError):
+                verify(changed)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"id": UUID(int=1)}, {"debit": 3}, {"credit": 3}, {"amount": 251}, {"code": 8}, {"kind": 2}, {"linked": True}],
+)
+def test_receipt_of_other_content_is_rejected(change):
+    assert VERIFIER.verify_receipt(build_receipt(TRANSFER), TRANSFER).operation == TRANSFER
+    with pytest.raises(VerificationError, match="receipt proves"):
+        VERIFIER.verify_receipt(build_receipt(TRANSFER), TRANSFER._replace(**change))
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"signers": (0, 1)}, "stake 4 of 6"),
+        ({"signers": (1, 2, 3)}, "stake 3 of 6"),
+        ({"signers": (0, 0)}, "verifier 0 after verifier 0"),
+        ({"signers": (0, 1, 2, 4)}, "node 4 is not a verifier"),
+        ({"phase": 0}, "phase 0"),
+        ({"cluster_id": bytes(32)}, "signature of verifier-0 is invalid"),
+        ({"result": Result.DUPLICATE}, "not an outcome"),
+        ({"result": Result.OUT_OF_WINDOW}, "not an outcome"),
+    ],
+)
+def test_signed_receipt_that_proves_no_outcome_is_rejected(options, message):
+    with pytest.raises(VerificationError, match=message):
+        VERIFIER.verify_receipt(build_receipt(TRANSFER, **options))
+
+
+def test_receipt_of_another_cluster_with_the_same_keys_is_rejected():
+    other_genesis = Genesis.parse_document(VECTORS["genesis"] | {"timestamp_us": 1})
+    with pytest.raises(VerificationError, match="belongs to cluster"):
+        ProofVerifier(other_genesis).verify_entries(get_vector("receipt"))
+
+
+def test_only_the_exact_genesis_header_needs_no_certificate():
+    assert VERIFIER.verify_finality(get_vector("genesis_header") + bytes(5)) == GENESIS.header
+    with pytest.raises(VerificationError, match="no certificate"):
+        VERIFIER.verify_finality(HEADER_LAYOUT.pack(*GENESIS.header._replace(state_root=bytes(32))) + bytes(5))
+
+
+@pytest.mark.parametrize("change", [{"height": 3}, {"first_position": 1}, {"timestamp_us": 1}, {"epoch": 1}])
+def test_descendant_must_follow_from_its_parent(change):
+    parent = build_header()
+    with pytest.raises(VerificationError, match=next(iter(change))):
+        VERIFIER.verify_finality(build_finality(parent, build_header(parent, **change)))
+
+
+def encode_scalar(value):
+    return value.to_bytes(32, "little")
+
+
+def create_mixed_order_nonce():
+    """Returns 5 * B plus the point of order 2, which negates both coordinates."""
+    sign, y = divmod(int.from_bytes(crypto_scalarmult_ed25519_base_noclamp(encode_scalar(5)), "little"), 2**255)
+    return 5, encode_scalar((1 - sign) << 255 | FIELD_PRIME - y)
+
+
+@pytest.mark.parametrize(
+    ("nonce", "nonce_point"),
+    [
+        create_mixed_order_nonce(),
+        (0, bytes.fromhex("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")),
+        (0, encode_scalar(FIELD_PRIME + 1)),
+        (0, encode_scalar(1 << 255 | 1)),
+    ],
+    ids=["mixed-order", "order-8", "unreduced-y", "negative-zero-x"],
+)
+def test_certificate_valid_only_under_zip215_is_accepted_as_by_the_binary(nonce, nonce_point, tmp_path):
+    def craft_signature(node_index, digest):
+        public_key = GENESIS.verifiers[node_index].public_key
+        seed_hash = hashlib.sha512(bytes.fromhex(VECTORS["node_seeds"][node_index])).digest()
+        secret = int.from_bytes(seed_hash[:32], "little") & (2**254 - 8) | 2**254
+        challenge = int.from_bytes(hashlib.sha512(nonce_point + public_key + digest).digest(), "little")
+        signature = nonce_point + encode_scalar((nonce + challenge * secret) % GROUP_ORDER)
+        with pytest.raises(BadSignatureError):
+            VerifyKey(public_key).verify(digest, signature)
+        assert not verify_signature(public_key, flip_bit(digest, 0), signature)
+        return signature
+
+    receipt = build_receipt(TRANSFER, sign=craft_signature)
+    assert VERIFIER.verify_receipt(receipt, TRANSFER).result is Result.COMMITTED
+    (tmp_path / "genesis.json").write_text(json.dumps(VECTORS["genesis"]))
+    (tmp_path / "receipt.json").write_text(json.dumps({"receipt": receipt.hex()}))
+    command = [get_binary_path(), "verify", "receipt", "receipt.json", "--genesis", "genesis.json"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+
+
+def test_zip215_accepts_an_honest_signature_and_rejects_an_unreduced_scalar():
+    public_key, signature = GENESIS.verifiers[0].public_key, sign_digest(0, b"digest")
+    assert verify_zip215(public_key, b"digest", signature)
+    unreduced = signature[:32] + encode_scalar(int.from_bytes(signature[32:], "little") + GROUP_ORDER)
+    assert not verify_signature(public_key, b"digest", unreduced)
