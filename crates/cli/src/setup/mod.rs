@@ -39,9 +39,10 @@ pub struct InitArguments {
     /// The public key of the signer with all permissions [default: create client/operator.key].
     #[arg(long, value_name = "HEX")]
     operator_public_key: Option<PublicKey>,
-    /// How many signer keys to derive for `bench`. They can move any funds: pass 0 in production.
-    #[arg(long, default_value_t = SUBMITTER_COUNT as u16, value_name = "COUNT")]
-    submitters: u16,
+    /// How many signer keys to derive for `bench`. They can move any funds: pass 0 in production
+    /// [default: 512, or 0 with --operator-public-key].
+    #[arg(long, value_name = "COUNT")]
+    submitters: Option<u16>,
     /// Derive every key and token from this secret file, so that each host of a test cluster can
     /// run the same command. Whoever has the file controls the cluster.
     #[arg(long, requires = "genesis_time", value_name = "FILE")]
@@ -93,9 +94,11 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let (mut nodes, mut gateway) = hosts::read_hosts_file(&arguments.hosts, arguments.base_port)?;
     nodes.iter_mut().for_each(|node| node.worker_threads = arguments.worker_threads);
     gateway.worker_threads = arguments.worker_threads;
+    // Whoever does not hold the operator's key must not get keys that move funds by default.
+    let default_submitter_count = if arguments.operator_public_key.is_some() { 0 } else { SUBMITTER_COUNT };
     let plan = ClusterPlan {
         operator_public_key: arguments.operator_public_key,
-        submitter_count: arguments.submitters.into(),
+        submitter_count: arguments.submitters.map_or(default_submitter_count, usize::from),
         secrets: arguments
             .seed_file
             .as_deref()

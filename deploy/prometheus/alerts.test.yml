@@ -1,0 +1,111 @@
+# Run with: promtool test rules alerts.test.yml
+# Each case lists every firing alert, so it also shows that the others stay silent.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a healthy cluster, a short restart and a starting sequencer raise nothing
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_clock_seconds{instance="a"}', values: 0.1+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_live_stake_ratio{instance="a"}', values: 0.97x100}
+      - {series: 'attestlog_live_stake_ratio{instance="b"}', values: 0x100}
+      - {series: 'attestlog_verifier_live{instance="a",verifier="v"}', values: 1x100}
+      - {series: 'attestlog_verifier_live{instance="b",verifier="v"}', values: 0x100}
+      - {series: 'attestlog_reports_total{instance="a",kind="divergence"}', values: 0x100}
+      - {series: 'attestlog_reports_total{instance="a",kind="amnesia"}', values: 0x10 1x90}
+      - {series: 'attestlog_disk_available_ratio{instance="a"}', values: 0.2x100}
+      - {series: 'up{job="attestlog",instance="v"}', values: 1x89 0x10}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname, instance, verifier) (ALERTS{alertstate="firing"})', eval_time: 8m, exp_samples: []}
+
+  - name: a lost quorum is one stall, not a lag of each node
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 9x100}
+      - {series: 'attestlog_clock_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x12 60x88}
+      - {series: 'attestlog_live_stake_ratio{instance="a"}', values: 1x12 0.6x88}
+      - {series: 'attestlog_gateway_ready{instance="gateway"}', values: 1x100}
+      - {series: 'attestlog_gateway_sequencer_accepting{instance="gateway"}', values: 1x12 0x88}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 80s, exp_samples: []}
+      - expr: *firing
+        eval_time: 85s
+        exp_samples: [{labels: '{alertname="AttestlogNoFinality"}', value: 1}]
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="AttestlogNoFinality"}', value: 1}
+          - {labels: '{alertname="AttestlogLiveStakeNearQuorum"}', value: 1}
+          - {labels: '{alertname="AttestlogGatewayUnavailable",instance="gateway"}', value: 1}
+    alert_rule_test:
+      - alertname: AttestlogLiveStakeNearQuorum
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "60% of the stake is live, and the log stops at two thirds."}
+
+  - name: faults of single nodes name those nodes
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_clock_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_clock_seconds{instance="lagging"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="lagging"}', values: 0+2x100}
+      - {series: 'attestlog_clock_seconds{instance="ahead"}', values: 0.3+5x100}
+      - {series: 'attestlog_clock_seconds{instance="behind"}', values: -0.3+5x100}
+      - {series: 'attestlog_disk_available_ratio{instance="low"}', values: 0.1x100}
+      - {series: 'attestlog_disk_available_ratio{instance="full"}', values: 0.5x80 0.04x20}
+      - {series: 'attestlog_verifier_live{instance="a",verifier="down"}', values: 0x100}
+      - {series: 'up{job="attestlog",instance="down"}', values: 0x100}
+      - {series: 'up{job="other",instance="unrelated"}', values: 0x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="AttestlogNodeLagging",instance="lagging"}', value: 1}
+          - {labels: '{alertname="AttestlogClockSkew",instance="ahead"}', value: 1}
+          - {labels: '{alertname="AttestlogClockSkew",instance="behind"}', value: 1}
+          - {labels: '{alertname="AttestlogDiskLow",instance="low"}', value: 1}
+          - {labels: '{alertname="AttestlogDiskAlmostFull",instance="full"}', value: 1}
+          - {labels: '{alertname="AttestlogVerifierNotVoting",verifier="down"}', value: 1}
+          - {labels: '{alertname="AttestlogProcessDown",instance="down"}', value: 1}
+
+  - name: a report alerts for an hour, also after the node restarts
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+300x70}
+      - {series: 'attestlog_reports_total{instance="a",kind="divergence"}', values: 0 0 1 0x67}
+      - {series: 'attestlog_reports_total{instance="b",kind="equivocation"}', values: 0 0 1x68}
+      - {series: 'attestlog_diverged{instance="c"}', values: 0 0 1x40 0x30}
+      - {series: 'attestlog_forked{instance="d"}', values: 0 0 1x40 0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="AttestlogDivergence",instance="a"}', value: 1}
+          - {labels: '{alertname="AttestlogMisbehavior",instance="b"}', value: 1}
+          - {labels: '{alertname="AttestlogDivergence",instance="c"}', value: 1}
+          - {labels: '{alertname="AttestlogFork",instance="d"}', value: 1}
+      - {expr: *firing, eval_time: 65m, exp_samples: []}
+
+  - name: only a backfill without progress alerts
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+300x70}
+      - {series: 'attestlog_log_missing_blocks{instance="stuck"}', values: 0 500x69}
+      - {series: 'attestlog_log_missing_blocks{instance="progressing"}', values: 0 9000-10x69}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 45m
+        exp_samples: [{labels: '{alertname="AttestlogLogIncomplete",instance="stuck"}', value: 1}]
+
+  - name: missing targets alert
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="AttestlogNoMetrics"}', value: 1}]
