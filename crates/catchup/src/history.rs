@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use attestlog_storage::{LogReader, StorageError};
-use attestlog_types::{Block, Certificate, Hash, NodeIndex, SignatureBatch};
+use attestlog_types::{Block, Certificate, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch};
 use bytes::Bytes;
+use rayon::ThreadPool;
 use rayon::prelude::*;
 
 use crate::catch_up::Resources;
@@ -17,8 +18,8 @@ use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
 use crate::requests::{HEDGE_DELAY_US, Requests, divide_requests};
 use crate::{SyncReply, SyncRequest};
 
-/// Each import writes one segment file. Decoded, these bytes take about 64 MB.
-const IMPORT_BYTES: usize = 16 << 20;
+/// An import writes at least one segment file. Decoded, these bytes take about 100 MB.
+const IMPORT_BYTES: usize = 24 << 20;
 const INITIAL_RANGE_LENGTH: u64 = 64;
 
 /// A reply that waits for the blocks above it.
@@ -104,7 +105,7 @@ impl HistoryDownload {
                 if (1..=last_height - first_height + 1).contains(&(blocks.len() as u64))
                     && certificates.len() <= blocks.len()
                     && blocks[1..].iter().map(Bytes::len).sum::<usize>() < MAX_REPLY_BYTES
-                    && blocks[0].len() <= attestlog_types::MAX_BLOCK_BYTES =>
+                    && blocks[0].len() <= MAX_BLOCK_BYTES =>
             {
                 let first_height = last_height + 1 - blocks.len() as u64;
                 self.batches.insert(last_height, Batch { peer, first_height, blocks, certificates });
@@ -132,7 +133,7 @@ impl HistoryDownload {
             }
             batch.blocks.truncate((self.next_height - batch.first_height + 1) as usize);
             batch.certificates.retain(|certificate| certificate.vote.height <= self.next_height);
-            match verify_batch(resources, &batch, self.next_hash) {
+            match verify_batch(&resources.replica.genesis, &batch, self.next_hash, self.get_pool(resources)) {
                 Ok(blocks) => {
                     self.record_blocks(&blocks, batch.certificates);
                     return Some(blocks);
@@ -167,7 +168,13 @@ impl HistoryDownload {
             return Ok(());
         }
         blocks.reverse();
-        resources.maintenance.import_history(&blocks, &std::mem::take(&mut self.certificates))
+        let certificates = std::mem::take(&mut self.certificates);
+        resources.maintenance.import_history_in_parallel(&blocks, &certificates, self.get_pool(resources))
+    }
+
+    /// A backfill leaves the pool to execution, which a vote waits for.
+    fn get_pool<'a>(&self, resources: &'a Resources) -> Option<&'a ThreadPool> {
+        resources.ledger_config.thread_pool.as_deref().filter(|_| !self.plan.is_backfill)
     }
 
     /// Requests the next `max_batches` ranges, except those that are in flight or have arrived.
@@ -235,12 +242,13 @@ pub(crate) fn count_bytes(blocks: &[Arc<Block>]) -> usize {
 
 /// Decodes the blocks, and checks that they are the chain that ends in `last_hash`, and their certificates.
 fn verify_batch(
-    resources: &Resources,
+    genesis: &Genesis,
     batch: &Batch,
     last_hash: Hash,
+    pool: Option<&ThreadPool>,
 ) -> Result<Vec<Arc<Block>>, Box<dyn std::error::Error>> {
     let decode_block = |bytes: &Bytes| Block::decode(bytes.clone()).map(Arc::new);
-    let blocks: Vec<_> = match &resources.ledger_config.thread_pool {
+    let blocks: Vec<_> = match pool {
         Some(pool) => pool.install(|| batch.blocks.par_iter().map(decode_block).collect::<Result<_, _>>()),
         None => batch.blocks.iter().map(decode_block).collect(),
     }?;
@@ -259,7 +267,7 @@ fn verify_batch(
         let block = height.checked_sub(batch.first_height).and_then(|index| blocks.get(index as usize));
         let block = block.ok_or_else(|| format!("the certificate of height {height} has no block"))?;
         certificate.check_finalizes(block.get_header())?;
-        certificate.add_to_batch(&resources.replica.genesis, &mut signatures)?;
+        certificate.add_to_batch(genesis, &mut signatures)?;
     }
     signatures.verify()?;
     Ok(blocks)

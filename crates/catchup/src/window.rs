@@ -11,8 +11,8 @@ use crate::progress::ProgressMeter;
 use crate::requests::Requests;
 use crate::target::Target;
 
-/// About 24 MB, which keeps a link of 150 MB/s busy during one import.
-const MAX_BATCHES: usize = 16;
+/// About 36 MB, which keeps a link of 150 MB/s busy during one import.
+const MAX_BATCHES: usize = 24;
 
 pub(crate) struct WindowDownload {
     pub target: Box<Target>,

@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 mod node;
 mod output;
+mod recover;
 mod runtime;
 mod setup;
 mod token;
@@ -62,6 +63,8 @@ enum Command {
     Backup(backup::BackupArguments),
     /// Fill the empty data directory of a stopped node from a backup.
     Restore(backup::RestoreArguments),
+    /// Let a stopped verifier vote again after a third or more of the stake has lost or restored its disks.
+    Recover(recover::RecoverArguments),
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -82,6 +85,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Gateway(arguments) => attestlog_gateway::run_gateway(&arguments),
         Command::Backup(arguments) => backup::run_backup(&arguments),
         Command::Restore(arguments) => backup::run_restore(&arguments),
+        Command::Recover(arguments) => recover::run_recover(&arguments),
         Command::Token(command) => token::run_token_command(command),
         Command::Tool(command) => attestlog_tools::run_tool_command(&command),
     }

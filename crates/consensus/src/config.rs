@@ -1,6 +1,6 @@
 //! Timers and limits. None of them affects safety.
 
-use attestlog_types::MAX_BLOCK_ENTRIES;
+use attestlog_types::{Header, MAX_BLOCK_ENTRIES};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CoreConfig {
@@ -103,7 +103,10 @@ impl Default for StateSyncThreshold {
 }
 
 impl StateSyncThreshold {
-    pub(crate) fn is_exceeded(&self, block_count: u64, entry_count: u64, account_count: u64) -> bool {
+    /// Whether a download is cheaper than replaying the blocks after `base` up to `head`.
+    pub fn is_exceeded(&self, base: &Header, head: &Header, account_count: u64) -> bool {
+        let block_count = head.height.saturating_sub(base.height);
+        let entry_count = head.get_end_position().saturating_sub(base.get_end_position());
         let replay_cost = block_count.saturating_mul(self.cost_per_block).saturating_add(entry_count);
         replay_cost > account_count.saturating_mul(self.cost_per_account).saturating_add(self.fixed_cost)
     }

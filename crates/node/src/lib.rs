@@ -13,6 +13,7 @@
 
 mod background;
 mod catch_up;
+mod catch_up_probe;
 mod catch_up_server;
 mod clients;
 mod driver;

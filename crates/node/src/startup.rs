@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::background::{start_maintenance, start_snapshots};
 use crate::catch_up::CatchUpThread;
+use crate::catch_up_probe::{is_probe_worthwhile, is_state_sync_due};
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::driver::Driver;
@@ -72,7 +73,10 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
     let ledger_config = create_ledger_config(thread_count)?;
-    load_state(&shared, directory, &ledger_config, &store.snapshots);
+    let probes_peers = is_probe_worthwhile(&shared);
+    if !probes_peers {
+        load_state(&shared, directory, &ledger_config, &store.snapshots);
+    }
     let journal = Journal::start(&shared, store.writer)?;
     let executor = Executor::new(shared.replica.clone(), ledger_config.thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
@@ -98,6 +102,16 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         watched_network.set_peer_address(node, addresses.peer.clone());
     })?;
     start_catch_up_server(&shared, network.clone())?;
+    if probes_peers {
+        let threshold = create_sync_threshold(&config.tuning, genesis.account_count);
+        if is_state_sync_due(&shared, &network, &catch_up_events, &threshold) {
+            tracing::info!("the state on disk is too old to be worth loading");
+        } else {
+            run_beside_runtime(&control_runtime, || {
+                load_state(&shared, directory, &ledger_config, &store.snapshots)
+            });
+        }
+    }
     let resources = Resources {
         replica: shared.replica.clone(),
         snapshots: store.snapshots,
@@ -134,6 +148,18 @@ fn create_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
         .build()
 }
 
+/// Runs `work` on another thread while this one drives `runtime`, whose connections relay for other nodes.
+fn run_beside_runtime(runtime: &Runtime, work: impl FnOnce() + Send) {
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            work();
+            drop(sender);
+        });
+        let _ = runtime.block_on(receiver);
+    });
+}
+
 fn create_storage_config(config: &NodeConfig) -> StorageConfig {
     let archive_directory = config.archive_directory.clone();
     let retention = config.retention.map(|max_age| RetentionConfig { max_age, archive_directory });
@@ -156,6 +182,12 @@ fn create_catch_up_config(tuning: &TuningConfig) -> CatchUpConfig {
     CatchUpConfig { backfill_bytes_per_second: tuning.backfill_bytes_per_second.map_or(default, Into::into) }
 }
 
+fn create_sync_threshold(tuning: &TuningConfig, account_count: u64) -> StateSyncThreshold {
+    // Downloading four accounts takes about as long as replaying one entry.
+    let fixed_cost = tuning.max_replay_entries.unwrap_or(2_000_000 + account_count / 4);
+    StateSyncThreshold { cost_per_account: 0, fixed_cost, ..Default::default() }
+}
+
 fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
     let defaults = CoreConfig::default();
     let to_us = |duration: std::time::Duration| duration.as_micros() as u64;
@@ -165,12 +197,7 @@ fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
-        state_sync_threshold: Some(StateSyncThreshold {
-            cost_per_account: 0,
-            // Downloading four accounts takes about as long as replaying one entry.
-            fixed_cost: tuning.max_replay_entries.unwrap_or(2_000_000 + account_count / 4),
-            ..Default::default()
-        }),
+        state_sync_threshold: Some(create_sync_threshold(tuning, account_count)),
         ..defaults
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use attestlog_types::{Block, FinalityProof, NodeIndex};
+use attestlog_types::{Block, FinalityProof, Header, NodeIndex};
 
 use super::Core;
 use crate::block_tree::{REPLAY_WINDOW_BLOCKS, Verdict, get_block_id, get_parent_id};
@@ -44,6 +44,9 @@ pub(super) struct Replay {
     /// The range length that fills one reply, judged from the last reply.
     range_length: u64,
     scan_us: u64,
+    /// The certified head when the last state sync ended. Another one would leave as long a backlog, so the
+    /// blocks up to here do not count towards the threshold.
+    pub backlog_end: Option<Header>,
 }
 
 impl Replay {
@@ -55,6 +58,7 @@ impl Replay {
             last_peer: node,
             range_length: 32,
             scan_us: 0,
+            backlog_end: None,
         }
     }
 
@@ -133,11 +137,11 @@ impl Core {
         else {
             return false;
         };
-        let (certified_header, final_header) = (node.block.get_header(), self.tree.get_final_header());
-        let entry_count = certified_header.get_end_position().saturating_sub(final_header.get_end_position());
+        let final_header = self.tree.get_final_header();
+        let base = self.replay.backlog_end.as_ref().filter(|header| header.height > final_header.height);
         threshold.is_exceeded(
-            certified_header.height - final_header.height,
-            entry_count,
+            base.unwrap_or(final_header),
+            node.block.get_header(),
             self.genesis.account_count,
         )
     }

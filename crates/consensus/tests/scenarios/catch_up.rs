@@ -60,6 +60,16 @@ fn state_sync_replaces_an_expensive_replay() {
 }
 
 #[test]
+fn backlog_of_a_state_sync_does_not_start_another() {
+    let threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let mut cluster = start_with_lagging_verifier(config, 100);
+    cluster.start_node(0);
+    cluster.wait_until_healthy(2 * SECOND);
+    assert_eq!(cluster.nodes[0].state_syncs, [StateSyncReason::Behind]);
+}
+
+#[test]
 fn state_sync_starts_only_when_every_peer_has_pruned() {
     for (pruning_peers, expected_syncs) in [(1..5, &[][..]), (1..6, &[StateSyncReason::Behind])] {
         let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);

@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::{Block, Certificate, SignatureBatch, VerifyError};
+use rayon::ThreadPool;
+use rayon::prelude::*;
 
 use super::Context;
 use crate::catalog::HeldRange;
 use crate::error::{Result, StorageError};
 use crate::reader::LogReader;
+
+/// The temporary files of the writers that can run at once.
+const TEMPORARY_STEMS: [&str; 4] = ["import", "import-1", "import-2", "import-3"];
 
 fn find_certificates<'a>(
     blocks: &[Arc<Block>],
@@ -68,8 +73,22 @@ pub(super) fn store_history(
     sealing_range: Option<HeldRange>,
     blocks: &[Arc<Block>],
     certificates: &[Certificate],
+    pool: Option<&ThreadPool>,
 ) -> Result<()> {
-    let mut writer = context.create_segment_writer("import");
+    let store = |(part, stem)| store_blocks(context, stem, sealing_range, part, certificates);
+    let Some(pool) = pool else { return store((blocks, TEMPORARY_STEMS[0])) };
+    let parts = blocks.par_chunks(blocks.len().div_ceil(TEMPORARY_STEMS.len()).max(1));
+    pool.install(|| parts.zip(TEMPORARY_STEMS).try_for_each(store))
+}
+
+fn store_blocks(
+    context: &Context,
+    temporary_stem: &'static str,
+    sealing_range: Option<HeldRange>,
+    blocks: &[Arc<Block>],
+    certificates: &[Certificate],
+) -> Result<()> {
+    let mut writer = context.create_segment_writer(temporary_stem);
     let mut write_blocks = || {
         for (block, certificate) in blocks.iter().zip(find_certificates(blocks, certificates)) {
             let height = block.get_height();

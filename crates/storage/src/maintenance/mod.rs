@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use attestlog_types::{Block, Certificate};
 use parking_lot::Mutex;
+use rayon::ThreadPool;
 
 use crate::config::StorageConfig;
 use crate::error::Result;
@@ -168,10 +169,20 @@ impl Maintenance {
     /// Ranges may come in any order, also above the final height ahead of a checkpoint. Each call
     /// writes a file, so pass megabytes rather than single blocks.
     pub fn import_history(&self, blocks: &[Arc<Block>], certificates: &[Certificate]) -> Result<()> {
+        self.import_history_in_parallel(blocks, certificates, None)
+    }
+
+    /// Like [`Self::import_history`]. With a `pool`, it compresses and writes several files at once.
+    pub fn import_history_in_parallel(
+        &self,
+        blocks: &[Arc<Block>],
+        certificates: &[Certificate],
+        pool: Option<&ThreadPool>,
+    ) -> Result<()> {
         import::verify_history(&self.reader, blocks, certificates)?;
         let tasks = &mut *self.tasks.lock();
         repair::salvage_damaged_segments(&tasks.context)?;
-        import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates)
+        import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates, pool)
     }
 
     /// See [`LogReader::list_damaged_ranges`].
