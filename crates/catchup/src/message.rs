@@ -45,7 +45,7 @@ impl SyncRequest {
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SyncReply {
     Head {
         header: Box<Header>,
@@ -63,7 +63,7 @@ pub enum SyncReply {
     Unavailable,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SyncMessage {
     Request(SyncRequest),
     /// It repeats the request instead of an id, so a reply to an earlier process cannot look like a lie.

@@ -10,9 +10,11 @@ use crate::{SyncReply, SyncRequest};
 
 /// Enough to fill a link at the serving limit, without pinning a state on every node of a large cluster.
 const MAX_SOURCES: usize = 16;
-/// How long a round waits for the remaining peers: once a third of the asked stake has replied, and at most.
-const STRAGGLER_TIMEOUT_US: u64 = 250_000;
-const ROUND_TIMEOUT_US: u64 = 1_500_000;
+/// How long each round waits for the remaining peers once most have replied. The first is short because the
+/// chosen head ages meanwhile, and at a million entries a second a state is retained for only 250 ms.
+const HEAD_STRAGGLER_TIMEOUT_US: u64 = 30_000;
+const MANIFEST_STRAGGLER_TIMEOUT_US: u64 = 250_000;
+const ROUND_TIMEOUT_US: u64 = 1_000_000;
 
 pub(crate) struct Target {
     pub header: Header,
@@ -23,7 +25,7 @@ pub(crate) struct Target {
     pub sources: BTreeSet<NodeIndex>,
 }
 
-/// Whether `peers` hold a third of the stake of `candidates`, so that they are unlikely to be all faulty.
+/// Whether `peers` hold most of the stake of `candidates`, so that they are unlikely to be all faulty.
 pub(crate) fn is_representative(
     genesis: &Genesis,
     peers: &BTreeSet<NodeIndex>,
@@ -31,7 +33,7 @@ pub(crate) fn is_representative(
 ) -> bool {
     let get_stake = |peer: &NodeIndex| u128::from(genesis.get_stake(*peer));
     !peers.is_empty()
-        && 3 * peers.iter().map(get_stake).sum::<u128>() > candidates.iter().map(get_stake).sum()
+        && 2 * peers.iter().map(get_stake).sum::<u128>() > candidates.iter().map(get_stake).sum()
 }
 
 pub(crate) enum SearchStatus {
@@ -132,7 +134,7 @@ impl TargetSearch {
         } else if self.candidates.iter().all(is_done) {
             0
         } else if is_representative(genesis, &self.replied_peers, &self.candidates) {
-            STRAGGLER_TIMEOUT_US
+            if self.is_head_chosen { MANIFEST_STRAGGLER_TIMEOUT_US } else { HEAD_STRAGGLER_TIMEOUT_US }
         } else {
             ROUND_TIMEOUT_US
         };

@@ -1,0 +1,109 @@
+use attestlog_catchup::{CatchUpConfig, SyncReply, SyncRequest};
+use attestlog_ledger::LedgerConfig;
+
+use crate::cluster::{Cluster, SECOND_US, is_blocks_request};
+
+/// Returns a cluster whose log has stopped, and in which verifier 0 lacks most of `block_count` blocks.
+fn create_cluster_with_gap(block_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(5, block_count);
+    cluster.nodes[1].store.maintenance.seal_all().unwrap();
+    cluster.sync_state();
+    cluster.active_chunk_count = 0;
+    cluster.sent_requests.clear();
+    cluster
+}
+
+#[test]
+fn backfill_completes_the_log_despite_a_liar_and_a_silent_peer() {
+    let mut cluster = create_cluster_with_gap(1_500);
+    cluster.filter = Box::new(|peer, _, mut reply| {
+        if let (2, SyncReply::Blocks { blocks, .. }) = (peer, &mut reply) {
+            blocks.reverse();
+        }
+        (peer != 3).then_some(reply)
+    });
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+    assert!(cluster.count_requests(is_blocks_request).len() >= 3);
+}
+
+#[test]
+fn short_replies_leave_no_hole() {
+    let mut cluster = create_cluster_with_gap(300);
+    cluster.filter = Box::new(|peer, _, reply| match reply {
+        SyncReply::Blocks { mut blocks, .. } => {
+            blocks.drain(..blocks.len().saturating_sub(3 * usize::from(peer)));
+            Some(SyncReply::Blocks { blocks, certificates: Vec::new() })
+        }
+        reply => Some(reply),
+    });
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+}
+
+#[test]
+fn backfill_keeps_to_its_rate_and_reports_progress() {
+    let mut cluster = create_cluster_with_gap(1_500);
+    let byte_count: usize = cluster.blocks.iter().map(|(block, _)| block.as_bytes().len()).sum();
+    let config = CatchUpConfig { backfill_bytes_per_second: byte_count as u64 / 10 };
+    cluster.catch_up = cluster.nodes[0].create_catch_up(config, LedgerConfig::default());
+    cluster.run_for(5 * SECOND_US);
+    let progress = cluster.catch_up.compute_progress(cluster.now_us).unwrap();
+    assert_eq!(progress.phase, "backfill");
+    assert!((1..progress.total).contains(&progress.completed) && progress.remaining_seconds > Some(0));
+    cluster.run_for(6 * SECOND_US);
+    assert!(cluster.is_log_complete());
+    assert_eq!(cluster.catch_up.compute_progress(cluster.now_us), None);
+}
+
+#[test]
+fn pruned_range_is_given_up_until_some_peer_has_it() {
+    let mut cluster = create_cluster_with_gap(300);
+    let create_filter = |archiving_peer| {
+        Box::new(move |peer, request, reply| match (request, reply) {
+            (_, reply) if Some(peer) == archiving_peer => Some(reply),
+            (
+                SyncRequest::Blocks { last_height: last_height @ 101.., .. },
+                SyncReply::Blocks { mut blocks, mut certificates },
+            ) => {
+                blocks.drain(..blocks.len().saturating_sub(last_height as usize - 100));
+                certificates.retain(|certificate| certificate.vote.height > 100);
+                Some(SyncReply::Blocks { blocks, certificates })
+            }
+            _ => Some(SyncReply::Unavailable),
+        })
+    };
+    cluster.filter = create_filter(None);
+    cluster.run_for(5 * SECOND_US);
+    assert_eq!(cluster.nodes[0].store.reader.list_missing_ranges(), [6..=100]);
+    assert_eq!(cluster.catch_up.compute_progress(cluster.now_us), None);
+    cluster.sent_requests.clear();
+    cluster.run_for(50 * SECOND_US);
+    assert!(cluster.sent_requests.len() <= 30, "{} requests", cluster.sent_requests.len());
+
+    cluster.filter = create_filter(Some(4));
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+}
+
+#[test]
+fn flipped_bits_in_segments_are_repaired() {
+    let mut cluster = Cluster::new(100, 0);
+    cluster.active_chunk_count = 0;
+    let node = &cluster.nodes[0];
+    node.store.maintenance.seal_all().unwrap();
+    let files = node.disk.list_all_files().into_iter();
+    for (path, _) in
+        files.filter(|(path, _)| path.extension().is_some_and(|extension| extension == "segment")).step_by(3)
+    {
+        node.disk.flip_bit(&path, 800).unwrap();
+    }
+    assert!(node.store.reader.verify_checksums().is_err());
+    for _ in 0..300 {
+        cluster.run_for(cluster.nodes[0].store.maintenance.run_step().unwrap().as_micros() as u64);
+    }
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+    cluster.nodes[0].store.reader.verify_checksums().unwrap();
+    assert!(!cluster.count_requests(is_blocks_request).is_empty());
+}

@@ -1,0 +1,7 @@
+//! Runs `CatchUp` against real replicas on in-memory disks, in virtual time.
+
+mod backfill;
+mod cluster;
+mod node;
+mod serving;
+mod state_sync;

@@ -1,0 +1,53 @@
+use attestlog_catchup::{Priority, ServingQueue, SyncReply, SyncRequest, answer_request};
+
+use crate::cluster::{Cluster, SECOND_US};
+
+#[test]
+fn two_saturating_peers_share_the_rate_equally() {
+    let (mut queue, mut served_bytes) = (ServingQueue::new(10_000_000), [0; 2]);
+    for now_us in (0..10 * SECOND_US).step_by(1_000) {
+        while queue.push_request(0, Priority::Normal, ()) {}
+        while queue.push_request(1, Priority::Normal, ()) {}
+        while let Some((peer, ())) = queue.pop_request(now_us) {
+            queue.record_reply(100_000, now_us);
+            served_bytes[usize::from(peer)] += 100_000;
+        }
+    }
+    assert!(served_bytes.iter().all(|bytes| (49_000_000..=51_000_000).contains(bytes)), "{served_bytes:?}");
+}
+
+#[test]
+fn urgent_requests_overtake_and_exceed_the_rate_by_a_bounded_amount() {
+    let mut queue = ServingQueue::new(1_000_000);
+    for priority in [Priority::Background, Priority::Normal, Priority::Urgent, Priority::Urgent] {
+        assert!(queue.push_request(1, priority, priority));
+    }
+    queue.record_reply(400_000, 0);
+    assert_eq!(queue.pop_request(0), Some((1, Priority::Urgent)));
+    queue.record_reply(400_000, 0);
+    assert_eq!(queue.pop_request(0), None);
+    assert_eq!(queue.pop_request(300_000), Some((1, Priority::Urgent)));
+    assert_eq!(queue.get_ready_us(), Some(800_000));
+    assert_eq!(queue.pop_request(800_000), Some((1, Priority::Normal)));
+}
+
+#[test]
+fn requests_out_of_range_are_refused() {
+    let cluster = Cluster::new(0, 30);
+    let request_blocks =
+        |first_height, last_height| SyncRequest::Blocks { first_height, last_height, is_backfill: false };
+    for request in [
+        SyncRequest::Manifest { height: 1 },
+        SyncRequest::Manifest { height: u64::MAX },
+        SyncRequest::Chunk { height: 30, index: u32::MAX },
+        request_blocks(0, 0),
+        request_blocks(9, 3),
+        request_blocks(0, u64::MAX),
+    ] {
+        assert_eq!(
+            answer_request(&cluster.nodes[1].replica, &request, 0),
+            SyncReply::Unavailable,
+            "{request:?}"
+        );
+    }
+}
