@@ -17,6 +17,7 @@ from nacl.signing import VerifyKey
 from proof_builder import (
     GENESIS,
     VECTORS,
+    build_block,
     build_finality,
     build_header,
     build_receipt,
@@ -33,7 +34,7 @@ BALANCE_ACCOUNT_ID = 10
 
 
 def verify_vector_block(block):
-    return VERIFIER.verify_block(block, build_finality(BLOCK_HEADER))
+    return VERIFIER.verify_blocks([block], build_finality(BLOCK_HEADER))[0]
 
 
 def test_genesis_matches_vectors():
@@ -124,6 +125,20 @@ def test_descendant_must_follow_from_its_parent(change):
     parent = build_header()
     with pytest.raises(VerificationError, match=next(iter(change))):
         VERIFIER.verify_finality(build_finality(parent, build_header(parent, **change)))
+
+
+def test_block_that_is_not_the_parent_of_a_certified_block_is_rejected():
+    header, parent = build_block(GENESIS.header, [TRANSFER])
+    _, forged_parent = build_block(GENESIS.header, [TRANSFER._replace(amount=251)])
+    _, child = build_block(header, [TRANSFER])
+
+    def verify_run(first):
+        blocks = [bytes.fromhex(reply["block"]) for reply in (first, child)]
+        return VERIFIER.verify_blocks(blocks, bytes.fromhex(child["finality_proof"]))
+
+    assert verify_run(parent)[0].header == header
+    with pytest.raises(VerificationError, match="parent_hash at height 2"):
+        verify_run(forged_parent)
 
 
 def encode_scalar(value):

@@ -191,12 +191,12 @@ def test_follower_gets_every_entry_despite_a_faulty_server(start_server, false_e
     assert [entry.operation for entry in entries] == transfers[1:]
 
 
-def test_chain_of_certified_blocks_that_do_not_link_is_rejected(start_server):
-    _, first_block = build_block(GENESIS.header, [TRANSFER])
+def test_chain_that_does_not_descend_from_start_is_rejected(start_server):
+    start, first_block = build_block(GENESIS.header, [TRANSFER])
     other_header, _ = build_block(GENESIS.header, [create_transfer(1, 2, 3)])
     server = start_server(get_reply=serve_blocks([first_block, build_block(other_header, [TRANSFER])[1]], list))
     with pytest.raises(VerificationError, match="parent_hash at height 2"):
-        create_client(server).verify_chain()
+        create_client(server).verify_chain(start)
 
 
 @pytest.mark.parametrize(

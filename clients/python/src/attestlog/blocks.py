@@ -9,11 +9,12 @@ from uuid import UUID
 from ._encoding import SIGNATURE_SIZE, Decoder, compute_hash
 from ._merkle import compute_entries_root
 from .errors import VerificationError
-from .operations import LINKED_FLAG, NO_REFERENCE, REFERENCE_FLAG, Kind, Operation
+from .operations import LINKED_FLAG, REFERENCE_FLAG, Kind, Operation
 
 FORMAT_VERSION = 1
 HEADER_LAYOUT = struct.Struct("<H32sQQ32sQQI32s32s32s32s")
 ENTRY_LAYOUT = struct.Struct("<16sQQQ16sHB?HB")
+_COMPACT_PREFIX = struct.Struct("<BBB16s")
 
 
 class Result(IntEnum):
@@ -40,6 +41,10 @@ class Result(IntEnum):
     def is_outcome(self) -> bool:
         """False for the results that say nothing about whether the id moved money."""
         return self not in (Result.DUPLICATE, Result.OUT_OF_WINDOW)
+
+
+_KINDS = tuple(Kind)
+_RESULTS = tuple(Result)
 
 
 class Header(NamedTuple):
@@ -80,8 +85,9 @@ class Block(NamedTuple):
     entries: list[Entry]
 
 
-def decode_header(encoded: bytes) -> Header:
-    return Header(*HEADER_LAYOUT.unpack(encoded))
+def decode_header(data: bytes) -> Header:
+    """Decodes the header at the start of `data`."""
+    return Header(*HEADER_LAYOUT.unpack(Decoder(data).read_bytes(HEADER_LAYOUT.size)))
 
 
 def check_child(parent: Header, child: Header) -> None:
@@ -104,40 +110,51 @@ def decode_entry(encoded: bytes, header: Header, index: int) -> Entry:
     raw_id, debit, credit, amount, reference, code, kind, linked, signer_index, result = ENTRY_LAYOUT.unpack(encoded)
     position = header.first_position + index
     try:
-        operation = Operation(UUID(bytes=raw_id), debit, credit, amount, reference, code, Kind(kind), linked)
-        return Entry(position, header.height, header.timestamp_us, operation, signer_index, Result(result))
-    except ValueError as error:
-        raise VerificationError(f"entry at position {position}: {error}") from error
+        operation = Operation(
+            UUID(int=int.from_bytes(raw_id)), debit, credit, amount, reference, code, _KINDS[kind], linked
+        )
+        return Entry(position, header.height, header.timestamp_us, operation, signer_index, _RESULTS[result])
+    except IndexError:
+        raise VerificationError(f"entry at position {position} has unknown kind {kind} or result {result}") from None
 
 
-def verify_block_contents(header: Header, block: bytes) -> list[bytes]:
-    """Checks `block` against the trusted `header`, and returns its encoded entries."""
+def verify_block_contents(header: Header, block: bytes) -> Block:
+    """Checks the body and results of `block` against its trusted `header`."""
     body_end = len(block) - header.entry_count
-    if body_end < HEADER_LAYOUT.size or not block.startswith(HEADER_LAYOUT.pack(*header)):
-        raise VerificationError(f"block does not start with the certified header of height {header.height}")
     body, results = block[HEADER_LAYOUT.size : body_end], block[body_end:]
-    if compute_hash("body", body) != header.body_hash:
+    if body_end < HEADER_LAYOUT.size or compute_hash("body", body) != header.body_hash:
         raise VerificationError(f"body at height {header.height} does not match body_hash")
     # Only entries_root covers the result bytes.
     entries = list(_iter_encoded_entries(body, results))
     if compute_entries_root(entries) != header.entries_root:
         raise VerificationError(f"results at height {header.height} do not match entries_root")
-    return entries
+    return Block(header, [decode_entry(entry, header, index) for index, entry in enumerate(entries)])
 
 
 def _iter_encoded_entries(body: bytes, results: bytes) -> Iterator[bytes]:
-    """`body` must match a certified body_hash, which implies that it is canonical."""
-    decoder, result_decoder = Decoder(body), Decoder(results)
-    while decoder.offset < len(body):
-        signer_index = decoder.read_integer(2)
-        for result in result_decoder.read_bytes(decoder.read_integer(2)):
-            flags, account_sizes, value_sizes = decoder.read_bytes(3)
-            raw_id = decoder.read_bytes(16)
-            debit = decoder.read_integer(account_sizes & 15)
-            credit = decoder.read_integer(account_sizes >> 4)
-            amount = decoder.read_integer(value_sizes & 15)
-            code = decoder.read_integer(value_sizes >> 4)
-            reference = decoder.read_bytes(16) if flags & REFERENCE_FLAG else NO_REFERENCE
-            kind, linked = flags & 15, flags & LINKED_FLAG
-            yield ENTRY_LAYOUT.pack(raw_id, debit, credit, amount, reference, code, kind, linked, signer_index, result)
-        decoder.read_bytes(SIGNATURE_SIZE)
+    """`body` must match a certified body_hash, so it is canonical and this hot loop needs no bounds checks."""
+    offset, result_decoder, from_bytes = 0, Decoder(results), int.from_bytes
+    while offset < len(body):
+        signer_index, count = struct.unpack_from("<HH", body, offset)
+        offset += 4
+        for result in result_decoder.read_bytes(count):
+            flags, account_sizes, value_sizes, raw_id = _COMPACT_PREFIX.unpack_from(body, offset)
+            debit_start = offset + _COMPACT_PREFIX.size
+            credit_start = debit_start + (account_sizes & 15)
+            amount_start = credit_start + (account_sizes >> 4)
+            code_start = amount_start + (value_sizes & 15)
+            reference_start = code_start + (value_sizes >> 4)
+            offset = reference_start + (16 if flags & REFERENCE_FLAG else 0)
+            yield ENTRY_LAYOUT.pack(
+                raw_id,
+                from_bytes(body[debit_start:credit_start], "little"),
+                from_bytes(body[credit_start:amount_start], "little"),
+                from_bytes(body[amount_start:code_start], "little"),
+                body[reference_start:offset],  # `pack` pads an absent reference with zeros.
+                from_bytes(body[code_start:reference_start], "little"),
+                flags & 15,
+                flags & LINKED_FLAG,
+                signer_index,
+                result,
+            )
+        offset += SIGNATURE_SIZE

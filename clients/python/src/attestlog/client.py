@@ -11,7 +11,7 @@ import urllib3
 from ._encoding import check_integer
 from ._submission import MAX_BATCH_SIZE, Submission, look_up_pending, split_batches
 from ._transport import Deadline, Server, ServerPool, get_field, get_hex_field
-from .blocks import Block, Entry, Header, check_child
+from .blocks import Block, Entry, Header, check_child, decode_header
 from .errors import VerificationError
 from .genesis import Genesis
 from .operations import Operation, check_id
@@ -21,6 +21,8 @@ from .signer import Signer
 
 _READ_TIMEOUT = 7.0  # A server waits up to 5 s for min_height.
 _MAX_POLL_SECONDS = 2.0
+_MAX_RUN_SECONDS = 0.1
+_MAX_RUN_BYTES = 64 << 10  # About 2,500 entries, which take far longer to verify than a certificate.
 _IDLE_CONNECTIONS_PER_SERVER = 64
 
 
@@ -154,19 +156,19 @@ class Client:
         check_integer("height", height, 64)
         if height == 0:
             return Block(self._verifier.genesis.header, [])
-        deadline = self._create_deadline(timeout)
-        return self._readers.run_read(lambda server: self._fetch_block(server, height, deadline), deadline)
+        return self._read_blocks(height, height, self._create_deadline(timeout))[0]
 
     def verify_chain(self, start: Header | None = None) -> Header:
         """Verifies each block from the trusted `start` (default: the genesis) to the head, and returns the last header.
 
-        The client's timeout applies to each block.
+        The client's timeout applies to each run of blocks.
         """
         parent = start or self._verifier.genesis.header
-        for height in range(parent.height + 1, self.read_head().height + 1):
-            header = self.read_block(height).header
-            check_child(parent, header)
-            parent = header
+        head = self.read_head()
+        while parent.height < head.height:
+            blocks = self._read_blocks(parent.height + 1, head.height, self._create_deadline(None))
+            check_child(parent, blocks[0].header)
+            parent = blocks[-1].header
         return parent
 
     def follow_log(self, position: int = 0) -> Iterator[Entry]:
@@ -176,38 +178,56 @@ class Client:
         """
         check_integer("position", position, 64)
         while True:
-            if block := self._poll_block(position):
+            for block in self._poll_blocks(position):
                 yield from block.entries[position - block.header.first_position :]
                 position = block.header.end_position
 
-    def _poll_block(self, position: int) -> Block | None:
-        """Returns the block that holds `position`, or None if a server has none yet."""
+    def _poll_blocks(self, position: int) -> list[Block]:
+        """Returns consecutive blocks of which the first holds `position`, or none if a server has no such block yet."""
         deadline = self._create_deadline(None)
         wait_ms = int(1000 * min(_MAX_POLL_SECONDS, self._timeout / 4))
 
-        def fetch_next_block(server: Server) -> Block | None:
-            path = f"/v1/log?from={position}&limit=1&wait_ms={wait_ms}"
-            entries = get_field(server.fetch_json(path, deadline.limit_to(_READ_TIMEOUT)), "entries", list)
+        def fetch_next_blocks(server: Server) -> list[Block]:
+            page = server.fetch_json(
+                f"/v1/log?from={position}&limit=1&wait_ms={wait_ms}", deadline.limit_to(_READ_TIMEOUT)
+            )
+            entries = get_field(page, "entries", list)
             if not entries:
                 # Nothing proves an empty page, so the next poll asks another server.
                 server.lower_priority()
-                return None
-            block = self._fetch_block(server, get_field(entries[0], "height", int), deadline)
-            if not block.header.first_position <= position < block.header.end_position:
-                raise VerificationError(f"block at height {block.header.height} does not hold position {position}")
-            return block
+                return []
+            first_height, last_height = get_field(entries[0], "height", int), get_field(page, "height", int)
+            blocks = self._fetch_blocks(server, first_height, last_height, deadline, stop_when_empty=True)
+            if not blocks[0].header.first_position <= position < blocks[0].header.end_position:
+                raise VerificationError(f"block at height {first_height} does not hold position {position}")
+            return blocks
 
-        return self._readers.run_read(fetch_next_block, deadline)
+        return self._readers.run_read(fetch_next_blocks, deadline)
 
-    def _fetch_block(self, server: Server, height: int, deadline: Deadline) -> Block:
-        reply = server.fetch_json(
-            f"/v1/blocks/{height}?body=true&min_height={height}", deadline.limit_to(_READ_TIMEOUT)
+    def _read_blocks(self, first_height: int, last_height: int, deadline: Deadline) -> list[Block]:
+        return self._readers.run_read(
+            lambda server: self._fetch_blocks(server, first_height, last_height, deadline), deadline
         )
-        block = self._verifier.verify_block(get_hex_field(reply, "block"), get_hex_field(reply, "finality_proof"))
-        if block.header.height != height:
-            raise VerificationError(f"reply holds the block at height {block.header.height}, expected {height}")
-        self._raise_verified_height(height)
-        return block
+
+    def _fetch_blocks(
+        self, server: Server, first_height: int, last_height: int, deadline: Deadline, stop_when_empty: bool = False
+    ) -> list[Block]:
+        """Returns one or more blocks from `first_height`. Such a run needs only one certificate check."""
+        run_deadline = Deadline(min(_MAX_RUN_SECONDS, deadline.remaining / 4))
+        encoded_blocks, byte_count = [], 0
+        for height in range(first_height, max(first_height, last_height) + 1):
+            path = f"/v1/blocks/{height}?body=true&min_height={height}"
+            reply = server.fetch_json(path, deadline.limit_to(_READ_TIMEOUT))
+            encoded_blocks.append(get_hex_field(reply, "block"))
+            byte_count += len(encoded_blocks[-1])
+            is_idle = stop_when_empty and not decode_header(encoded_blocks[-1]).entry_count
+            if is_idle or byte_count >= _MAX_RUN_BYTES or not run_deadline.remaining:
+                break
+        blocks = self._verifier.verify_blocks(encoded_blocks, get_hex_field(reply, "finality_proof"))
+        if blocks[0].header.height != first_height:
+            raise VerificationError(f"reply has the block at height {blocks[0].header.height}, expected {first_height}")
+        self._raise_verified_height(blocks[-1].header.height)
+        return blocks
 
     def _take_outcomes(self, collector: OutcomeCollector) -> list[Outcome]:
         outcomes = collector.get_outcomes()

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from uuid import UUID
 
@@ -130,10 +130,15 @@ class ProofVerifier:
             proof=proof,
         )
 
-    def verify_block(self, block: bytes, finality_proof: bytes) -> Block:
-        header = self.verify_finality(finality_proof)
-        entries = verify_block_contents(header, block)
-        return Block(header, [decode_entry(entry, header, index) for index, entry in enumerate(entries)])
+    def verify_blocks(self, blocks: Sequence[bytes], finality_proof: bytes) -> list[Block]:
+        """Verifies consecutive `blocks`. `finality_proof` is that of the last; the hash chain covers the others."""
+        headers = [decode_header(block) for block in blocks]
+        final_header = self.verify_finality(finality_proof)
+        if headers[-1:] != [final_header]:
+            raise VerificationError(f"last block does not have the certified header of height {final_header.height}")
+        for parent, child in itertools.pairwise(headers):
+            check_child(parent, child)
+        return list(map(verify_block_contents, headers, blocks))
 
     def verify_absence(self, statement: bytes) -> AbsenceStatement:
         """One statement proves nothing by itself; see `is_expired`."""
