@@ -41,9 +41,6 @@ pub(crate) struct TreeNode {
     pub verdict: Verdict,
     pub is_persisted: bool,
     pub is_built_locally: bool,
-    pub has_blocking_dissent: bool,
-    /// The views that proposed this block and ended without a lock although their sequencer stayed up.
-    pub failed_view_count: u32,
 }
 
 #[derive(Debug)]
@@ -129,8 +126,6 @@ impl BlockTree {
             verdict: Verdict::Unexecuted,
             is_persisted: false,
             is_built_locally: false,
-            has_blocking_dissent: false,
-            failed_view_count: 0,
         }))
     }
 

@@ -12,6 +12,7 @@ mod cutting;
 mod evidence;
 mod execution;
 mod executor_queue;
+mod failed_blocks;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 mod handover;

@@ -146,9 +146,10 @@ impl Core {
     }
 
     fn can_carry_over(&self, node: &TreeNode) -> bool {
+        let failures = self.failed_blocks.get_failures(get_block_id(&node.block));
         node.verdict != Verdict::Failed
-            && !node.has_blocking_dissent
-            && node.failed_view_count < MAX_FAILED_VIEWS
+            && !failures.has_blocking_dissent
+            && failures.failed_view_count < MAX_FAILED_VIEWS
             && node.block.get_height() <= self.get_certified_height() + MAX_ATTESTED_DEPTH
             && self.get_timestamp_excess_us(node.block.get_header().timestamp_us) == 0
     }
@@ -161,9 +162,8 @@ impl Core {
             return;
         }
         for proposal in self.proposals.iter_view(ended_view, 0) {
-            if let Some(node) = self.tree.get_node_mut(proposal.get_block()) {
-                node.failed_view_count += 1;
-            }
+            self.failed_blocks
+                .record_failure(proposal.get_block(), |failures| failures.failed_view_count += 1);
         }
     }
 }

@@ -157,8 +157,8 @@ impl Core {
             self.divergence.dissents.insert(from, dissent);
         }
         let is_blocking = self.genesis.is_blocking(self.sum_dissenting_stake(id));
-        if let Some(node) = self.tree.get_node_mut(id) {
-            node.has_blocking_dissent |= is_blocking;
+        if is_blocking {
+            self.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
         }
         let now_us = self.clock.get_now_us();
         let can_start = self.divergence.investigation.as_ref().is_none_or(|current| {

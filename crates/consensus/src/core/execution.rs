@@ -133,6 +133,7 @@ impl Core {
 
         self.tree.finalize_blocks(&blocks);
         self.executor.remove_final_links(id.height);
+        self.failed_blocks.remove_final_heights(id.height);
         self.last_finalized_us = self.clock.get_now_us();
         self.outbox.actions.push(Action::Finalize { blocks, certificate });
     }

@@ -24,6 +24,7 @@ use attestlog_types::{Genesis, Hash, NodeIndex, Role, SigningKey};
 use crate::block_tree::{BlockId, BlockTree};
 use crate::clock::Clock;
 use crate::executor_queue::ExecutorQueue;
+use crate::failed_blocks::FailedBlocks;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::proposal_store::ProposalStore;
@@ -48,6 +49,7 @@ pub struct Core {
 
     tree: BlockTree,
     proposals: ProposalStore,
+    failed_blocks: FailedBlocks,
     executor: ExecutorQueue,
     fetcher: fetch::Fetcher,
     replay: replay::Replay,
@@ -92,6 +94,7 @@ impl Core {
             handshake: restart::Handshake::new(nonce),
             tree: BlockTree::new(recovered.final_header),
             proposals: ProposalStore::default(),
+            failed_blocks: FailedBlocks::default(),
             executor: ExecutorQueue::default(),
             fetcher: Default::default(),
             replay: replay::Replay::new(node),

@@ -168,7 +168,9 @@ impl Core {
             self.tree.iter_ancestors(term.tip).take(self.count_unlocked_blocks(term) as usize);
         self.state_sync.is_some()
             || (timeouts.get_stake() > 0 && !self.genesis.is_quorum(self.sum_stake(voters)))
-            || unlocked_blocks.into_iter().any(|node| node.has_blocking_dissent)
+            || unlocked_blocks
+                .into_iter()
+                .any(|node| self.failed_blocks.get_failures(get_block_id(&node.block)).has_blocking_dissent)
     }
 
     fn can_build_on(&self, base: BlockId) -> bool {

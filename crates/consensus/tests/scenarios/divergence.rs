@@ -143,3 +143,16 @@ fn log_stops_and_says_why_when_a_third_has_damaged_state() {
     cluster.apply_input(0, Input::StateDamaged);
     cluster.wait_until_healthy(3 * SECOND);
 }
+
+/// Verifiers keep reporting each abandoned block, long after sequencers have dropped it from memory.
+#[test]
+fn many_abandoned_blocks_at_one_height_are_not_proposed_again() {
+    for abandoned_count in [5, 17, 20, 24, 40] {
+        let mut cluster = start_cluster();
+        let (height, last_view) = (cluster.get_height(), cluster.get_view() + abandoned_count);
+        (0..3).for_each(|verifier| cluster.get_process(verifier).executor.state_salt = 1);
+        cluster.wait_until(abandoned_count * 100 * MS, |cluster| cluster.get_view() >= last_view);
+        (0..3).for_each(|verifier| cluster.get_process(verifier).executor.state_salt = 0);
+        cluster.wait_until(200 * MS, |cluster| cluster.get_height() > height);
+    }
+}
