@@ -68,6 +68,7 @@ pub fn open_store(
     let writer = JournalWriter::start(log.clone(), files.clone(), journal_end)?;
     // The journal now records the disk's condition, so the evidence of damage may go.
     replay.corrupt_file_names.iter().try_for_each(|name| journal_directory.remove_file(name))?;
+    journal_directory.sync()?;
     manifest.durable_sequence = files.find_needed_sequences(0).1;
     manifest.write(&log.directory, log.genesis.get_cluster_id())?;
 

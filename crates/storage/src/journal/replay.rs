@@ -56,6 +56,9 @@ pub(crate) fn replay_journal(
 ) -> Result<Replay> {
     let mut scans = scan_files(directory, genesis, manifest, mode)?;
     scans.sort_by_key(|scan| scan.sequence);
+    if let Some(scan) = scans.last().filter(|_| mode == ScanMode::Exclusive) {
+        scan.rewrite_last_batch()?;
+    }
     let last_sequence = scans.last().map_or(0, |scan| scan.sequence).max(manifest.durable_sequence);
     let mut replay = Replay {
         chain: Chain::new(genesis, manifest.sealed.clone()),
@@ -125,8 +128,9 @@ impl Replay {
         } else if scan.corrupt_sectors.is_empty() {
             self.spare_files.push(file);
         } else {
-            if scan.first_damaged_sector.is_some() {
-                // The file may have been in use, with one batch that is now wholly overwritten.
+            // The file may have been in use, with one batch that is now wholly overwritten. A single sector of
+            // an earlier use rules that out, because a synced batch replaces a whole page.
+            if scan.is_first_page_corrupt() {
                 let damage =
                     self.create_damage(scan.file.path.to_path_buf(), "the first page is corrupt".into());
                 self.new_damage.get_or_insert(damage);

@@ -53,6 +53,22 @@ impl FileScan {
         }
     }
 
+    pub fn is_first_page_corrupt(&self) -> bool {
+        (0..SECTORS_PER_PAGE as u32).all(|index| self.corrupt_sectors.contains(&index))
+    }
+
+    /// After a failed sync, Linux keeps the pages readable but clean, so no later sync writes them. The
+    /// writer stops at the failure, so only its last batch can be affected.
+    pub fn rewrite_last_batch(&self) -> Result<()> {
+        let Some(batch) = self.batches.last() else { return Ok(()) };
+        let offset = u64::from(batch.id.first_sector) * SECTOR_BYTES as u64;
+        let mut buffer = AlignedBuffer::default();
+        let sectors = buffer.get_slice(batch.id.get_sector_count() as usize * SECTOR_BYTES);
+        self.file.read_at(sectors, offset)?;
+        self.file.write_at(sectors, offset)?;
+        self.file.sync_data()
+    }
+
     pub fn create_source(&self, batch: &ScannedBatch, content: std::ops::Range<usize>) -> BlockSource {
         match &batch.payload {
             Some(payload) => BlockSource::Memory(payload.slice(content)),
