@@ -9,6 +9,9 @@ use attestlog_simulator::{RunOptions, RunSummary, run_seed};
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RULES: [Rule; 7] =
     [Rule::A2, Rule::A3, Rule::A4, Rule::C1, Rule::C3, Rule::SyncBeforeVote, Rule::RestartFence];
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use attestlog_ledger::ExecutionFault;
-use attestlog_storage::{CrashMode, MemoryFileSystem};
+use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
 use attestlog_types::NodeIndex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -79,6 +79,13 @@ impl Simulation {
             process.paused_tasks.get_or_insert_default();
             self.world.schedule_event(duration_us, Event::Resume(node.into()));
         }
+    }
+
+    /// Lets `success_count` more disk operations of `node` succeed, and fails the rest until it crashes.
+    pub fn fail_disk(&mut self, node: NodeIndex, success_count: u64) {
+        let machine = &mut self.processes[usize::from(node)].machine;
+        machine.has_disk_fault = true;
+        machine.disk.plan_fault(success_count, Fault::FailUntilCrash);
     }
 
     pub fn copy_disk(&self, node: NodeIndex) -> MemoryFileSystem {

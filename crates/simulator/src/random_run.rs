@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use attestlog_consensus::StateSyncThreshold;
 use attestlog_consensus::rules::Rule;
+use attestlog_ledger::ExecutionFault;
 use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
 use attestlog_types::NodeIndex;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::checks::MAX_CLOCK_LEAD_US;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, SECOND, Setup, Simulation, Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Violation,
+    ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, with honest sequencers.
@@ -78,8 +80,11 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
-    setup.core.max_block_operations = choose(rng, &[4, 1_000]);
-    setup.core.state_sync_threshold = None;
+    setup.core.max_block_operations = choose(rng, &[16, 1_000]);
+    let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
+    setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
+    setup.retention_us =
+        choose(rng, &[None, None, None, Some(2 * 1000 * u64::from(setup.id_window_after_ms))]);
     choose_adversaries(&mut setup, rng);
     setup
 }
@@ -121,6 +126,8 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: failing disk", RandomRun::plan_disk_fault),
     ("fault: power cut of all nodes", RandomRun::cut_power),
     ("fault: lost disk", RandomRun::lose_disk),
+    ("fault: nondeterministic execution", RandomRun::perturb_execution),
+    ("fault: damaged memory", RandomRun::damage_memory),
     ("fault: pause", RandomRun::pause_node),
     ("fault: slow disk and executor", RandomRun::slow_node),
     ("fault: clock jump", RandomRun::set_clock),
@@ -216,6 +223,7 @@ impl RandomRun {
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
+        simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
         Ok(resume_us)
     }
 
@@ -270,6 +278,26 @@ impl RandomRun {
         self.simulation.start_node(node, delay_us);
     }
 
+    fn perturb_execution(&mut self, node: NodeIndex) {
+        if self.simulation.world.checker.can_become_faulty(node) {
+            let kind = choose(&mut self.rng, &[Nondeterminism::ClockRead, Nondeterminism::MapOrder]);
+            let fault = ExecutionFault {
+                affects_plain_path: self.rng.random(),
+                ..kind.create_fault(self.rng.random())
+            };
+            self.simulation.set_execution_fault(node, Some(fault));
+        }
+    }
+
+    /// Repair needs a certified state, and the genesis has no certificate.
+    fn damage_memory(&mut self, node: NodeIndex) {
+        if self.simulation.get_published_height() > 0 && self.simulation.world.checker.can_become_faulty(node)
+        {
+            let account_id = self.rng.random_range(1..=self.simulation.world.setup.account_count);
+            self.simulation.corrupt_account(node, account_id);
+        }
+    }
+
     fn pause_node(&mut self, node: NodeIndex) {
         let duration_us = self.draw_duration();
         self.simulation.pause_node(node, duration_us);
@@ -282,8 +310,9 @@ impl RandomRun {
     /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
     fn set_clock(&mut self, node: NodeIndex) {
         let is_verifier = self.simulation.get_genesis().is_verifier(node);
-        let max_lead_us = if is_verifier { MAX_CLOCK_LEAD_US as i64 } else { HOUR_US };
-        let max_offset_us = choose(&mut self.rng, &[1, 2_000_000, HOUR_US]);
+        let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
+        let max_lead_us = if is_verifier { max_skew_us } else { HOUR_US };
+        let max_offset_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
         self.simulation.processes[usize::from(node)].machine.clock_offset_us =
             self.rng.random_range(-max_offset_us..=max_offset_us).min(max_lead_us);
     }

@@ -15,6 +15,7 @@ pub struct Setup {
     pub sequencer_count: usize,
     pub observer_count: usize,
     pub account_count: u64,
+    /// A short window also shortens the part before an id's time, and the permitted clock skew.
     pub id_window_after_ms: u32,
     pub block_interval_ms: Option<u32>,
     pub core: CoreConfig,
@@ -68,6 +69,7 @@ impl Setup {
         TestCluster::with_changes(&self.stakes, self.sequencer_count, self.account_count, |genesis| {
             genesis.id_window_after_ms = self.id_window_after_ms;
             genesis.id_window_before_ms = genesis.id_window_before_ms.min(self.id_window_after_ms / 4);
+            genesis.max_clock_skew_ms = genesis.max_clock_skew_ms.min(self.id_window_after_ms / 3);
             genesis.block_interval_ms = self.block_interval_ms;
             genesis.nodes.extend((0..self.observer_count).map(|index| {
                 let name = format!("observer-{index}");

@@ -1,14 +1,16 @@
 //! The event loop, and what a scenario can observe.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Report};
+use attestlog_storage::LogReader;
 use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote};
 
 use crate::client::Client;
 use crate::process::Process;
 use crate::world::{Event, World};
-use crate::{Setup, Violation, ViolationKind};
+use crate::{MILLISECOND, Setup, Violation, ViolationKind};
 
 /// A running cluster under client load. Every method that advances time checks safety after each event.
 pub struct Simulation {
@@ -101,9 +103,9 @@ impl Simulation {
         self.world.checker.chain.find_final_hash(height)
     }
 
-    /// Iterates over the votes that honest verifiers sent, each with the number of its signers.
-    pub fn iter_vote_counts(&self) -> impl Iterator<Item = (Vote, usize)> {
-        self.world.checker.iter_vote_counts()
+    /// Iterates over the votes that honest verifiers sent, each with its signers.
+    pub fn iter_votes(&self) -> impl Iterator<Item = (&Vote, &BTreeSet<NodeIndex>)> {
+        self.world.checker.iter_votes()
     }
 
     /// Returns the highest height that a running honest node has published.
@@ -162,10 +164,34 @@ impl Simulation {
         })
     }
 
+    /// Runs until no honest node has a gap in its log, provided that one of them holds every block.
+    pub fn wait_for_backfill(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        let mut check_us = 0;
+        self.run_until(timeout_us, "every honest node to backfill its log", |simulation| {
+            // Listing the gaps after every event would double the cost of a seed.
+            if simulation.get_now_us() < check_us {
+                return false;
+            }
+            check_us = simulation.get_now_us() + 100 * MILLISECOND;
+            let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
+            let readers: Vec<_> = drivers.map(|driver| driver.replica.chain.get_reader()).collect();
+            let has_whole_log = |reader: &&LogReader| {
+                (1..=reader.get_final_height()).all(|height| reader.read_block_bytes(height).is_ok())
+            };
+            readers.iter().all(|reader| reader.list_missing_ranges().is_empty())
+                || !readers.iter().any(has_whole_log)
+        })
+    }
+
     /// Stops the load, and runs until every id is final or expired and honest sequencers have answered everything.
     pub fn wait_for_resolution(&mut self, timeout_us: u64) -> Result<(), Violation> {
         self.set_submitting(false);
-        self.run_until(timeout_us, "every id to be final or expired", |it| it.client.unresolved.is_empty())?;
+        // Nodes that prune their logs rightly answer "unavailable" for an old id.
+        if self.world.setup.retention_us.is_none() {
+            self.run_until(timeout_us, "every id to be final or expired", |it| {
+                it.client.unresolved.is_empty()
+            })?;
+        }
         self.run_until(timeout_us, "an answer to every submission", |simulation| {
             let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
             drivers.filter_map(|driver| driver.connection.as_ref()).all(|it| it.unanswered.is_empty())

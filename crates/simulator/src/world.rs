@@ -5,6 +5,7 @@ use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
+use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Input, Message};
 use attestlog_types::NodeIndex;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
@@ -43,6 +44,9 @@ pub(crate) enum Task {
     Sync,
     Maintain,
     Misbehave,
+    StartStateSync { min_height: u64 },
+    SyncMessage { from: NodeIndex, message: Box<SyncMessage> },
+    CatchUp,
 }
 
 pub(crate) struct World {
@@ -125,13 +129,37 @@ impl World {
             true => Message::decode(&message.encode()).expect("an encoded message decodes"),
             false => message,
         };
-        let sender = self.network.get_node(from);
+        self.send_task(from, to, delay_us, |from| {
+            Task::Input(Box::new(Input::Message { from, message: message.clone() }))
+        });
+    }
+
+    pub fn send_sync_message(
+        &mut self,
+        from: ProcessIndex,
+        to: NodeIndex,
+        message: SyncMessage,
+        delay_us: u64,
+    ) {
+        self.send_task(from, to, delay_us, |from| Task::SyncMessage {
+            from,
+            message: Box::new(message.clone()),
+        });
+    }
+
+    fn send_task(
+        &mut self,
+        from: ProcessIndex,
+        to: NodeIndex,
+        delay_us: u64,
+        create_task: impl Fn(NodeIndex) -> Task,
+    ) {
         for index in self.network.list_processes(to) {
             self.connect_processes(from, index);
             let base_delay_us = delay_us + self.draw_delay(self.setup.max_network_delay_us);
             for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
-                let input = Box::new(Input::Message { from: sender, message: message.clone() });
-                self.schedule_event(delay_us, Event::Process { index, boot: None, task: Task::Input(input) });
+                let task = create_task(self.network.get_node(from));
+                self.schedule_event(delay_us, Event::Process { index, boot: None, task });
             }
         }
     }

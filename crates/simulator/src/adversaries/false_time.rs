@@ -1,19 +1,21 @@
 //! A sequencer whose timestamps are in the past, at the limit of the clock skew, or beyond it.
 
-use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::Adversary;
+use crate::world::World;
 
-const OFFSETS_MS: [i64; 6] = [-3_600_000, -500, 990, 1_400, 3_000, 3_600_000];
+/// In percent of the permitted clock skew.
+const OFFSETS: [i64; 6] = [-360_000, -50, 99, 140, 300, 360_000];
 
 pub(super) struct FalseTime {
     offset_us: i64,
 }
 
 impl FalseTime {
-    pub fn new(rng: &mut SmallRng) -> Self {
-        Self { offset_us: OFFSETS_MS.choose(rng).expect("the list is not empty") * 1000 }
+    pub fn new(world: &mut World) -> Self {
+        let percent = OFFSETS.choose(&mut world.rng).expect("the list is not empty");
+        Self { offset_us: world.checker.get_max_clock_skew_us() as i64 * percent / 100 }
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use attestlog_catchup::{SyncReply, SyncRequest};
 use attestlog_consensus::Message;
-use attestlog_types::{Block, FinalityProof, NodeIndex, Phase, Vote};
+use attestlog_types::state::StateChunk;
+use attestlog_types::{Block, Certificate, FinalityProof, NodeIndex, Phase, Vote};
 use rand::Rng;
 
 use super::{Adversary, Context};
@@ -21,7 +23,51 @@ fn create_false_blocks(context: &Context, block: &Block) -> Option<Message> {
     Some(Message::FinalBlocks { blocks: vec![Arc::new(rival)], proof })
 }
 
+/// Returns `None` if `reply` has nothing to falsify.
+fn falsify_reply(context: &mut Context, mut reply: SyncReply) -> Option<SyncReply> {
+    let is_subtle: bool = context.world.rng.random();
+    match &mut reply {
+        // The highest certified head is true, but no node may have published it, so none serves its state.
+        SyncReply::Head { header, certificate } if is_subtle => {
+            let checker = &context.world.checker;
+            let vote = checker.iter_certified_votes(Phase::Commit).next()?;
+            **header = *checker.chain.find_block(vote.block_hash)?.get_header();
+            *certificate = checker.assemble_certificate(vote);
+        }
+        SyncReply::Head { header, .. } => header.height = u64::MAX,
+        SyncReply::Manifest(manifest) => manifest.signers[0].public_key = context.get_key().get_public_key(),
+        SyncReply::Chunk(bytes) => {
+            let mut chunk = StateChunk::decode(bytes).ok()?;
+            chunk.accounts[0].balance += 1;
+            *bytes = chunk.encode();
+        }
+        SyncReply::Blocks { certificates, .. } if is_subtle => {
+            *certificates = vec![Certificate::new(certificates.first()?.vote, [])];
+        }
+        SyncReply::Blocks { blocks, .. } => {
+            let header = *Block::decode(blocks[0].clone()).ok()?.get_header();
+            blocks[0] =
+                context.build_block(header.parent_hash, header.timestamp_us + 1, &[])?.as_bytes().clone();
+        }
+        SyncReply::Unavailable => return None,
+    }
+    Some(reply)
+}
+
 impl Adversary for LyingServer {
+    fn send_sync_reply(
+        &mut self,
+        context: &mut Context,
+        to: NodeIndex,
+        request: SyncRequest,
+        reply: SyncReply,
+    ) {
+        // One lie ends the exchange, so honest replies are needed to reach the later requests.
+        let lie =
+            if context.world.rng.random_ratio(1, 3) { falsify_reply(context, reply.clone()) } else { None };
+        context.send_sync_reply(0, to, request, lie.unwrap_or(reply));
+    }
+
     fn send_message(&mut self, context: &mut Context, to: NodeIndex, message: Message) {
         let replacement = match message {
             Message::FinalBlocks { mut blocks, proof } => match context.world.rng.random_range(0..4) {

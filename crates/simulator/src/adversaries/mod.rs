@@ -14,15 +14,16 @@ mod fork;
 mod invalid_blocks;
 mod lying_server;
 mod silent;
+mod stalling_server;
 mod withhold;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
+use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::{Message, Proposal, Recipients};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{Block, Envelope, Genesis, Hash, NodeIndex, SigningKey};
-use rand::rngs::SmallRng;
 
 use self::invalid_blocks::Defect;
 use self::withhold::Withheld;
@@ -43,6 +44,7 @@ pub enum Behavior {
     FalseTime,
     Silent,
     LyingServer,
+    StallingServer,
     DoubleVote,
     BadSignatures,
     FalseTimeouts,
@@ -64,6 +66,7 @@ impl Behavior {
         Self::FalseTime,
         Self::Silent,
         Self::LyingServer,
+        Self::StallingServer,
     ];
 
     pub const OF_VERIFIERS: &[Self] = &[
@@ -73,9 +76,10 @@ impl Behavior {
         Self::FalseDissent,
         Self::Silent,
         Self::LyingServer,
+        Self::StallingServer,
     ];
 
-    pub(crate) fn create_adversary(self, rng: &mut SmallRng) -> Box<dyn Adversary> {
+    pub(crate) fn create_adversary(self, world: &mut World) -> Box<dyn Adversary> {
         match self {
             Self::Equivocate => Box::new(equivocate::Equivocate),
             Self::Fork => Box::new(fork::Fork::default()),
@@ -86,10 +90,11 @@ impl Behavior {
             Self::WithholdCertificates => Box::new(Withheld::Certificates),
             Self::ShowCertificatesToFew => Box::new(Withheld::CertificatesFromMost),
             Self::Censor => Box::new(censor::Censor),
-            Self::Crawl => Box::new(crawl::Crawl::new(rng)),
-            Self::FalseTime => Box::new(false_time::FalseTime::new(rng)),
+            Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
+            Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),
+            Self::StallingServer => Box::new(stalling_server::StallingServer),
             Self::DoubleVote => Box::new(double_vote::DoubleVote),
             Self::BadSignatures => Box::new(bad_signatures::BadSignatures),
             Self::FalseTimeouts => Box::new(false_timeouts::FalseTimeouts::default()),
@@ -103,6 +108,16 @@ pub(crate) trait Adversary {
     /// Replaces the sending of one message by the wrapped node.
     fn send_message(&mut self, context: &mut Context, to: NodeIndex, message: Message) {
         context.send_message(to, message);
+    }
+
+    fn send_sync_reply(
+        &mut self,
+        context: &mut Context,
+        to: NodeIndex,
+        request: SyncRequest,
+        reply: SyncReply,
+    ) {
+        context.send_sync_reply(0, to, request, reply);
     }
 
     /// Sees each message before the wrapped node does.
@@ -151,6 +166,10 @@ impl<'a> Context<'a> {
     fn send_message_after(&mut self, delay_us: u64, to: NodeIndex, message: Message) {
         self.world.checker.observe_message(self.node, &message);
         self.world.send_message(self.index, to, message, delay_us);
+    }
+
+    fn send_sync_reply(&mut self, delay_us: u64, to: NodeIndex, request: SyncRequest, reply: SyncReply) {
+        self.world.send_sync_message(self.index, to, SyncMessage::Reply(request, reply), delay_us);
     }
 
     fn broadcast_message(&mut self, to: Recipients, message: &Message) {

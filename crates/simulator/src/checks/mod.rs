@@ -15,7 +15,7 @@ use attestlog_types::testing::TestCluster;
 use attestlog_types::{Hash, NodeIndex, TransferId, Vote};
 
 pub(crate) use self::chain::ReferenceChain;
-pub(crate) use self::signatures::MAX_CLOCK_LEAD_US;
+
 use crate::world::ProcessIndex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +107,10 @@ impl Checker {
         self.violation.get_or_insert(Violation { kind, time_us: self.now_us, detail });
     }
 
+    pub fn get_max_clock_skew_us(&self) -> u64 {
+        u64::from(self.cluster.genesis.max_clock_skew_ms) * 1000
+    }
+
     pub fn is_byzantine(&self, node: NodeIndex) -> bool {
         self.byzantine_nodes.contains(&node)
     }
@@ -124,6 +128,14 @@ impl Checker {
             let last_signed_view = self.last_signed_views.get(&node).copied().unwrap_or(0);
             let is_hidden = is_hidden || self.lost_records.get(&node).is_some_and(|lost| lost.is_hidden);
             self.lost_records.insert(node, LostRecord { last_signed_view, is_hidden });
+        }
+    }
+
+    /// A false amnesia is safe, but it uses up the fault budget: after a power cut it could stop the log.
+    pub fn observe_amnesia(&mut self, node: NodeIndex, reason: &str) {
+        if !self.is_byzantine(node) && !self.lost_records.contains_key(&node) {
+            let detail = format!("verifier {node} lost no synced data, but reports that {reason}");
+            self.report_violation(ViolationKind::UnexpectedFailure, detail);
         }
     }
 

@@ -1,15 +1,13 @@
 //! Checks what honest nodes sign, and every certificate that anybody could assemble from it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{HandoverCertificate, Message, Proposal, TimeoutSet, TimeoutSignature};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::{Certificate, Hash, NodeIndex, Phase, Vote};
 
 use super::{Checker, ViolationKind};
-use crate::SECOND;
-
-/// No fault sets a verifier's clock further ahead than this.
-pub(crate) const MAX_CLOCK_LEAD_US: u64 = SECOND;
 
 fn get_rank(vote: &Vote) -> Rank {
     Rank { view: vote.view, height: vote.height }
@@ -108,8 +106,8 @@ impl Checker {
 
     fn check_block(&self, hash: Hash) -> Result<(), String> {
         self.chain.compute_state(hash)?;
-        let max_skew_us = u64::from(self.cluster.genesis.max_clock_skew_ms) * 1000;
-        let max_timestamp_us = GENESIS_TIMESTAMP_US + self.now_us + max_skew_us + MAX_CLOCK_LEAD_US;
+        // A verifier's own clock may be ahead by as much as it tolerates.
+        let max_timestamp_us = GENESIS_TIMESTAMP_US + self.now_us + 2 * self.get_max_clock_skew_us();
         match self.chain.find_block(hash).map(|known| known.get_header().timestamp_us) {
             Some(timestamp_us) if timestamp_us > max_timestamp_us => {
                 Err(format!("its timestamp {timestamp_us} us is after {max_timestamp_us} us"))
@@ -118,9 +116,9 @@ impl Checker {
         }
     }
 
-    /// Iterates over the votes that honest verifiers sent, each with the number of its signers.
-    pub fn iter_vote_counts(&self) -> impl Iterator<Item = (Vote, usize)> {
-        self.voters.iter().map(|(vote, voters)| (*vote, voters.len()))
+    /// Iterates over the votes that honest verifiers sent, each with its signers.
+    pub fn iter_votes(&self) -> impl Iterator<Item = (&Vote, &BTreeSet<NodeIndex>)> {
+        self.voters.iter()
     }
 
     pub fn has_committed_above(&self, verifier: NodeIndex, height: u64) -> bool {
@@ -162,7 +160,7 @@ impl Checker {
         let mut candidates: Vec<_> = self.iter_byzantine_verifiers().map(sign_timeout).collect();
         candidates.extend(&self.timeouts[&view]);
         candidates.sort_by_key(|signature| signature.lock_rank);
-        let mut signatures = std::collections::BTreeMap::new();
+        let mut signatures = BTreeMap::new();
         for candidate in candidates {
             signatures.entry(candidate.verifier).or_insert(candidate);
             if genesis.is_quorum(self.sum_stake(signatures.keys().copied())) {

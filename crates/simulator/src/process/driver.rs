@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_catchup::{CatchUp, CatchUpConfig, Resources};
 use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Message, Recipients, Report};
 use attestlog_ledger::LedgerConfig;
 use attestlog_replica::{Executor, Replica, Snapshotter, recover_ledger};
@@ -11,7 +12,7 @@ use attestlog_types::record::DiskCondition;
 use attestlog_types::state::generate_accounts;
 use rand::Rng;
 
-use super::workers::{ExecutionQueue, Journal};
+use super::workers::{Completion, ExecutionQueue, Journal};
 use super::{DATA_DIRECTORY, Exit, Machine};
 use crate::MILLISECOND;
 use crate::client::Connection;
@@ -31,6 +32,9 @@ pub(crate) struct Driver {
     pub(super) execution: ExecutionQueue,
     pub(super) maintenance: Maintenance,
     pub(super) snapshotter: Snapshotter,
+    pub(super) catch_up: CatchUp,
+    /// The virtual time of the earliest scheduled `Task::CatchUp`.
+    pub(super) catch_up_us: u64,
 }
 
 fn create_storage_config(world: &mut World) -> StorageConfig {
@@ -78,7 +82,15 @@ impl Driver {
             (config.term_us, config.min_term_us) = (u64::MAX / 2, u64::MAX / 2);
         }
         let core = Core::new(config, genesis.clone(), node, key, recovered, nonce, now);
+        let resources = Resources {
+            replica: replica.clone(),
+            snapshots: store.snapshots.clone(),
+            maintenance: store.maintenance.clone(),
+            ledger_config,
+        };
         let mut driver = Self {
+            catch_up: CatchUp::new(resources, CatchUpConfig::default()),
+            catch_up_us: u64::MAX,
             status: core.get_status(),
             connection: genesis.is_sequencer(node).then(|| Connection::open(&replica)),
             core,
@@ -97,6 +109,7 @@ impl Driver {
         driver.handle_input(machine, world, if has_state { Input::Tick } else { Input::StateDamaged })?;
         machine.schedule_task(world, 0, Task::Maintain);
         machine.schedule_task(world, 0, Task::Misbehave);
+        driver.schedule_catch_up(machine, world, 0);
         Ok(driver)
     }
 
@@ -113,6 +126,9 @@ impl Driver {
                         adversary.observe_message(context, *from, message)
                     });
                 }
+                if let Input::PeerDisconnected(peer) = *input {
+                    self.catch_up.handle_disconnection(peer, machine.read_clocks(world).monotonic_us);
+                }
                 self.handle_input(machine, world, *input)
             }
             Task::Tick if world.now_us < self.tick_us => Ok(()),
@@ -127,6 +143,16 @@ impl Driver {
             Task::Execute => self.run_executor(machine, world),
             Task::Sync => self.complete_sync(machine, world),
             Task::Maintain => self.run_background_work(machine, world),
+            Task::StartStateSync { min_height } => {
+                self.catch_up.start_state_sync(min_height, machine.read_clocks(world).monotonic_us);
+                self.run_catch_up(machine, world)
+            }
+            Task::SyncMessage { from, message } => self.handle_sync_message(machine, world, from, *message),
+            Task::CatchUp if world.now_us < self.catch_up_us => Ok(()),
+            Task::CatchUp => {
+                self.catch_up_us = u64::MAX;
+                self.run_catch_up(machine, world)
+            }
             Task::Misbehave => {
                 if machine.adversary.is_some() {
                     machine.run_adversary(world, |adversary, context| adversary.run_step(context));
@@ -149,10 +175,7 @@ impl Driver {
         let mut actions = Vec::new();
         self.core.handle_input(machine.read_clocks(world), input, &mut actions);
         for action in actions {
-            if let Some(count) = &mut machine.remaining_actions {
-                *count = count.checked_sub(1).ok_or(Exit::PlannedCrash)?;
-            }
-            world.print_trace(format_args!("process {} -> {action:?}", machine.index));
+            machine.begin_action(world, &action)?;
             self.perform_action(machine, world, action)?;
         }
         self.publish_status(machine, world);
@@ -174,7 +197,8 @@ impl Driver {
             Action::Send { to, message } => send_message(machine, world, to, &message),
             Action::Disseminate(message) => send_message(machine, world, Recipients::All, &message),
             Action::Persist { records, sync_sequence } => {
-                self.journal.push_records(machine, world, records, sync_sequence)?;
+                let completion = Completion { sequence: sync_sequence, has_checkpoint: false };
+                self.journal.push_records(machine, world, records, completion)?;
             }
             Action::Execute(request) => self.execution.push_request(machine, world, request),
             Action::Finalize { blocks, certificate } => {
@@ -185,7 +209,10 @@ impl Driver {
             Action::ServeBlocks { to, from_height, max_blocks } => {
                 machine.send_message(world, to, self.replica.serve_blocks(from_height, max_blocks));
             }
-            Action::StartStateSync { .. } => world.record_coverage("state sync"),
+            Action::StartStateSync { min_height, .. } => {
+                let delay_us = world.draw_delay(world.setup.max_execution_delay_us);
+                machine.schedule_task(world, delay_us, Task::StartStateSync { min_height });
+            }
             Action::Report(report) => {
                 world.record_coverage(match report {
                     Report::Equivocation { .. } => "equivocation report",
@@ -193,6 +220,9 @@ impl Driver {
                     Report::InvalidBlock { .. } => "invalid block report",
                     Report::Amnesia { .. } => "amnesia report",
                 });
+                if let Report::Amnesia { reason } = &report {
+                    world.checker.observe_amnesia(machine.node, reason);
+                }
                 machine.reports.push(report);
             }
             Action::Crash => return Err(Exit::CrashPoint),

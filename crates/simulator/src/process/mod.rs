@@ -1,8 +1,10 @@
 //! One machine: its disk and its clock, which survive a crash, and the node that runs on it.
 
+mod catch_up;
 mod driver;
 mod workers;
 
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Message, Report, Time};
@@ -45,7 +47,7 @@ pub(crate) struct Machine {
     pub clock_offset_us: i64,
     /// Multiplies the delays of execution and syncs.
     pub slowdown: u64,
-    /// The node crashes after performing this many more actions of the core.
+    /// The node crashes after performing this many more actions of the core or of catch-up.
     pub remaining_actions: Option<u32>,
     pub execution_fault: Option<ExecutionFault>,
     pub adversary: Option<Box<dyn Adversary>>,
@@ -86,6 +88,15 @@ impl Machine {
         }
     }
 
+    /// Counts down to a planned crash.
+    fn begin_action(&mut self, world: &World, action: &dyn Debug) -> Result<(), Exit> {
+        if let Some(count) = &mut self.remaining_actions {
+            *count = count.checked_sub(1).ok_or(Exit::PlannedCrash)?;
+        }
+        world.print_trace(format_args!("process {} -> {action:?}", self.index));
+        Ok(())
+    }
+
     /// Storage may fail only when a fault was injected.
     fn check_storage_error(&self, world: &mut World, error: &StorageError) {
         world.print_trace(format_args!("process {} has a storage error: {error}", self.index));
@@ -122,7 +133,7 @@ impl Process {
             slowdown: 1,
             remaining_actions: None,
             execution_fault: None,
-            adversary: behavior.map(|behavior| behavior.create_adversary(&mut world.rng)),
+            adversary: behavior.map(|behavior| behavior.create_adversary(world)),
             reports: Vec::new(),
             boot_count: 0,
             boot_us: 0,

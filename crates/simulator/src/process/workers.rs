@@ -15,17 +15,28 @@ use crate::world::{Task, World};
 /// The node syncs records and finalizes the ledger at least this often.
 const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
 
+/// What waits for a sync.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Completion {
+    pub sequence: Option<u64>,
+    pub has_checkpoint: bool,
+}
+
 pub(super) struct Journal {
     writer: JournalWriter,
     queued_records: Vec<Record>,
-    queued_sequence: Option<u64>,
-    /// While a sync is running, the sequence that it answers, if any.
-    running_sync: Option<Option<u64>>,
+    queued_completion: Completion,
+    running_sync: Option<Completion>,
 }
 
 impl Journal {
     pub fn new(writer: JournalWriter) -> Self {
-        Self { writer, queued_records: Vec::new(), queued_sequence: None, running_sync: None }
+        Self {
+            writer,
+            queued_records: Vec::new(),
+            queued_completion: Completion::default(),
+            running_sync: None,
+        }
     }
 
     pub fn push_records(
@@ -33,18 +44,22 @@ impl Journal {
         machine: &Machine,
         world: &mut World,
         records: Vec<Record>,
-        sync_sequence: Option<u64>,
+        completion: Completion,
     ) -> Result<(), Exit> {
         self.queued_records.extend(records);
-        self.queued_sequence = self.queued_sequence.max(sync_sequence);
-        if sync_sequence.is_some() { self.begin_sync(machine, world) } else { Ok(()) }
+        self.queued_completion.sequence = self.queued_completion.sequence.max(completion.sequence);
+        self.queued_completion.has_checkpoint |= completion.has_checkpoint;
+        if self.is_urgent() { self.begin_sync(machine, world) } else { Ok(()) }
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.queued_completion != Completion::default()
     }
 
     fn begin_sync(&mut self, machine: &Machine, world: &mut World) -> Result<(), Exit> {
-        if self.running_sync.is_none() && (self.queued_sequence.is_some() || !self.queued_records.is_empty())
-        {
+        if self.running_sync.is_none() && (self.is_urgent() || !self.queued_records.is_empty()) {
             self.writer.append(&std::mem::take(&mut self.queued_records))?;
-            self.running_sync = Some(self.queued_sequence.take());
+            self.running_sync = Some(std::mem::take(&mut self.queued_completion));
             let delay_us = world.draw_delay(world.setup.max_sync_delay_us * machine.slowdown);
             machine.schedule_task(world, delay_us, Task::Sync);
         }
@@ -97,9 +112,12 @@ impl ExecutionQueue {
 impl Driver {
     pub(super) fn complete_sync(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
         self.journal.writer.sync()?;
-        let sequence = self.journal.running_sync.take().flatten();
-        if self.journal.queued_sequence.is_some() {
+        let Completion { sequence, has_checkpoint } = self.journal.running_sync.take().unwrap_or_default();
+        if self.journal.is_urgent() {
             self.journal.begin_sync(machine, world)?;
+        }
+        if has_checkpoint {
+            self.finish_state_sync(machine, world)?;
         }
         sequence.map_or(Ok(()), |sequence| self.handle_input(machine, world, Input::Persisted { sequence }))
     }

@@ -1,3 +1,20 @@
-//! The scenarios of `docs/simulator.md`.
+//! The scenarios of `docs/simulator.md`. The safety checks run after every event of each of them.
 
+mod availability;
+mod carry_over;
+mod catch_up;
+mod divergence;
 mod random;
+mod restart;
+
+use attestlog_simulator::{SECOND, Setup, Simulation};
+
+/// The promised bound on every gap and delay.
+const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
+
+/// Returns a cluster that has finalized its first transfer.
+fn start_cluster(setup: Setup) -> Simulation {
+    let mut simulation = Simulation::new(setup);
+    simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+    simulation
+}

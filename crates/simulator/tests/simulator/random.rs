@@ -1,9 +1,78 @@
+//! Random seeds, and the proof that their checks can fail.
+
+use attestlog_consensus::rules::Rule;
+use attestlog_simulator::ViolationKind::{self, Equivocation, Fork, InvalidBlock, StaleRead};
 use attestlog_simulator::{RunOptions, run_seed};
+
+const QUICK_SEED_COUNT: u64 = 200;
+const MAX_SEARCHED_SEEDS: u64 = 5_000;
+
+fn require_passes(seeds: impl IntoIterator<Item = u64>, options: RunOptions) {
+    for seed in seeds {
+        run_seed(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn quick_seeds_pass() {
+    require_passes(0..QUICK_SEED_COUNT, RunOptions::default());
+}
+
+#[test]
+fn seeds_pass_with_real_signatures_and_encodings() {
+    require_passes(0..4, RunOptions { uses_real_signatures: true, ..RunOptions::default() });
+}
 
 #[test]
 fn same_seed_gives_same_run() {
-    for seed in 0..8 {
-        let [first, second] = [(); 2].map(|()| run_seed(seed, RunOptions::default()).unwrap());
-        assert_eq!(first, second, "seed {seed}");
-    }
+    let run_seeds = || (0..16).map(|seed| run_seed(seed, RunOptions::default()).unwrap()).collect::<Vec<_>>();
+    // Another thread has other hash keys and other addresses.
+    let summaries = std::thread::spawn(run_seeds).join().unwrap();
+    assert_eq!(run_seeds(), summaries);
+    assert!(summaries.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+/// Searches for a seed that breaks safety without `rule`, and passes with it.
+fn require_detection(rule: Rule, expected_kinds: &[ViolationKind]) {
+    let options = RunOptions { disabled_rule: Some(rule), ..RunOptions::default() };
+    let is_detected =
+        |seed: &u64| run_seed(*seed, options).is_err_and(|it| expected_kinds.contains(&it.kind));
+    let seed = (0..MAX_SEARCHED_SEEDS).find(is_detected).expect("a seed detects the missing rule");
+    println!("seed {seed} detects the absence of {rule:?}");
+    require_passes([seed], RunOptions::default());
+}
+
+#[test]
+fn removing_a2_forks_the_log() {
+    require_detection(Rule::A2, &[Fork]);
+}
+
+#[test]
+fn removing_a3_makes_a_verifier_equivocate() {
+    require_detection(Rule::A3, &[Equivocation]);
+}
+
+#[test]
+fn removing_a4_makes_a_verifier_sign_an_invalid_block() {
+    require_detection(Rule::A4, &[InvalidBlock]);
+}
+
+#[test]
+fn removing_c1_forks_the_log() {
+    require_detection(Rule::C1, &[Fork]);
+}
+
+#[test]
+fn removing_c3_forks_the_log() {
+    require_detection(Rule::C3, &[Fork]);
+}
+
+#[test]
+fn removing_the_sync_before_a_vote_loses_a_final_block() {
+    require_detection(Rule::SyncBeforeVote, &[Fork, StaleRead]);
+}
+
+#[test]
+fn removing_the_restart_fence_makes_a_verifier_equivocate_or_forks_the_log() {
+    require_detection(Rule::RestartFence, &[Equivocation, Fork]);
 }

@@ -1,0 +1,86 @@
+//! State sync and backfill with a state of several chunks.
+
+use attestlog_consensus::{StallReason, StateSyncThreshold};
+use attestlog_simulator::{Behavior, DiskLoss, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_storage::CrashMode;
+use attestlog_types::NodeIndex;
+use attestlog_types::state::CHUNK_ACCOUNTS;
+
+use crate::start_cluster;
+
+const NODE: NodeIndex = 0;
+const TIMEOUT_US: u64 = 30 * SECOND;
+
+fn create_setup(seed: u64, stakes: &[u64], account_count: usize) -> Setup {
+    let mut setup = Setup::new(seed, stakes, 2);
+    setup.account_count = account_count as u64;
+    setup.id_window_after_ms = 600;
+    setup.snapshot_interval_entries = u64::MAX;
+    setup.submission_interval_us = 200 * MILLISECOND;
+    setup.core.state_sync_threshold =
+        Some(StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 10 });
+    setup
+}
+
+fn is_syncing(simulation: &Simulation) -> bool {
+    simulation.get_status(NODE).is_some_and(|it| matches!(it.stall_reason, Some(StallReason::StateSync(_))))
+}
+
+fn begin_state_sync(setup: Setup) -> Simulation {
+    let mut simulation = start_cluster(setup);
+    simulation.run_for(3 * SECOND).unwrap();
+    simulation.lose_disk(NODE, DiskLoss::Empty);
+    simulation.start_node(NODE, 0);
+    simulation.run_until(TIMEOUT_US, "the state sync to begin", is_syncing).unwrap();
+    simulation
+}
+
+fn require_recovery(mut simulation: Simulation) {
+    simulation.wait_for_honest_nodes(TIMEOUT_US).unwrap();
+    simulation.wait_for_backfill(TIMEOUT_US).unwrap();
+}
+
+#[test]
+fn state_sync_survives_lying_stalling_and_silent_servers() {
+    let mut setup = create_setup(1, &[1, 1, 1, 1, 5, 5], 3 * CHUNK_ACCOUNTS);
+    setup.adversaries.extend([
+        (1, Behavior::LyingServer),
+        (2, Behavior::StallingServer),
+        (3, Behavior::Silent),
+    ]);
+    require_recovery(begin_state_sync(setup));
+}
+
+#[test]
+fn state_sync_survives_servers_that_restart_at_any_time() {
+    for delay_ms in (0..12).step_by(2) {
+        let mut simulation = begin_state_sync(create_setup(delay_ms, &[1; 4], CHUNK_ACCOUNTS + 1));
+        simulation.run_for(delay_ms * MILLISECOND).unwrap();
+        for server in simulation.get_genesis().get_nodes().skip(1) {
+            simulation.crash_node(server, CrashMode::DropUnsynced);
+            simulation.start_node(server, 100 * MILLISECOND);
+        }
+        require_recovery(simulation);
+    }
+}
+
+#[test]
+fn state_sync_survives_a_crash_at_each_disk_operation() {
+    for success_count in 0.. {
+        let mut simulation = begin_state_sync(create_setup(success_count, &[1; 4], 12));
+        simulation.fail_disk(NODE, success_count);
+        let end_us = simulation.get_now_us() + 100 * MILLISECOND;
+        simulation
+            .run_until(SECOND, "the state sync to end or stall", |it| {
+                !is_syncing(it) || it.get_now_us() > end_us
+            })
+            .unwrap();
+        let has_finished = simulation.get_status(NODE).is_some_and(|status| status.ready);
+        simulation.crash_node(NODE, CrashMode::TearUnsynced);
+        simulation.start_node(NODE, 0);
+        require_recovery(simulation);
+        if has_finished {
+            return assert!(success_count > 8, "a state sync took {success_count} disk operations");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! A node with an old, empty or damaged disk neither votes nor answers until it has caught up.
+
+use attestlog_simulator::{DiskLoss, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_storage::CrashMode;
+use attestlog_types::NodeIndex;
+
+use crate::{RESUME_TIMEOUT_US, start_cluster};
+
+const VERIFIER: NodeIndex = 0;
+const SEQUENCER: NodeIndex = 4;
+const OBSERVER: NodeIndex = 6;
+
+fn count_votes_of(simulation: &Simulation, node: NodeIndex) -> usize {
+    simulation.iter_votes().filter(|(_, signers)| signers.contains(&node)).count()
+}
+
+#[test]
+fn node_with_a_lost_disk_neither_votes_nor_answers_until_it_has_caught_up() {
+    for node in [VERIFIER, SEQUENCER, OBSERVER] {
+        for seed in 0..6 {
+            let mut simulation = start_cluster(Setup { observer_count: 1, ..Setup::new(seed, &[1; 4], 2) });
+            let losses =
+                [DiskLoss::Old(simulation.copy_disk(node)), DiskLoss::Empty, DiskLoss::FlippedBits(8)];
+            simulation.run_for(3 * SECOND).unwrap();
+            let served_height = simulation.get_status(node).unwrap().final_height;
+            let vote_count = count_votes_of(&simulation, node);
+            simulation.lose_disk(node, losses.into_iter().nth(seed as usize % 3).unwrap());
+
+            // Without a quorum's replies the node cannot tell how old its disk is.
+            simulation.isolate_nodes(&[node]);
+            simulation.start_node(node, 0);
+            simulation.run_for(2 * SECOND).unwrap();
+            let status = simulation.get_status(node).unwrap();
+            assert!(!status.ready && !status.voting, "{status:?}");
+
+            simulation.heal_partitions();
+            let is_ready = |it: &Simulation| it.get_status(node).unwrap().ready;
+            simulation.run_until(RESUME_TIMEOUT_US, "the node to be ready", is_ready).unwrap();
+            assert!(simulation.get_status(node).unwrap().final_height >= served_height);
+            assert_eq!(count_votes_of(&simulation, node), vote_count);
+
+            // Its vote becomes essential.
+            simulation.wait_for_honest_nodes(RESUME_TIMEOUT_US).unwrap();
+            simulation.crash_node(1, CrashMode::KeepUnsynced);
+            simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+        }
+    }
+}
+
+#[test]
+fn repeated_power_cuts_lose_no_receipt() {
+    let mut simulation =
+        start_cluster(Setup { submission_interval_us: 5 * MILLISECOND, ..Setup::new(1, &[1; 4], 2) });
+    for round in 0..40 {
+        for node in simulation.get_genesis().get_nodes() {
+            simulation.crash_node(node, [CrashMode::DropUnsynced, CrashMode::TearUnsynced][round % 2]);
+            simulation.start_node(node, MILLISECOND);
+        }
+        simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+    }
+    simulation.wait_for_resolution(RESUME_TIMEOUT_US).unwrap();
+}
