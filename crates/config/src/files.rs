@@ -32,6 +32,11 @@ impl AtomicFile {
         self.file.write_all(bytes).with_context(|| describe_write_error(&self.path))
     }
 
+    /// Writes what was appended to the disk, which leaves less for `commit` to write at once.
+    pub fn sync_data(&self) -> Result<()> {
+        self.file.as_file().sync_data().with_context(|| describe_write_error(&self.path))
+    }
+
     pub fn commit(self) -> Result<()> {
         let Self { path, file, is_secret } = self;
         let sync_and_rename = || -> io::Result<()> {

@@ -15,6 +15,9 @@ pub use self::csv::{append_csv_row, format_column_names};
 use self::parquet::ParquetWriter;
 use crate::cutoff::format_time;
 
+/// One sync of a whole export would delay the votes of nodes on the same disk. See `journal/exports.md`.
+const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Copy, Debug)]
 pub enum ColumnType {
     /// A `u64`.
@@ -69,11 +72,23 @@ impl Value<'_> {
 pub struct HashedFile {
     file: AtomicFile,
     digest: Sha256,
+    unsynced_bytes: usize,
 }
 
 impl HashedFile {
     fn create(path: &Path) -> Result<Self> {
-        Ok(Self { file: AtomicFile::create(path)?, digest: Sha256::new() })
+        Ok(Self { file: AtomicFile::create(path)?, digest: Sha256::new(), unsynced_bytes: 0 })
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.append(bytes)?;
+        self.digest.update(bytes);
+        self.unsynced_bytes += bytes.len();
+        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
+            self.unsynced_bytes = 0;
+            self.file.sync_data()?;
+        }
+        Ok(())
     }
 
     fn commit(self) -> Result<String> {
@@ -84,8 +99,7 @@ impl HashedFile {
 
 impl Write for HashedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.append(bytes).map_err(|error| io::Error::other(format!("{error:#}")))?;
-        self.digest.update(bytes);
+        self.append_bytes(bytes).map_err(|error| io::Error::other(format!("{error:#}")))?;
         Ok(bytes.len())
     }
 
