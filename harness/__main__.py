@@ -4,13 +4,16 @@ import argparse
 import json
 import os
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 from harness.checker import CheckOptions, check_record
 from harness.cluster import Cluster, HarnessError, wait_until
 from harness.collector import collect_state
 from harness.faults import SCENARIOS, FaultInjector
+from harness.partition import ProxyNetwork
 from harness.record import Record
 from harness.recorder import Recorder
 
@@ -61,18 +64,21 @@ def record_load(arguments: argparse.Namespace) -> None:
     print(json.dumps(recorder.record_load(arguments.rate, arguments.duration)), flush=True)
 
 
-def inject_faults(arguments: argparse.Namespace) -> None:
+def inject_faults(arguments: argparse.Namespace, network: ProxyNetwork | None = None) -> None:
     wait_until((arguments.record / "schedule.json").exists, "the recorder has written its schedule", 1800)
-    injector = FaultInjector(Cluster(arguments.dir, arguments.binary), Record(arguments.record), arguments.seed)
+    cluster = Cluster(arguments.dir, arguments.binary)
+    injector = FaultInjector(cluster, Record(arguments.record), arguments.seed, network)
     injector.run_scenario(arguments.scenario, arguments.soak)
 
 
 def record_with_faults(arguments: argparse.Namespace) -> None:
-    with ThreadPoolExecutor(1) as pool:
+    cluster = Cluster(arguments.dir, arguments.binary)
+    network = ProxyNetwork(cluster) if arguments.scenario == "partitions" else None
+    with network.route_peers() if network else nullcontext(), ThreadPoolExecutor(1) as pool:
         recording = pool.submit(record_load, arguments)
         wait_until(lambda: recording.done() or (arguments.record / "schedule.json").exists(), "load starts", 1800)
         if not recording.done():
-            inject_faults(arguments)
+            inject_faults(arguments, network)
         recording.result()
 
 
@@ -91,7 +97,7 @@ def print_verdict(arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = build_parser().parse_args()
-    steps = {
+    steps: dict[str, list[Callable[[argparse.Namespace], None]]] = {
         "record": [record_load],
         "inject": [inject_faults],
         "collect": [collect_record],

@@ -68,8 +68,7 @@ def check_liveness(record: Record, claims: Claims, options: CheckOptions, report
     report.expect_equal("resolved", claims.status_counts["pending"], 0, "the count of transfers without an answer")
     for fault in faults:
         if fault["type"] == "halt":
-            # A sequencer stamps a block before it is certified, so a block stamped in the interval and acknowledged in
-            # it was certified without a quorum.
+            # A block is stamped before anyone votes for it, so one stamped during the halt cannot be final yet.
             heights = [h.height for h in claims.chain.headers if fault["start_us"] < h.timestamp_us < fault["end_us"]]
             seen_height = fault["height"]
             report.expect_true("no_quorum", not heights or heights[0] > seen_height, "block", heights[:1], "in", fault)

@@ -96,3 +96,9 @@ class Cluster:
     def run_json(self, *arguments: object) -> Json:
         reply: Json = json.loads(self.run_command(*arguments, "--json"))
         return reply
+
+    def get_pids(self) -> dict[str, int]:
+        """Returns the running processes of a local cluster."""
+        status = self.run_json("cluster", "status")
+        pids = {node["name"]: node["pid"] for node in status["nodes"]} | {GATEWAY: status["gateway_pid"]}
+        return {name: pid for name, pid in pids.items() if pid}

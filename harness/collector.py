@@ -1,7 +1,7 @@
 """Adds the cluster's final state to a record, once the faults have ended."""
 
 import random
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
 from harness.cluster import GATEWAY, Cluster, HttpClient, wait_until
@@ -14,6 +14,7 @@ SAMPLE_PAGE_COUNT = 10
 BATCH_SIZE = 500
 HEADER_BATCH_SIZE = 1000
 WORKER_COUNT = 8
+CONCURRENT_AUDIT_COUNT = 3
 
 
 def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeout: float) -> None:
@@ -24,8 +25,9 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     events = EventLog(record.events_path)
     resend_groups(cluster, events, groups)
     ids = [transfer["id"] for group in groups for transfer in group]
-    for name in [*node_names, GATEWAY]:
-        sample_server(cluster.create_client(name), events, ids, timeout)
+    with ThreadPoolExecutor(WORKER_COUNT) as threads:
+        clients = map(cluster.create_client, [*node_names, GATEWAY])
+        list(threads.map(partial(sample_server, events=events, ids=ids, timeout=timeout), clients))
 
     height = cluster.run_json("export", "transfers", "--output", record.log_path)["height"]
     cluster.run_command("export", "balances", "--height", height, "--output", record.balances_path)
@@ -36,8 +38,10 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     with ProcessPoolExecutor(WORKER_COUNT) as pool:
         record.headers_path.write_bytes(b"".join(pool.map(partial(fetch_headers, cluster), sources, batches)))
     heads = {name: fetch_block(cluster.create_client(name), height) for name in node_names}
-    audits = {name: run_audit(cluster, "--node", name, "--min-height", height) for name in node_names}
-    audits["replay"] = run_audit(cluster, "--replay", "--min-height", height)
+    audit_options = {"replay": "--replay"} | {name: f"--node={name}" for name in node_names}
+    with ThreadPoolExecutor(CONCURRENT_AUDIT_COUNT) as threads:
+        verdicts = threads.map(partial(run_audit, cluster, f"--min-height={height}"), audit_options.values())
+        audits = dict(zip(audit_options, verdicts, strict=True))
     record.write_json("final", {"height": height, "heads": heads, "audits": audits})
 
 

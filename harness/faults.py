@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from harness.cluster import GATEWAY, Cluster, get_time_us, wait_until
+from harness.cluster import GATEWAY, Cluster, HarnessError, get_time_us, wait_until
+from harness.partition import ProxyNetwork
 from harness.processes import LocalProcesses
 from harness.record import EventLog, Record
 
@@ -18,8 +19,9 @@ SAMPLE_INTERVAL_SECONDS = 2
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, record: Record, seed: int) -> None:
+    def __init__(self, cluster: Cluster, record: Record, seed: int, network: ProxyNetwork | None) -> None:
         self.cluster = cluster
+        self.network = network
         self.record = record
         self.random = random.Random(seed)
         self.events = EventLog(record.faults_path)
@@ -70,6 +72,10 @@ class FaultInjector:
                 names.append(name)
         return names
 
+    def choose_blocking_set(self) -> list[str]:
+        names = self.choose_minority()
+        return [*names, self.random.choice([name for name in self.verifiers if name not in names])]
+
     def wait_until_recovered(self, names: list[str]) -> None:
         for name in names:
             wait_until(partial(self.has_rejoined, name), f"{name} is ready and votes")
@@ -116,16 +122,48 @@ class FaultInjector:
     def remove_quorum(self) -> None:
         """Pauses just a third of the stake or more for half of the load."""
         self.sleep_until(0.15)
-        names = self.choose_minority()
-        names.append(self.random.choice([name for name in self.verifiers if name not in names]))
+        names = self.choose_blocking_set()
         with self.declare_outage():
             self.processes.pause_processes(names)
-            start_us = get_time_us()
-            self.sleep_until(0.65)
-            statuses = map(self.cluster.get_status, self.list_live_names(self.cluster.node_names))
-            height = max(status.get("height", 0) for status in statuses)
-            self.events.append_event("halt", start_us=start_us, end_us=get_time_us(), height=height)
+            self.observe_halt(self.duration_us / 2_000_000)
             self.processes.resume_processes(names)
+
+    def observe_halt(self, duration_seconds: float) -> None:
+        """Records the highest final height at the end of a period without a quorum."""
+        start_us = get_time_us()
+        time.sleep(duration_seconds)
+        statuses = map(self.cluster.get_status, self.list_live_names(self.cluster.node_names))
+        height = max(status.get("height", 0) for status in statuses)
+        self.events.append_event("halt", start_us=start_us, end_us=get_time_us(), height=height)
+
+    @contextmanager
+    def cut_links(self, names: list[str], can_send: bool = False, can_receive: bool = False) -> Iterator[None]:
+        """Separates `names` from the other nodes. Clients still reach both sides."""
+        if self.network is None:
+            raise HarnessError("the scenario partitions needs the command run, which starts the proxies")
+        outbound = {(name, other) for name in names for other in self.cluster.node_names if other not in names}
+        inbound = {(other, name) for name, other in outbound}
+        self.events.append_event(
+            "partition", time_us=get_time_us(), names=names, can_send=can_send, can_receive=can_receive
+        )
+        self.network.cut_links = (set() if can_send else outbound) | (set() if can_receive else inbound)
+        try:
+            yield
+        finally:
+            self.network.cut_links = set()
+            self.processes.record_action("heal", names)
+
+    def apply_partitions(self) -> None:
+        """Splits the stake so that neither side has a quorum, then cuts off minorities with the active sequencer."""
+        self.sleep_until(0.05)
+        with self.declare_outage(), self.cut_links(self.choose_blocking_set() + self.sequencers[::2]):
+            self.observe_halt(self.duration_us / 8_000_000)
+        while get_time_us() < self.start_us + 0.9 * self.duration_us:
+            time.sleep(self.random.uniform(0.5, 2))
+            sequencers = self.list_sequencers_from_active()[: self.random.randrange(len(self.sequencers))]
+            directions = self.random.choice([(False, False), (True, False), (False, True)])
+            with self.cut_links(self.choose_minority() + sequencers, *directions):
+                time.sleep(self.random.choice([0.3, 1, 7]))
 
     def restart_each(self) -> None:
         """Stops each process with SIGTERM, starts it, and waits until it has rejoined."""
@@ -189,5 +227,6 @@ SCENARIOS: dict[str, Callable[[FaultInjector], None]] = {
     "no-quorum": FaultInjector.remove_quorum,
     "rolling-restart": FaultInjector.restart_each,
     "disks": FaultInjector.damage_disks,
+    "partitions": FaultInjector.apply_partitions,
     "random": FaultInjector.apply_random_faults,
 }

@@ -6,12 +6,11 @@ import random
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from harness.cluster import GATEWAY, Cluster, get_time_us, wait_until
+from harness.cluster import Cluster, get_time_us, wait_until
 from harness.record import EventLog
 
 FLIPPED_BIT_COUNT = 8
@@ -28,18 +27,13 @@ class LocalProcesses:
         nodes = cluster.run_json("cluster", "status")["nodes"]
         self.data_directories = {node["name"]: Path(node["data_directory"]) for node in nodes}
 
-    def get_pids(self) -> dict[str, int]:
-        """Returns the running processes."""
-        status = self.cluster.run_json("cluster", "status")
-        pids = {node["name"]: node["pid"] for node in status["nodes"]} | {GATEWAY: status["gateway_pid"]}
-        return {name: pid for name, pid in pids.items() if pid}
-
-    def record_action(self, action: str, names: Iterable[str]) -> None:
-        self.events.append_event(action, time_us=get_time_us(), names=list(names))
+    def record_action(self, action: str, names: list[str]) -> None:
+        if names:
+            self.events.append_event(action, time_us=get_time_us(), names=names)
 
     def report_crashes(self) -> dict[str, int]:
         """Records the processes that exited without a fault, and returns the running ones."""
-        pids = self.get_pids()
+        pids = self.cluster.get_pids()
         if crashed_names := set(self.cluster.server_names) - self.stopped_names - set(pids):
             self.record_action("crash", sorted(crashed_names))
             self.stopped_names |= crashed_names
@@ -55,7 +49,7 @@ class LocalProcesses:
     def stop_processes(self, names: list[str], number: signal.Signals = signal.SIGKILL) -> None:
         self.send_signal(names, number)
         self.stopped_names.update(names)
-        wait_until(lambda: not self.get_pids().keys() & names, f"{names} exit after {number.name}", 30)
+        wait_until(lambda: not self.cluster.get_pids().keys() & names, f"{names} exit after {number.name}", 30)
 
     def start_processes(self, names: list[str]) -> None:
         self.record_action("start", names)
@@ -105,7 +99,7 @@ class LocalProcesses:
                 self.events.append_event("flip_bit", time_us=get_time_us(), path=str(path), offset=offset)
 
     def sample_resources(self, samples: EventLog) -> None:
-        for name, pid in self.get_pids().items():
+        for name, pid in self.cluster.get_pids().items():
             with contextlib.suppress(OSError):
                 resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
                 usage = {

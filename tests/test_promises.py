@@ -1,0 +1,28 @@
+"""Small runs of the fault harness. docs/promises.md lists what each run checks."""
+
+from collections import Counter
+
+import pytest
+from harness_cluster import run_harness, start_cluster, write_accounts_file
+
+from harness.record import Record, read_events
+
+
+@pytest.mark.parametrize(
+    ("scenario", "duration", "expected_fault"),
+    [
+        ("kill-all", 5, "SIGKILL"),
+        ("worst-case", 16, "SIGSTOP"),
+        ("no-quorum", 8, "halt"),
+        ("rolling-restart", 8, "SIGTERM"),
+        ("disks", 15, "flip_bit"),
+        ("partitions", 15, "partition"),
+        ("random", 12, "recovered"),
+    ],
+)
+def test_promises_hold(tmp_path, scenario, duration, expected_fault):
+    options = ["--sequencers=4", "--stakes=3,2,2,2,1", "--observers=1", "--id-window-after=15s"]
+    record = Record(tmp_path / "record")
+    with start_cluster(tmp_path, *options, "--accounts-file", write_accounts_file(tmp_path)) as cluster:
+        run_harness(cluster, record.directory, "--scenario", scenario, "--duration", duration, "--rate", 500)
+    assert Counter(fault["type"] for fault in read_events(record.faults_path))[expected_fault] > 0

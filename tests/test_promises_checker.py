@@ -1,0 +1,275 @@
+"""Every check of the harness fails on a record that breaks its promise."""
+
+import csv
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+
+import pytest
+from harness_cluster import run_harness, start_cluster, write_accounts_file
+
+from harness import checker, crypto
+from harness.checker import CheckOptions, check_record
+from harness.formats import HEADER
+from harness.processes import flip_bit
+from harness.record import EventLog, Record, read_events
+
+MUTATIONS = []
+
+
+@pytest.fixture(scope="module")
+def valid_record(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("checker")
+    options = ["--sequencers=4", "--verifiers=4", "--accounts-file", write_accounts_file(directory)]
+    with start_cluster(directory, *options) as cluster:
+        run_harness(cluster, directory / "record", "--scenario=kill-sequencers", "--rate=300", "--duration=4")
+    return Record(directory / "record")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def cache_hashes():
+    """The mutated records share nearly all of their hashes, which dominate the time of a check."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(crypto, "hash_subtree", cache(crypto.hash_subtree))
+        patch.setattr(checker, "ProcessPoolExecutor", lambda _: ThreadPoolExecutor(1))
+        yield
+
+
+def breaks_check(check):
+    return lambda mutate: MUTATIONS.append(pytest.param(check, mutate, id=mutate.__name__))
+
+
+def edit_rows(path, edit):
+    with path.open() as file:
+        rows = list(csv.DictReader(file))
+    edit(rows)
+    with path.open("w") as file:
+        writer = csv.DictWriter(file, rows[0], lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def find_item(items, **fields):
+    """Returns the last item with `fields`."""
+    return [item for item in items if fields.items() <= item.items()][-1]
+
+
+def update_row(path, selection, **fields):
+    edit_rows(path, lambda rows: find_item(rows, **selection).update(fields))
+
+
+def get_log_entry(record, **selection):
+    with record.log_path.open() as file:
+        return find_item(csv.DictReader(file), **selection)
+
+
+def append_read(record, kind, edit):
+    """Appends an edited copy of the last read of `kind` from verifier-0."""
+    event = find_item(read_events(record.events_path), kind=kind, server="verifier-0")
+    edit(event)
+    EventLog(record.events_path).append_event(event.pop("type"), **event)
+
+
+def append_submission(record, entry, result, status_code=200):
+    transfer = {name: entry[name] for name in ("id", "debit", "credit", "amount")} | {"linked": False}
+    fields = {"transfers": [transfer], "results": [{"id": entry["id"]} | result], "status_code": status_code}
+    EventLog(record.events_path).append_event("submit", server="gateway", start_us=2**62, end_us=2**62, **fields)
+
+
+def edit_final_state(record, edit):
+    final = record.read_json("final")
+    edit(final)
+    record.write_json("final", final)
+
+
+SINGLE_COMMITTED = {"status": "committed", "kind": "transfer", "linked": "false"}
+
+
+@breaks_check("acknowledged")
+def move_a_receipt(record):
+    update_row(record.history_path, {"status": "committed"}, position="0")
+
+
+@breaks_check("acknowledged")
+def acknowledge_a_dropped_transfer(record):
+    update_row(record.history_path, {"status": "committed"}, id="01a2f3e0-24b9-78d1-acb8-54ea587bedb4")
+
+
+@breaks_check("acknowledged")
+def acknowledge_beyond_the_log(record):
+    update_row(record.history_path, {"status": "committed"}, position=str(10**9))
+
+
+@breaks_check("acknowledged")
+def report_a_rejection_as_committed(record):
+    entry = get_log_entry(record, status="rejected", linked="false")
+    append_submission(record, entry, {"status": "committed", "position": int(entry["position"]), "height": 1})
+
+
+@breaks_check("exactly_once")
+def apply_an_id_twice(record):
+    edit_rows(record.log_path, lambda rows: find_item(rows, **SINGLE_COMMITTED).update(id=rows[len(rows) // 2]["id"]))
+
+
+@breaks_check("ledger_rules")
+def commit_an_overdraft(record):
+    update_row(record.log_path, {"reason": "insufficient_funds"}, status="committed", reason="")
+
+
+@breaks_check("ledger_rules")
+def commit_part_of_a_group(record):
+    update_row(record.log_path, {"reason": "linked_failed"}, status="committed", reason="")
+
+
+@breaks_check("submitted")
+def log_a_transfer_that_nobody_sent(record):
+    record.events_path.write_text("")
+
+
+@breaks_check("expired")
+def expire_a_logged_id(record):
+    append_submission(record, get_log_entry(record, **SINGLE_COMMITTED), {"status": "expired"})
+
+
+@breaks_check("conflict")
+def report_a_conflict_for_equal_content(record):
+    entry = get_log_entry(record, **SINGLE_COMMITTED)
+    append_submission(record, entry, {"status": "conflict", "position": entry["position"], "height": entry["height"]})
+
+
+@breaks_check("valid_request")
+def refuse_a_valid_request(record):
+    append_submission(record, get_log_entry(record), {"status": "pending"}, status_code=500)
+
+
+@breaks_check("resolved")
+def leave_a_transfer_pending(record):
+    update_row(record.history_path, {"status": "committed"}, status="pending", position="", height="")
+
+
+@breaks_check("lookups")
+def hide_an_outcome(record):
+    results = [{"id": get_log_entry(record, **SINGLE_COMMITTED)["id"], "status": "pending"}]
+    height = record.read_json("final")["height"]
+    append_read(record, "lookup", lambda event: event.update(height=height, reply={"results": results}))
+
+
+@breaks_check("log_reads")
+def change_an_entry_of_a_page(record):
+    append_read(record, "log", lambda event: event["reply"]["entries"][0].update(amount="123456789"))
+
+
+@breaks_check("balance_reads")
+def read_a_wrong_balance(record):
+    append_read(record, "account", lambda event: event["reply"].update(balance="-5"))
+
+
+@breaks_check("certified_reads")
+def read_beyond_the_log(record):
+    append_read(record, "account", lambda event: event.update(height=10**9))
+
+
+@breaks_check("min_height")
+def ignore_min_height(record):
+    append_read(record, "account", lambda event: event.update(min_height=event["height"] + 1))
+
+
+@breaks_check("monotonic_reads")
+def repeat_an_old_read_later(record):
+    append_read(record, "account", lambda event: event.update(start_us=2**62, end_us=2**62))
+
+
+@breaks_check("agreement")
+def report_another_state_root(record):
+    append_read(record, "status", lambda event: event["reply"].update(state_root="00" * 32))
+
+
+@breaks_check("agreement")
+def end_on_another_chain(record):
+    edit_final_state(record, lambda final: final["heads"]["verifier-2"].update(hash="00" * 32))
+
+
+@breaks_check("hash_chain")
+def change_a_header(record):
+    flip_bit(record.headers_path, 3 * HEADER.size - 1)
+
+
+@breaks_check("certificate")
+def change_a_signature(record):
+    def edit(final):
+        proof = bytearray.fromhex(final["heads"]["verifier-1"]["finality_proof"])
+        proof[-20] ^= 1
+        final["heads"]["verifier-1"]["finality_proof"] = proof.hex()
+
+    edit_final_state(record, edit)
+
+
+@breaks_check("audit")
+def fail_an_audit(record):
+    edit_final_state(record, lambda final: final["audits"]["verifier-3"].update(output=json.dumps({"valid": False})))
+
+
+@breaks_check("entries_root")
+def change_an_exported_code(record):
+    update_row(record.log_path, {"position": "0"}, code="77")
+
+
+@breaks_check("export")
+def drop_an_exported_row(record):
+    edit_rows(record.log_path, list.pop)
+
+
+@breaks_check("balances")
+def change_an_exported_balance(record):
+    update_row(record.balances_path, {}, balance="-5")
+
+
+@breaks_check("balances")
+def drop_an_exported_balance(record):
+    edit_rows(record.balances_path, list.pop)
+
+
+@breaks_check("state_root")
+def change_the_last_state_root(record):
+    flip_bit(record.headers_path, record.headers_path.stat().st_size - 1)
+
+
+@breaks_check("receipt_gap")
+def delay_a_receipt(record):
+    def edit(rows):
+        row = find_item(rows, status="committed")
+        row["finished_us"] = str(max(int(other["finished_us"]) for other in rows) + 5_100_000)
+
+    edit_rows(record.history_path, edit)
+
+
+@breaks_check("no_quorum")
+def certify_during_a_halt(record):
+    start_us = record.read_json("schedule")["start_us"]
+    height = record.read_json("final")["height"]
+    EventLog(record.faults_path).append_event("halt", start_us=start_us, end_us=2**62, height=height)
+
+
+@breaks_check("no_crash")
+def crash_a_node(record):
+    EventLog(record.faults_path).append_event("crash", names=["verifier-0"])
+
+
+@breaks_check("resources")
+def leak_descriptors(record):
+    for index in range(100):
+        samples = EventLog(record.resources_path)
+        samples.append_event("sample", name="verifier-0", resident_bytes=2**30, descriptor_count=50 + 2 * index)
+
+
+@pytest.mark.parametrize(("check", "mutate"), MUTATIONS)
+def test_check_detects_the_mutation(valid_record, tmp_path, check, mutate):
+    record = Record(shutil.copytree(valid_record.directory, tmp_path / "record"))
+    mutate(record)
+    assert check in check_record(record, CheckOptions()).violation_counts
+
+
+def test_every_check_has_a_mutation(valid_record):
+    checks = set(check_record(valid_record, CheckOptions()).checked_counts)
+    assert checks <= {mutation.values[0] for mutation in MUTATIONS}
