@@ -11,6 +11,8 @@ use crate::{ApiState, Problem};
 pub struct ReadAccess;
 /// Requires the `monitor` or the `read` scope.
 pub struct MonitorAccess;
+/// Requires the `relay` or the `submit` scope.
+pub struct RelayAccess;
 /// Requires the `submit` scope.
 pub struct SubmitAccess;
 
@@ -28,6 +30,14 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for MonitorAccess {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let scopes = authenticate_request(parts, state.as_ref())?;
         require_scope(scopes.monitor || scopes.read, "monitor").map(|()| Self)
+    }
+}
+
+impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for RelayAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        require_scope(authenticate_request(parts, state.as_ref())?.relay, "relay or submit").map(|()| Self)
     }
 }
 

@@ -20,7 +20,7 @@ pub enum TokenCommand {
         /// The cluster directory.
         #[arg(long)]
         dir: PathBuf,
-        /// Any of read, submit and monitor, separated by commas.
+        /// Any of read, relay, submit and monitor, separated by commas.
         #[arg(long, alias = "scope", required = true, value_delimiter = ',')]
         scopes: Vec<Scope>,
         /// Print one JSON object.

@@ -22,16 +22,18 @@ pub const TOKEN_RELOAD_INTERVAL: Duration = Duration::from_millis(100);
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
     Read,
+    Relay,
     Submit,
     Monitor,
 }
 
 impl Scope {
-    pub const ALL: [Self; 3] = [Self::Read, Self::Submit, Self::Monitor];
+    pub const ALL: [Self; 4] = [Self::Read, Self::Relay, Self::Submit, Self::Monitor];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Read => "read",
+            Self::Relay => "relay",
             Self::Submit => "submit",
             Self::Monitor => "monitor",
         }
@@ -43,7 +45,7 @@ impl FromStr for Scope {
 
     fn from_str(text: &str) -> Result<Self> {
         let scope = Self::ALL.into_iter().find(|scope| text.trim().eq_ignore_ascii_case(scope.get_name()));
-        scope.with_context(|| format!("scope {text:?} is not read, submit or monitor"))
+        scope.with_context(|| format!("scope {text:?} is not read, relay, submit or monitor"))
     }
 }
 
@@ -68,8 +70,8 @@ impl TokenRecord {
     }
 
     fn get_scopes(&self) -> Scopes {
-        let [read, submit, monitor] = Scope::ALL.map(|scope| self.scopes.contains(&scope));
-        Scopes { read, submit, monitor: monitor || read }
+        let [read, relay, submit, monitor] = Scope::ALL.map(|scope| self.scopes.contains(&scope));
+        Scopes { read, relay: relay || submit, submit, monitor: monitor || read }
     }
 }
 

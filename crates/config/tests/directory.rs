@@ -70,11 +70,11 @@ fn token_store_follows_creation_and_revocation() {
     write_tokens(&directory, &[("first", Scope::Read)]);
     assert!(!files::read_text(&directory.get_token_file_path()).unwrap().contains("first"));
     let store = directory.open_token_store().unwrap();
-    assert_eq!(store.authorize("first"), Some(Scopes { read: true, submit: false, monitor: true }));
+    assert_eq!(store.authorize("first"), Some(Scopes { read: true, monitor: true, ..Scopes::default() }));
     assert_eq!(store.authorize("second"), None);
 
     write_tokens(&directory, &[("first", Scope::Read), ("second", Scope::Submit)]);
-    assert_eq!(store.authorize("second"), Some(Scopes { submit: true, ..Scopes::default() }));
+    assert_eq!(store.authorize("second"), Some(Scopes { relay: true, submit: true, ..Scopes::default() }));
 
     write_tokens(&directory, &[("second", Scope::Submit)]);
     std::thread::sleep(TOKEN_RELOAD_INTERVAL);

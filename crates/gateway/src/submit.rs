@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use attestlog_api::access::SubmitAccess;
+use attestlog_api::access::{RelayAccess, SubmitAccess};
 use attestlog_api::extract::{JsonBody, QueryParameters};
 use attestlog_api::json::{ResultBuilder, TransferResult, TransferStatus};
 use attestlog_api::{ApiState, Problem, render_large_reply};
@@ -84,7 +84,7 @@ async fn submit_transfers(
 #[utoipa::path(post, path = "/v1/envelopes", params(SubmitParameters), request_body = EnvelopeRequest,
     responses((status = OK, description = "One result for each operation", body = SubmitResults)))]
 async fn submit_envelope(
-    _: SubmitAccess,
+    _: RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     JsonBody(request): JsonBody<EnvelopeRequest>,

@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 
 const CLUSTER_ID: Hash = Hash([1; 32]);
 const TOKEN: &str = "valid-token";
-const SCOPES: Scopes = Scopes { read: true, submit: false, monitor: true };
+const SCOPES: Scopes = Scopes { read: true, relay: false, submit: false, monitor: true };
 
 struct Server {
     listener: ClientListener,

@@ -79,7 +79,7 @@ impl Session {
         if crate::faults::is_censored(&envelope) {
             return;
         }
-        let admission = if self.scopes.submit {
+        let admission = if self.scopes.relay {
             let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
             self.shared.replica.submissions.lock().submit_envelope(self.client, request_id, pooled)
         } else {

@@ -25,13 +25,16 @@ pub fn encode_frame(message: &impl BorshSerialize) -> Bytes {
 pub struct Scopes {
     /// Read every account, entry and block.
     pub read: bool,
+    /// Send envelopes that the caller has signed. `submit` implies it.
+    pub relay: bool,
+    /// Have a gateway sign transfers with its own key. A node that saw such a token could move funds.
     pub submit: bool,
     /// Read the status and the metrics. `read` implies it.
     pub monitor: bool,
 }
 
 impl Scopes {
-    pub const ALL: Self = Self { read: true, submit: true, monitor: true };
+    pub const ALL: Self = Self { read: true, relay: true, submit: true, monitor: true };
 
     pub fn allows_query(&self, query: &Query) -> bool {
         self.read || (self.monitor && matches!(query, Query::Status))
@@ -76,7 +79,7 @@ pub enum Refusal {
     Overloaded { retry_after_ms: u32 },
     #[error("every id of the envelope is in the log already; look them up")]
     AlreadyLogged,
-    #[error("the token does not have the submit scope")]
+    #[error("the token does not have the relay scope")]
     Forbidden,
     #[error("the envelope's signer is unknown")]
     UnknownSigner,

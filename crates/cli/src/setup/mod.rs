@@ -106,6 +106,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         genesis_time: arguments.genesis_time.unwrap_or_else(SystemTime::now),
         is_replacement: arguments.replacement,
         allow_plain_http: arguments.allow_plain_http,
+        has_trusted_nodes: arguments.seed_file.is_some(),
         ..ClusterPlan::new(nodes, gateway)
     };
     let directory = ClusterDirectory::new(&arguments.dir)?;

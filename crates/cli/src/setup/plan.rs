@@ -22,6 +22,8 @@ pub const OPERATOR_NAME: &str = "operator";
 pub const NODE_NAME_RULE: &str =
     "must be 1 to 64 letters, digits or hyphens, other than gateway and operator";
 const CLIENT_TOKEN_NAME: &str = "client";
+/// A faulty node can reuse a token that it receives, so these exclude `submit`.
+const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
 
 pub struct ClusterPlan {
     pub nodes: Vec<NodePlan>,
@@ -32,6 +34,9 @@ pub struct ClusterPlan {
     pub genesis_time: SystemTime,
     pub is_replacement: bool,
     pub allow_plain_http: bool,
+    /// Gives `client/token` the `submit` scope. Commands present that token to nodes, so this suits only a
+    /// cluster whose nodes are all trusted with the keys.
+    pub has_trusted_nodes: bool,
 }
 
 pub struct NodePlan {
@@ -114,6 +119,7 @@ impl ClusterPlan {
             genesis_time: SystemTime::now(),
             is_replacement: false,
             allow_plain_http: false,
+            has_trusted_nodes: true,
         }
     }
 
@@ -164,12 +170,13 @@ impl ClusterPlan {
 
     fn write_tokens(&self, directory: &ClusterDirectory) -> Result<()> {
         let mut file = TokenFile::default();
-        for (name, path) in [
-            (CLIENT_TOKEN_NAME, directory.get_token_path()),
-            (GATEWAY_NAME, directory.get_gateway_token_path()),
+        let client_scopes = if self.has_trusted_nodes { &Scope::ALL } else { NODE_TOKEN_SCOPES };
+        for (name, path, scopes) in [
+            (CLIENT_TOKEN_NAME, directory.get_token_path(), client_scopes),
+            (GATEWAY_NAME, directory.get_gateway_token_path(), NODE_TOKEN_SCOPES),
         ] {
             let token = self.secrets.load_or_create_token(&path, name)?;
-            file.tokens.insert(name.to_owned(), TokenRecord::new(&token, Scope::ALL));
+            file.tokens.insert(name.to_owned(), TokenRecord::new(&token, scopes.iter().copied()));
         }
         files::write_toml(&directory.get_token_file_path(), &file)
     }
