@@ -1,0 +1,139 @@
+"""A cluster set up by the commands of docs/operations.md, with one loopback address and directory for each machine."""
+
+import getpass
+import json
+import os
+import random
+import re
+import shlex
+import shutil
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+
+from local_cluster import get_binary_path
+
+REPOSITORY = Path(__file__).parent.parent
+GUIDE = (REPOSITORY / "docs" / "operations.md").read_text()
+GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL))
+PORT = int(os.environ.get("ATTESTLOG_TEST_BASE_PORT", 7400))
+ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,wallet\n3,KES,0,wallet\n"
+NEW_KEY_OPTIONS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+
+
+class OperatorCluster(ExitStack):
+    """Files that operators exchange are in `directory`, and each machine's own files in `directory / name`."""
+
+    def __init__(self, directory, node_names):
+        super().__init__()
+        self.directory, self.node_names = directory, node_names
+        self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        names = [*node_names, "gateway", "operator", "prometheus"]
+        self.hosts = {name: f"{self.subnet}.{index + 1}" for index, name in enumerate(names)}
+        self.processes = {}
+
+    def get_configuration_directory(self, name):
+        return self.directory / name / "etc"
+
+    def run_script(self, script, name="operator", **variables):
+        environment = os.environ | {
+            "PATH": f"{self.directory / 'bin'}:{os.environ['PATH']}",
+            "NAME": name,
+            "HOST": self.hosts[name],
+            "HTTP_PORT": str(PORT + 2),
+            "D": str(self.get_configuration_directory(name)),
+            "DATA": str(self.directory / name / "data"),
+            "no_proxy": "*",
+        }
+        command = ["bash", "-euo", "pipefail", "-c", script]
+        result = subprocess.run(
+            command, cwd=self.directory, env=environment | variables, capture_output=True, text=True, timeout=180
+        )
+        assert result.returncode == 0, f"{name} ran:\n{script}\n{result.stdout}{result.stderr}"
+        return result.stdout
+
+    def run_step(self, step, name="operator", **variables):
+        return self.run_script(GUIDE_STEPS[step], name, **variables)
+
+    def issue_certificate(self, name):
+        self.run_script(
+            f'openssl req -x509 {NEW_KEY_OPTIONS} -CA ca.pem -CAkey ca.key -subj "/CN=$NAME" -keyout "$D/key.pem" '
+            '-out "$D/certificate.pem" -addext "subjectAltName=IP:$HOST" -addext basicConstraints=CA:FALSE',
+            name,
+        )
+
+    def set_up_machines(self):
+        (self.directory / "bin").mkdir()
+        (self.directory / "bin" / "attestlog").symlink_to(get_binary_path())
+        (self.directory / "deploy").symlink_to(REPOSITORY / "deploy")
+        (self.directory / "accounts.csv").write_text(ACCOUNTS)
+        self.run_script(
+            f"openssl req -x509 {NEW_KEY_OPTIONS} -subj /CN=authority -addext keyUsage=critical,keyCertSign "
+            "-keyout ca.key -out ca.pem"
+        )
+        servers = [*self.node_names, "gateway"]
+        rows = "".join(f"{PORT},{self.run_step('Create the key', name)}" for name in servers)
+        (self.directory / "hosts.csv").write_text(f"port,name,host,public_key\n{rows}")
+        self.run_step("Write the genesis", OPERATOR_KEY=self.run_step("Create the key").strip().split(",")[-1])
+        for name, path in [("gateway", "gateway/token"), ("operator", "client/token")]:
+            shutil.copy(self.directory / "coordinator" / path, self.get_configuration_directory(name) / path)
+        for name in servers:
+            self.issue_certificate(name)
+            self.run_step("Configure the gateway" if name == "gateway" else "Configure a node", name)
+        for name in servers:
+            self.start_service(name)
+        for name in self.node_names:
+            self.run_step("Wait for the node", name)
+        self.run_step("Check the cluster")
+        return self
+
+    def start_process(self, name, command, **options):
+        """Leaving the context kills the process."""
+        with (self.directory / name / "output.log").open("a") as log:
+            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, **options)
+        self.callback(process.wait)
+        self.callback(process.kill)
+
+    def start_service(self, name):
+        """Runs the command of the systemd unit."""
+        unit_name = "attestlog-gateway.service" if name == "gateway" else "attestlog-node@.service"
+        unit = (REPOSITORY / "deploy" / "systemd" / unit_name).read_text()
+        substitutions = {
+            "/usr/local/bin/attestlog": get_binary_path(),
+            "/etc/attestlog": self.get_configuration_directory(name),
+            "%i": name,
+        }
+        command = [substitutions.get(word, word) for word in shlex.split(re.search("ExecStart=(.*)", unit)[1])]
+        self.start_process(name, command, env=os.environ | dict(re.findall(r"Environment=(\w+)=(.*)", unit)))
+
+    def stop_service(self, name):
+        self.processes[name].terminate()
+        assert self.processes[name].wait() == 0
+
+    def start_prometheus(self):
+        directory = self.directory / "prometheus"
+        directory.mkdir()
+        self.run_step("Configure Prometheus", PROMETHEUS=str(directory), PROMETHEUS_USER=getpass.getuser())
+        address = f"{self.hosts['prometheus']}:{PORT}"
+        command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+        self.start_process("prometheus", [*command, f"--web.listen-address={address}"], cwd=directory)
+
+    def send_request(self, name, path, token_file=None, body=None):
+        """Returns the status code and the reply's text, or `(None, "")` if the server is not listening."""
+        scheme = "http" if name == "prometheus" else "https"
+        url = f"{scheme}://{self.hosts[name]}:{PORT + 2 * (name in self.node_names)}{path}"
+        headers = {"Authorization": f"Bearer {(self.directory / token_file).read_text().strip()}"} if token_file else {}
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.directory / "ca.pem"))
+        request = urllib.request.Request(url, body and json.dumps(body).encode(), headers)
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=60) as reply:
+                return reply.status, reply.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+        except urllib.error.URLError as error:
+            if isinstance(error.reason, ConnectionRefusedError):
+                return None, ""
+            raise
