@@ -33,6 +33,9 @@ Comparing the two would add code and no safety. A reply without a valid proof is
 **`pending` is a value, not an exception.** A caller's generic handler would otherwise report a payment as failed that may
 have committed. After any ambiguous attempt, even a 4xx gives `PENDING`.
 
+**Two tokens.** The first version sent one token to every URL, so a faulty node could have replayed it to the gateway and
+had any transfer signed. Nodes now get their own, with no default.
+
 **Signatures.** One verification, the best of 5 runs of 50:
 
 | Option | Time | Accepts all that ZIP-215 does |
@@ -60,8 +63,8 @@ Tests craft four such signatures, and check that libsodium rejects them and that
 | Follow 60,000 entries in blocks of 1,024 | 1,483 (1,087) | 1,090 (777) |
 | Verify about 235 blocks, 70,000 entries | 2,361 (1,573) | 1,544 (1,061) |
 
-The code of the first three rows hardly changed, so they show the noise. Submission scales with more processes. A follower
-does not, and at 19,000 entries/s it was slower than the log. It paid two requests and 21 signatures for each block.
+The code of the first three rows hardly changed, so they show the noise. Submissions can be divided among processes. A follower
+cannot, and at 19,000 entries/s it was slower than the log. It paid two requests and 21 signatures for each block.
 
 It now fetches a run of blocks (up to 100 ms or 64 KiB), verifies the last certificate and links the others by hash, so runs
 lengthen when it falls behind. The decoder's inner loop also lost its per-field method calls. Following a live load of

@@ -37,7 +37,7 @@ def run_benchmark(directory: Path, gateway_url: str) -> None:
     genesis = Genesis.load_file(directory / "genesis.json")
     token = (directory / "client/token").read_text().strip()
     signer = Signer.load_file(genesis, directory / "client/operator.key")
-    client = Client(genesis, token, gateway_urls=[gateway_url], signer=signer)
+    client = Client(genesis, gateway_urls=[gateway_url], gateway_token=token, signer=signer)
     start = client.read_head()
     measure_call("submit 1", partial(submit_transfers, client, 1), 100)
     measure_call("follow 100 blocks of 1", partial(read_entries, client, start.end_position, 100))

@@ -23,13 +23,14 @@ def cluster(tmp_path_factory):
         cluster.start_small_cluster()
         cluster.genesis = Genesis.load_file(cluster.directory / "genesis.json")
         cluster.operator = Signer.load_file(cluster.genesis, cluster.directory / "client/operator.key")
+        cluster.read_token = cluster.run_command("token", "create", "reader", "--scopes=read").stdout.strip()
         yield cluster
 
 
 def create_client(cluster, **options):
     node_urls = [url for name, url in cluster.urls.items() if name != "gateway"]
     defaults = {"gateway_urls": [cluster.urls["gateway"]], "node_urls": node_urls, "timeout": 120}
-    return Client(cluster.genesis, cluster.token, **defaults | options)
+    return Client(cluster.genesis, gateway_token=cluster.token, node_token=cluster.read_token, **defaults | options)
 
 
 def get_statuses(outcomes):
@@ -38,6 +39,8 @@ def get_statuses(outcomes):
 
 def test_documented_examples(cluster, monkeypatch, capsys):
     monkeypatch.chdir(cluster.working_directory)
+    monkeypatch.setenv("GATEWAY_TOKEN", cluster.token)
+    monkeypatch.setenv("NODE_TOKEN", cluster.read_token)
     monkeypatch.setenv("GATEWAY_URL", cluster.urls["gateway"])
     monkeypatch.setenv("NODE_URLS", " ".join(url for name, url in cluster.urls.items() if name != "gateway"))
     examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL)
@@ -52,6 +55,8 @@ def test_repeated_id_keeps_its_first_outcome_under_any_signer(cluster):
     conflict = signing_client.submit_operation(transfer._replace(code=1))
     assert get_statuses([first, repeated, conflict]) == ["committed", "committed", "conflict"]
     assert first.entry == repeated.entry == conflict.entry == gateway_client.look_up_outcomes([transfer.id])[0].entry
+    envelope = cluster.operator.sign_envelope([transfer]).hex()
+    assert cluster.fetch_json("/v1/envelopes", {"envelope": envelope})["results"][0]["status"] == "committed"
     assert signing_client.read_account(12).balance == 1_000_005
 
 

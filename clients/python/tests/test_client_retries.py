@@ -30,6 +30,7 @@ class MockHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
         self.server.requests.append((self.path, body))
+        self.server.authorization = self.headers["Authorization"]
         reply = self.server.get_reply(self.path)
         if reply is CLOSE_CONNECTION:
             return
@@ -61,7 +62,7 @@ def start_server():
 
 def create_client(*gateways, nodes=(), **options):
     urls = {"gateway_urls": [server.url for server in gateways], "node_urls": [server.url for server in nodes]}
-    return Client(GENESIS, "token", **urls, **options)
+    return Client(GENESIS, gateway_token="submit", node_token="read", **urls, **options)
 
 
 def format_receipts(*receipts):
@@ -129,6 +130,14 @@ def test_refusal_raises_only_if_nothing_may_have_been_submitted(start_server):
         create_client(start_server(401)).submit_operation(TRANSFER)
     client = create_client(start_server(CLOSE_CONNECTION, 401))
     assert client.submit_operation(TRANSFER, timeout=1).status is Status.PENDING
+
+
+def test_nodes_never_receive_the_gateway_token(start_server):
+    gateway, node = start_server(503), start_server(COMMITTED)
+    create_client(gateway, nodes=[node]).submit_operation(TRANSFER)
+    assert (gateway.authorization, node.authorization) == ("Bearer submit", "Bearer read")
+    with pytest.raises(ValueError, match="node_token"):
+        Client(GENESIS, gateway_urls=[gateway.url], gateway_token="submit", node_urls=[node.url])
 
 
 def test_lost_reply_is_recovered_from_a_node(start_server):

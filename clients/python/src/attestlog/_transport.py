@@ -4,7 +4,7 @@ import json
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from typing import TypeVar
 
 import urllib3
@@ -39,14 +39,17 @@ class Deadline:
 class Server:
     """One base URL and its backoff state. A race between threads only changes the order of attempts."""
 
-    def __init__(self, url: str, connections: urllib3.PoolManager) -> None:
+    def __init__(self, url: str, token: str, connections: urllib3.PoolManager) -> None:
         parsed_url = urllib3.util.parse_url(url)
         if parsed_url.scheme not in ("http", "https") or not parsed_url.host:
             raise ValueError(f"server URL must start with http:// or https:// and name a host, got {url!r}")
+        if not (token and token.isascii() and token.isprintable()):
+            raise ValueError(f"{url} needs a gateway_token or node_token of printable ASCII, without a newline")
         self.url = url.rstrip("/")
         self.retry_time = 0.0
         self.demotion_time = 0.0
         self._connections = connections
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._backoff = _MIN_BACKOFF
 
     def fetch_json(self, path: str, deadline: Deadline, body: object = None) -> object:
@@ -88,6 +91,7 @@ class Server:
             "GET" if body is None else "POST",
             self.url + path,
             json=body,
+            headers=self._headers,
             timeout=urllib3.Timeout(total=timeout, connect=min(timeout, _CONNECT_TIMEOUT)),
             retries=False,
             redirect=False,
@@ -110,8 +114,8 @@ class Server:
 
 
 class ServerPool:
-    def __init__(self, urls: Sequence[str], connections: urllib3.PoolManager) -> None:
-        self.servers = [Server(url, connections) for url in dict.fromkeys(urls)]
+    def __init__(self, tokens_by_url: Mapping[str, str], connections: urllib3.PoolManager) -> None:
+        self.servers = [Server(url, token, connections) for url, token in tokens_by_url.items()]
 
     def iter_available(self, deadline: Deadline) -> Iterator[Server]:
         """Yields once each server that is not backing off, the least recently demoted first."""

@@ -32,15 +32,18 @@ class Client:
     Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
     `node_urls`. A proof of expiry needs verifiers with a third of the stake among `node_urls`. `timeout` is the
     duration of a call in seconds, retries included. `min_height` is the `verified_height` of an earlier client.
+
+    `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.
     """
 
     def __init__(
         self,
         genesis: Genesis,
-        token: str,
         *,
         gateway_urls: Sequence[str] = (),
+        gateway_token: str = "",
         node_urls: Sequence[str] = (),
+        node_token: str = "",
         signer: Signer | None = None,
         timeout: float = 30.0,
         min_height: int = 0,
@@ -48,18 +51,16 @@ class Client:
     ) -> None:
         if isinstance(gateway_urls, str) or isinstance(node_urls, str) or not (gateway_urls or node_urls):
             raise ValueError("gateway_urls and node_urls must be lists, with at least one URL between them")
-        if not (token.isascii() and token.isprintable()):
-            raise ValueError("token must be printable ASCII, without a trailing newline")
         check_integer("min_height", min_height, 64)
         self._connections = urllib3.PoolManager(
             num_pools=len(gateway_urls) + len(node_urls),
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
             maxsize=_IDLE_CONNECTIONS_PER_SERVER,
             ssl_context=ssl_context,
         )
-        self._gateways = ServerPool(gateway_urls, self._connections)
-        self._nodes = ServerPool(node_urls, self._connections)
-        self._readers = ServerPool([*gateway_urls, *node_urls], self._connections)
+        gateways, nodes = dict.fromkeys(gateway_urls, gateway_token), dict.fromkeys(node_urls, node_token)
+        self._gateways = ServerPool(gateways, self._connections)
+        self._nodes = ServerPool(nodes, self._connections)
+        self._readers = ServerPool(gateways | nodes, self._connections)
         self._verifier = ProofVerifier(genesis)
         self._signer = signer
         self._timeout = _check_timeout(timeout)
