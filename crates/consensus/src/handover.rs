@@ -40,7 +40,7 @@ impl TimeoutSignature {
     /// `self.verifier` must name a node.
     pub(crate) fn add_to_batch(&self, genesis: &Genesis, view: u64, batch: &mut SignatureBatch) {
         let digest = genesis.compute_value_digest(&Self::DOMAIN, &(view, self.lock_rank));
-        batch.add(genesis.get_node(self.verifier).public_key, digest, self.signature);
+        batch.add_decompressed(genesis.get_node_key(self.verifier), digest, self.signature);
     }
 }
 

@@ -65,7 +65,7 @@ impl Certificate {
         genesis.check_quorum(self.iter_signers())?;
         let digest = self.vote.compute_digest(genesis);
         for (verifier, signature) in &self.signatures {
-            batch.add(genesis.get_node(*verifier).public_key, digest, *signature);
+            batch.add_decompressed(genesis.get_node_key(*verifier), digest, *signature);
         }
         Ok(())
     }

@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signature, Signer, SignerIndex, SigningKey,
-    TransferId, VerifyError,
+    DecompressedKey, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signature, Signer,
+    SignerIndex, SigningKey, TransferId, VerifyError,
 };
 
 /// An index into the genesis nodes: verifiers first, then sequencers, then observers.
@@ -70,6 +70,8 @@ pub struct GenesisError(String);
 pub struct Genesis {
     document: GenesisDocument,
     header: Header,
+    /// By node index.
+    node_keys: Vec<DecompressedKey>,
     total_stake: u64,
     verifier_count: NodeIndex,
     sequencer_count: NodeIndex,
@@ -102,7 +104,8 @@ impl Genesis {
             state_root: document.state_root,
         };
         let (verifier_count, sequencer_count) = (count_role(Role::Verifier), count_role(Role::Sequencer));
-        Ok(Self { document, header, total_stake, verifier_count, sequencer_count })
+        let node_keys = document.nodes.iter().map(|node| node.public_key.decompress()).collect();
+        Ok(Self { document, header, node_keys, total_stake, verifier_count, sequencer_count })
     }
 
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
@@ -125,6 +128,11 @@ impl Genesis {
     /// Panics unless `index` names a node. Check an index from a peer first.
     pub fn get_node(&self, index: NodeIndex) -> &GenesisNode {
         &self.nodes[usize::from(index)]
+    }
+
+    /// Panics unless `index` names a node.
+    pub fn get_node_key(&self, index: NodeIndex) -> &DecompressedKey {
+        &self.node_keys[usize::from(index)]
     }
 
     pub fn find_node(&self, name: &str) -> Option<NodeIndex> {

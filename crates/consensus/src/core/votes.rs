@@ -53,7 +53,7 @@ impl VoteCollector {
         self.ignored_verifiers.extend(tally.remove_invalid_signatures(
             genesis,
             |verifier, signature, batch| {
-                batch.add(genesis.get_node(verifier).public_key, digest, *signature);
+                batch.add_decompressed(genesis.get_node_key(verifier), digest, *signature);
             },
         ));
         if !genesis.is_quorum(tally.get_stake()) {

@@ -171,6 +171,6 @@ mod tests {
     #[test]
     fn loopback_addresses_are_recognized() {
         assert!(["127.0.0.1:1", "127.8.0.2:1", "[::1]:1", "localhost:1"].into_iter().all(is_loopback));
-        assert!(!["10.0.0.1:1", "node3:1", "localhost.example:1"].into_iter().any(is_loopback));
+        assert!(!["10.0.0.1:1", "peer.example:1", "localhost.example:1"].into_iter().any(is_loopback));
     }
 }
