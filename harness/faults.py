@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 
 from harness.cluster import GATEWAY, Cluster, HarnessError, get_time_us, wait_until
@@ -180,7 +180,10 @@ class FaultInjector:
             self.apply_faults(dict.fromkeys([*self.choose_minority(), self.random.choice(self.sequencers)], fault), 2)
 
     def apply_random_faults(self) -> None:
-        """Repeats rounds of mixed faults on less than a third of the stake and all sequencers but one."""
+        """Repeats rounds of mixed faults on less than a third of the stake and all sequencers but one.
+
+        Some rounds kill the processes again while they recover, and some also kill every other process.
+        """
         while get_time_us() < self.start_us + 0.9 * self.duration_us:
             time.sleep(self.random.uniform(0, 2))
             minority = self.choose_minority()
@@ -191,10 +194,14 @@ class FaultInjector:
             faults = {name: self.random.choice(kinds) for name in names}
             if self.random.random() < 0.3:
                 faults[GATEWAY] = self.random.choice(["kill", "pause"])
-            self.apply_faults(faults, self.random.uniform(0.1, 4))
+            duration_seconds, crash_count = self.random.uniform(0.1, 4), self.random.choice([0, 0, 1, 2])
+            is_total = self.random.random() < 0.15
+            with self.declare_outage() if is_total else nullcontext():
+                others = dict.fromkeys(self.cluster.server_names if is_total else [], "kill")
+                self.apply_faults(others | faults, duration_seconds, crash_count)
 
-    def apply_faults(self, faults: dict[str, str], duration_seconds: float) -> None:
-        """Applies each process's fault for `duration_seconds`, then waits until all have rejoined."""
+    def apply_faults(self, faults: dict[str, str], duration_seconds: float, crash_count: int = 0) -> None:
+        """Applies each process's fault, kills them all `crash_count` times as they recover, and lets them rejoin."""
 
         def select_names(*kinds: str) -> list[str]:
             return [name for name, kind in faults.items() if kind in kinds]
@@ -216,6 +223,10 @@ class FaultInjector:
             self.processes.flip_bits(name, random.Random(self.random.random()))
         time.sleep(duration_seconds)
         self.processes.restore_processes()
+        for _ in range(crash_count):
+            time.sleep(self.random.uniform(0, 1))
+            self.processes.stop_processes(list(faults))
+            self.processes.restore_processes()
         self.wait_until_recovered(list(faults))
 
 
