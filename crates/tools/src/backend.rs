@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use attestlog_api::json::{Hex, LogEntry, Time, TransferResult, TransferStatus};
 use attestlog_client::{LookupResult, Outcome, Receipt, generate_id};
 use attestlog_types::{
-    Account, AccountKind, Currency, Header, Operation, Permissions, PublicKey, SignerIndex, TransferId,
+    Account, AccountKind, Currency, Header, Operation, OperationKind, Permissions, PublicKey, SignerIndex,
+    TransferId,
 };
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
@@ -218,11 +219,12 @@ impl LabelArgs {
 impl OperationArgs {
     /// Prints the outcome, and fails unless it is `committed`.
     async fn submit_operation(&self, build_operation: impl FnOnce(TransferId) -> Operation) -> Result<()> {
-        let submitter = self.submit.start_submitter(&self.submit.cluster.create_reader()?).await?;
+        let reader = self.submit.cluster.create_reader()?;
+        let submitter = self.submit.start_submitter(&reader).await?;
         let id = self.id.unwrap_or_else(generate_id);
         let retry_advice = format!("repeat the command with --id {id}, which cannot act twice");
-        let submission = submitter.submit(vec![build_operation(id)]);
-        let mut submission = std::pin::pin!(submission);
+        let operation = build_operation(id);
+        let mut submission = std::pin::pin!(submitter.submit(vec![operation]));
         // Whoever interrupts a slow command needs the id.
         let outcomes = match tokio::time::timeout(Duration::from_millis(300), &mut submission).await {
             Ok(outcomes) => outcomes,
@@ -232,7 +234,13 @@ impl OperationArgs {
             }
         };
         let outcome = outcomes?.pop().context("the client returned no outcome")?;
-        self.output.print_report(&describe_outcome(id, &outcome, self.output))?;
+        let mut report = serde_json::to_value(describe_outcome(id, &outcome, self.output))?;
+        if operation.kind == OperationKind::AddSigner && outcome.get_receipt().is_some() {
+            // Envelopes name their signer by this index.
+            let signer = reader.find_signer(operation.get_signer_settings().0).await?;
+            report["signer_index"] = signer.map(|(index, _)| index).into();
+        }
+        self.output.print_report(&report)?;
         match outcome {
             Outcome::Committed(_) => Ok(()),
             Outcome::Rejected { reason, .. } => bail!("rejected: {}", reason.get_name()),
