@@ -1,6 +1,7 @@
-"""An observer's account history equals the log, in pages and by time, also after its index is lost."""
+"""An observer's account history equals the log, in pages and by time, also after a kill, a gap or retention."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -16,6 +17,20 @@ def read_history(cluster, account, *options):
     return entries
 
 
+def read_log(cluster):
+    return [json.loads(line) for line in cluster.run_command("feed", "--once").stdout.splitlines()]
+
+
+def select_entries(log, account):
+    return [entry for entry in log if str(account) in (entry["debit"], entry["credit"])]
+
+
+def restart_observer(cluster, settings):
+    cluster.run_command("cluster", "stop", "observer-0")
+    (cluster.directory / "nodes" / "observer-0" / "node.toml").write_text(settings)
+    cluster.run_command("cluster", "up")
+
+
 def test_history_equals_the_feed(start_local_cluster):
     cluster = start_local_cluster("--accounts=200")
     load = cluster.start_command("bench", "--rate=1000", "--duration=4s")
@@ -24,16 +39,13 @@ def test_history_equals_the_feed(start_local_cluster):
     cluster.run_command("cluster", "up")
     assert load.wait() == 0
     cluster.run_command("freeze", 1)
-    log = [json.loads(line) for line in cluster.run_command("feed", "--once").stdout.splitlines()]
-
-    def select_entries(account):
-        return [entry for entry in log if str(account) in (entry["debit"], entry["credit"])]
+    log = read_log(cluster)
 
     for account in [1, 77, 200]:
-        assert read_history(cluster, account, "--limit=500") == select_entries(account)
+        assert read_history(cluster, account, "--limit=500") == select_entries(log, account)
     assert read_history(cluster, 0) == []
 
-    expected = select_entries(77)
+    expected = select_entries(log, 77)
     from_time, to_time = expected[2]["timestamp"], expected[-2]["timestamp"]
     assert read_history(cluster, 77, "--limit=3", "--from-time", from_time, "--to-time", to_time) == [
         entry for entry in expected if from_time <= entry["timestamp"] < to_time
@@ -43,4 +55,33 @@ def test_history_equals_the_feed(start_local_cluster):
     shutil.rmtree(Path(cluster.get_nodes()["observer-0"]["data_directory"]) / "history")
     cluster.run_command("cluster", "up")
     wait_until(lambda: cluster.run_command("history", 1, check=False).returncode == 0, "the index is rebuilt")
-    assert read_history(cluster, 1, "--limit=10000") == select_entries(1)
+    assert read_history(cluster, 1, "--limit=10000") == select_entries(log, 1)
+
+
+def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
+    cluster = start_local_cluster("--accounts=200", "--id-window-after=2s", "--id-window-before=1s")
+    cluster.run_command("cluster", "stop", "observer-0")
+    cluster.run_command("bench", "--rate=1000", "--duration=8s")
+    # The observer downloads the state and the id window, and at this rate nearly no older block.
+    restart_observer(cluster, "[tuning]\nmax_replay_entries = 1000\nbackfill_bytes_per_second = 1\n")
+    cluster.run_command("freeze", 1)
+    log = read_log(cluster)
+
+    assert read_history(cluster, 1, "--from-time", log[-1]["timestamp"]) == log[-1:]
+    assert re.search("not indexed yet|cannot read the log", cluster.run_failing_command("history", 77, "--limit=10000"))
+    restart_observer(cluster, "")
+    wait_until(lambda: cluster.run_command("history", 77, check=False).returncode == 0, "the gap is backfilled")
+    assert read_history(cluster, 77, "--limit=10000") == select_entries(log, 77)
+
+
+def test_history_names_the_time_from_which_retention_has_kept_it(start_local_cluster):
+    cluster = start_local_cluster("--accounts=200", "--id-window-after=2s", "--id-window-before=1s")
+    restart_observer(cluster, 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n')
+    load = cluster.start_command("bench", "--rate=200", "--duration=120s")
+    pattern = re.compile(r"retention has removed .* history after \d{4}-")
+    wait_until(lambda: pattern.search(cluster.run_command("history", 1, check=False).stderr), "pruning begins")
+    load.kill()
+
+    freeze_id = cluster.run_json("freeze", 1)["id"]
+    [entry] = [entry for entry in read_log(cluster) if entry["id"] == freeze_id]
+    assert entry in read_history(cluster, 1, "--from-time", entry["timestamp"])

@@ -1,0 +1,27 @@
+"""The release archive works outside the checkout."""
+
+import os
+import subprocess
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parent.parent
+
+
+def run_command(*command, directory):
+    return subprocess.run(command, cwd=directory, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_release_archive_runs_the_demo(tmp_path):
+    # scripts/test has built the same binary, so this only packages it.
+    archive = REPOSITORY / run_command("scripts/release", directory=REPOSITORY).strip()
+    run_command("sha256sum", "--check", f"{archive.name}.sha256", directory=archive.parent)
+    run_command("tar", "--extract", "--strip-components=1", "--file", archive, directory=tmp_path)
+
+    for path in ["LICENSE", "docs/operations.md", "deploy/systemd/attestlog-node@.service"]:
+        assert (tmp_path / path).is_file(), path
+    assert os.access(tmp_path / "deploy/prometheus/list_targets.py", os.X_OK)
+    assert "fault-injection" not in run_command("./attestlog", "--version", directory=tmp_path)
+    base_port = os.environ.get("ATTESTLOG_TEST_BASE_PORT")
+    port_options = ["--base-port", base_port] if base_port else []
+    output = run_command("./attestlog", "demo", "--rate=500", "--duration=4s", *port_options, directory=tmp_path)
+    assert "Audit passed" in " ".join(output.split())
