@@ -119,6 +119,17 @@ fn damaged_condition_lasts_until_a_safety_record_and_returns_for_new_damage() {
 }
 
 #[test]
+fn damaged_file_is_not_reported_again_when_a_power_loss_undoes_its_removal() {
+    let disk = create_short_journal();
+    disk.file_system.flip_bit(&disk.list_files(".journal")[0], 0).unwrap();
+    let mut store = disk.open_store().unwrap();
+    assert_eq!(store.recovered.disk, DiskCondition::Damaged);
+    append_final_blocks(&mut store, 4..=4).unwrap();
+    store.maintenance.seal_all().unwrap();
+    assert_eq!(disk.restart(store, CrashMode::DropUnsynced).recovered.disk, DiskCondition::Intact);
+}
+
+#[test]
 fn lost_manifest_is_damage_and_loses_no_block() {
     let original = Disk::new_sealed(40);
     append_final_blocks(&mut original.open_store().unwrap(), 41..=43).unwrap();

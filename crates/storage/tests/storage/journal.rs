@@ -152,6 +152,18 @@ fn failed_write_or_sync_poisons_the_writer() {
 }
 
 #[test]
+fn batch_that_is_recovered_after_a_failed_sync_survives_a_power_loss() {
+    let disk = Disk::new_initialized(1);
+    let mut store = disk.open_store().unwrap();
+    disk.file_system.fail_next_sync();
+    append_final_blocks(&mut store, 1..=1).unwrap_err();
+    for mode in [CrashMode::KeepUnsynced, CrashMode::DropUnsynced] {
+        store = disk.restart(store, mode);
+        assert_eq!((store.recovered.disk, get_voted_height(&store)), (DiskCondition::Intact, 1));
+    }
+}
+
+#[test]
 fn locked_used_or_foreign_directory_is_refused() {
     let disk = Disk::new_initialized(1);
     let (file_system, path) = (Arc::new(disk.file_system.clone()), Path::new(DATA_DIRECTORY));
