@@ -128,6 +128,9 @@ impl Core {
         if !matches!(term.stage, Stage::Ended) && self.must_abandon_term(&term) {
             self.end_term(&mut term);
         }
+        if matches!(term.stage, Stage::Preparing(_)) {
+            self.finalize_failed_base(&mut term);
+        }
         if let Stage::Preparing(carry_over) = &mut term.stage
             && let Some(tip) = self.advance_carry_over(carry_over)
         {
@@ -177,7 +180,20 @@ impl Core {
         self.can_lead(self.rules.get_view())
             && !self.is_far_behind()
             && base.height >= self.tree.get_final_height()
-            && self.tree.iter_ancestors(base).all(|node| node.verdict != Verdict::Failed)
+    }
+
+    /// A quorum reproduced the base, so this node is wrong, and only finality starts its repair. Declining
+    /// would stop the log if no other sequencer is honest, and proposing the base needs no execution.
+    fn finalize_failed_base(&mut self, term: &mut Term) {
+        if self.tree.iter_ancestors(term.tip).any(|node| node.verdict == Verdict::Failed) {
+            self.propose_base(term);
+            term.stage = Stage::Ending;
+        }
+    }
+
+    fn propose_base(&mut self, term: &mut Term) {
+        term.locked_height = term.tip.height - 1;
+        self.propose_block(term, term.tip, None);
     }
 
     fn is_term_over(&mut self) -> bool {
@@ -215,8 +231,7 @@ impl Core {
         let is_base_orphaned =
             !term.follows_scheduled_handover || cutting::is_window_full(&self.config, unfinalized_blocks);
         if blocks.is_empty() && unfinalized_blocks > 0 && is_base_orphaned {
-            term.locked_height = base.height - 1;
-            self.propose_block(term, base, None);
+            self.propose_base(term);
         }
         for block in blocks {
             self.propose_block(term, get_block_id(&block), Some(block));
