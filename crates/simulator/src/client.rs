@@ -123,8 +123,9 @@ impl Client {
         }
     }
 
-    /// Sends each unresolved envelope to each accepting sequencer that does not have it.
+    /// Sends each unresolved envelope to each accepting sequencer that does not have it, until its window ends.
     pub fn send_envelopes(&mut self, world: &mut World, processes: &mut [Process]) {
+        let id_window_us = u64::from(world.setup.id_window_after_ms) * MILLISECOND;
         for process in processes.iter_mut().filter(|process| process.paused_tasks.is_none()) {
             let Some(driver) = &mut process.driver else { continue };
             let Some(connection) = driver.connection.as_mut().filter(|it| it.is_accepting) else { continue };
@@ -136,6 +137,7 @@ impl Client {
             for &index in &self.unresolved {
                 let submission = &self.submissions[index];
                 if !submission.needs_lookup
+                    && world.now_us < submission.created_us + id_window_us
                     && !connection.unanswered.contains(&index)
                     && let Ok(was_empty) = submissions.submit_envelope(
                         connection.client_id,

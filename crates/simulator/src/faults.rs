@@ -2,15 +2,17 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use attestlog_ledger::ExecutionFault;
-use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
-use attestlog_types::NodeIndex;
+use attestlog_storage::{CrashMode, Fault, MemoryFileSystem, StorageConfig, create_backup, open_store};
+use attestlog_types::{Genesis, NodeIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::process::DATA_DIRECTORY;
 use crate::world::Event;
 use crate::{LinkFaults, Simulation};
 
@@ -19,6 +21,8 @@ pub enum DiskLoss {
     Empty,
     /// An earlier result of `Simulation::copy_disk`.
     Old(MemoryFileSystem),
+    /// A backup of the disk, as the product's own command makes it.
+    Restored,
     /// The same disk, with one bit inverted in each of this many random files.
     FlippedBits(usize),
 }
@@ -49,6 +53,31 @@ impl Nondeterminism {
             }),
         }
     }
+}
+
+/// Returns an empty disk if `disk` is too damaged for a backup.
+fn restore_backup(disk: &MemoryFileSystem, genesis: Arc<Genesis>, seed: u64) -> MemoryFileSystem {
+    let (data_directory, backup_directory) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
+    let restored = MemoryFileSystem::new(seed);
+    let write_backup = || {
+        // A backup seals the journal's blocks under a random key, so they are sealed beforehand.
+        let config = StorageConfig::new_small(seed);
+        open_store(Arc::new(disk.clone()), data_directory, genesis.clone(), config)?
+            .maintenance
+            .seal_all()?;
+        create_backup(Arc::new(disk.clone()), data_directory, backup_directory, genesis.clone())
+    };
+    if write_backup().is_ok() {
+        for (path, _) in disk.list_all_files() {
+            if let Ok(name) = path.strip_prefix(backup_directory) {
+                restored.replace_file(
+                    &data_directory.join(name),
+                    disk.read_file(&path).expect("the file is listed"),
+                );
+            }
+        }
+    }
+    restored
 }
 
 impl Simulation {
@@ -100,6 +129,9 @@ impl Simulation {
         match loss {
             DiskLoss::Empty => *disk = MemoryFileSystem::new(rng.random()),
             DiskLoss::Old(copy) => *disk = copy,
+            DiskLoss::Restored => {
+                *disk = restore_backup(disk, self.world.cluster.genesis.clone(), rng.random())
+            }
             DiskLoss::FlippedBits(file_count) => {
                 let files = disk.list_all_files();
                 for (path, length) in files.choose_multiple(rng, file_count).filter(|(_, length)| *length > 0)

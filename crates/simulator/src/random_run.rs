@@ -128,6 +128,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: lost disk", RandomRun::lose_disk),
     ("fault: nondeterministic execution", RandomRun::perturb_execution),
     ("fault: damaged memory", RandomRun::damage_memory),
+    ("fault: shutdown", RandomRun::shut_down_node),
     ("fault: pause", RandomRun::pause_node),
     ("fault: slow disk and executor", RandomRun::slow_node),
     ("fault: clock jump", RandomRun::set_clock),
@@ -238,6 +239,10 @@ impl RandomRun {
         self.simulation.start_node(node, delay_us);
     }
 
+    fn shut_down_node(&mut self, node: NodeIndex) {
+        self.simulation.processes[usize::from(node)].shut_down_node(&mut self.simulation.world);
+    }
+
     fn plan_crash(&mut self, node: NodeIndex) {
         self.simulation.processes[usize::from(node)].machine.remaining_actions =
             Some(self.rng.random_range(0..20));
@@ -267,10 +272,11 @@ impl RandomRun {
             return;
         }
         let copy = self.simulation.copy_disk(node);
-        let loss = match (self.old_disks.insert(node, copy), self.rng.random_range(0..4)) {
+        let loss = match (self.old_disks.insert(node, copy), self.rng.random_range(0..6)) {
             (Some(old_disk), 0 | 1) => DiskLoss::Old(old_disk),
             (None, 0) => return,
-            (_, 2) => DiskLoss::FlippedBits(self.rng.random_range(1..4)),
+            (_, 4) => DiskLoss::Restored,
+            (_, 2 | 3) => DiskLoss::FlippedBits(self.rng.random_range(1..4)),
             _ => DiskLoss::Empty,
         };
         self.simulation.lose_disk(node, loss);

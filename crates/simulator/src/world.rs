@@ -44,9 +44,16 @@ pub(crate) enum Task {
     Sync,
     Maintain,
     Misbehave,
-    StartStateSync { min_height: u64 },
-    SyncMessage { from: NodeIndex, message: Box<SyncMessage> },
+    StartStateSync {
+        min_height: u64,
+    },
+    SyncMessage {
+        from: NodeIndex,
+        message: Box<SyncMessage>,
+    },
     CatchUp,
+    /// Ends a clean shutdown.
+    Exit,
 }
 
 pub(crate) struct World {

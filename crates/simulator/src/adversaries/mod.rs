@@ -7,6 +7,7 @@ mod censor;
 mod crawl;
 mod double_vote;
 mod equivocate;
+mod extreme_values;
 mod false_dissent;
 mod false_time;
 mod false_timeouts;
@@ -45,6 +46,7 @@ pub enum Behavior {
     Silent,
     LyingServer,
     StallingServer,
+    ExtremeValues,
     DoubleVote,
     BadSignatures,
     FalseTimeouts,
@@ -67,6 +69,7 @@ impl Behavior {
         Self::Silent,
         Self::LyingServer,
         Self::StallingServer,
+        Self::ExtremeValues,
     ];
 
     pub const OF_VERIFIERS: &[Self] = &[
@@ -77,6 +80,7 @@ impl Behavior {
         Self::Silent,
         Self::LyingServer,
         Self::StallingServer,
+        Self::ExtremeValues,
     ];
 
     pub(crate) fn create_adversary(self, world: &mut World) -> Box<dyn Adversary> {
@@ -95,6 +99,7 @@ impl Behavior {
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),
             Self::StallingServer => Box::new(stalling_server::StallingServer),
+            Self::ExtremeValues => Box::new(extreme_values::ExtremeValues::default()),
             Self::DoubleVote => Box::new(double_vote::DoubleVote),
             Self::BadSignatures => Box::new(bad_signatures::BadSignatures),
             Self::FalseTimeouts => Box::new(false_timeouts::FalseTimeouts::default()),

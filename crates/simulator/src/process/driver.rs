@@ -153,6 +153,7 @@ impl Driver {
                 self.catch_up_us = u64::MAX;
                 self.run_catch_up(machine, world)
             }
+            Task::Exit => Err(Exit::PlannedCrash),
             Task::Misbehave => {
                 if machine.adversary.is_some() {
                     machine.run_adversary(world, |adversary, context| adversary.run_step(context));

@@ -7,7 +7,7 @@ mod workers;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use attestlog_consensus::{CoreStatus, Message, Report, Time};
+use attestlog_consensus::{CoreStatus, Input, Message, Report, Time};
 use attestlog_ledger::ExecutionFault;
 use attestlog_storage::{CrashMode, MemoryFileSystem, StorageError, initialize_store};
 use attestlog_types::NodeIndex;
@@ -26,7 +26,7 @@ const MAX_RESTART_DELAY_US: u64 = 300 * MILLISECOND;
 
 /// Why a running node ends by itself.
 pub(crate) enum Exit {
-    /// The countdown of `Machine::remaining_actions` ended.
+    /// The countdown of `Machine::remaining_actions` ended, or a shutdown did.
     PlannedCrash,
     /// The core reached its `CrashPoint`. The machine stays down.
     CrashPoint,
@@ -173,6 +173,13 @@ impl Process {
         (self.driver, self.paused_tasks) = (None, None);
         world.network.set_boot(machine.index, None);
         world.disconnect_process(machine.index, mode == CrashMode::KeepUnsynced);
+    }
+
+    /// The node ends its term, exits a little later, and starts again.
+    pub fn shut_down_node(&mut self, world: &mut World) {
+        self.run_task(world, Task::Input(Box::new(Input::EndTerm)));
+        let delay_us = world.draw_delay(MAX_RESTART_DELAY_US);
+        self.machine.schedule_task(world, delay_us, Task::Exit);
     }
 
     pub fn run_task(&mut self, world: &mut World, task: Task) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use attestlog_consensus::faults::{CrashPoint, CrashStage};
 use attestlog_consensus::{DifferingEntry, DivergenceCause, Report, StallReason};
 use attestlog_ledger::ExecutionFault;
 use attestlog_simulator::{Nondeterminism, SECOND, Setup, Simulation};
@@ -193,4 +194,27 @@ fn node_with_damaged_memory_serves_nothing_wrong_and_repairs_itself() {
         simulation.crash_node((node + 1) % 5, CrashMode::KeepUnsynced);
         simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
     }
+}
+
+/// Found by random seeds: the sequencer declined every term, and only finality could start its repair.
+#[test]
+fn only_sequencer_finalizes_a_locked_block_on_which_it_diverges() {
+    const SEQUENCER: NodeIndex = 4;
+    let mut setup = Setup::new(1, &[1; 4], 1);
+    setup.core.faults.crash_point =
+        Some(CrashPoint { height: 3, stage: CrashStage::LockCertificate, recipient_count: 4 });
+    let mut simulation = start_cluster(setup);
+    simulation
+        .run_until(RESUME_TIMEOUT_US, "the crash point", |it| it.get_status(SEQUENCER).is_none())
+        .unwrap();
+    let fault = create_fault(Nondeterminism::ClockRead, Scope::BothPaths, SEQUENCER);
+    simulation.set_execution_fault(SEQUENCER, Some(fault));
+    simulation.start_node(SEQUENCER, 0);
+    let has_diverged = |it: &Simulation| {
+        let mut reports = it.get_reports(SEQUENCER).iter();
+        reports.any(|report| matches!(report, Report::Divergence(report) if report.height == 3))
+    };
+    simulation.run_until(RESUME_TIMEOUT_US, "the sequencer to diverge", has_diverged).unwrap();
+    simulation.set_execution_fault(SEQUENCER, None);
+    simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
 }
