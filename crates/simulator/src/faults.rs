@@ -92,7 +92,7 @@ impl Simulation {
     }
 
     /// Restarts a Byzantine `node` without its adversary, and removes its twin for good.
-    pub(crate) fn replace_with_honest_node(&mut self, node: NodeIndex) {
+    pub fn replace_with_honest_node(&mut self, node: NodeIndex) {
         for index in self.world.network.list_processes(node) {
             let process = &mut self.processes[index];
             process.crash_node(&mut self.world, CrashMode::KeepUnsynced);

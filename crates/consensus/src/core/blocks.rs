@@ -35,7 +35,7 @@ impl Core {
             }
             _ => {}
         }
-        if proposal.verify(&self.genesis).is_err() {
+        if self.is_view_distant(proposal.view) || proposal.verify(&self.genesis).is_err() {
             return false;
         }
         if proposal.view == self.rules.get_view() {

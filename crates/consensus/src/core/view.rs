@@ -80,8 +80,14 @@ impl Core {
         }
     }
 
+    /// Only the highest view of each sequencer's statements is kept. One about a distant view would displace
+    /// all later ones, even after the sequencer is repaired. A node that lags this far gets them resent.
+    pub(super) fn is_view_distant(&self, view: u64) -> bool {
+        view.saturating_sub(self.rules.get_view()) > self.genesis.get_sequencers().len() as u64
+    }
+
     pub(super) fn handle_term_ending(&mut self, from: NodeIndex, view: u64) {
-        if from == self.genesis.get_view_sequencer(view) {
+        if from == self.genesis.get_view_sequencer(view) && !self.is_view_distant(view) {
             let ending_view = self.view.ending_views.entry(from).or_default();
             *ending_view = view.max(*ending_view);
         }
@@ -94,8 +100,10 @@ impl Core {
         if let Some(lock) = lock {
             self.accept_certificate(&lock);
         }
-        let ended_view = self.view.ended_views.entry(from).or_default();
-        *ended_view = view.max(*ended_view);
+        if !self.is_view_distant(view) {
+            let ended_view = self.view.ended_views.entry(from).or_default();
+            *ended_view = view.max(*ended_view);
+        }
     }
 
     pub(super) fn is_ending_on_schedule(&self, view: u64) -> bool {

@@ -68,3 +68,14 @@ fn nothing_is_certified_while_a_third_is_cut_off_and_writes_resume_after_an_hour
         simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
     }
 }
+
+/// Found by random seeds: a proposal for view `u64::MAX` made verifiers ignore all later ones of its sequencer.
+#[test]
+fn repaired_sequencer_leads_again_whatever_it_signed_before() {
+    let mut setup = Setup::new(1, &[1; 4], 1);
+    setup.adversaries.insert(4, Behavior::ExtremeValues);
+    let mut simulation = Simulation::new(setup);
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.replace_with_honest_node(4);
+    simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+}
