@@ -41,3 +41,13 @@ pub fn raise_open_file_limit() {
         tracing::warn!(%error, "cannot raise the soft limit on open files to the hard limit");
     }
 }
+
+/// Keeps freed memory for 30 s instead of 1 s. A sequencer is idle for three terms in four, and would
+/// otherwise take page faults for its block buffers at the start of each of its own.
+#[expect(unsafe_code, reason = "mimalloc's options have no safe binding")]
+pub fn delay_memory_purging() {
+    // The bindings omit this constant, which precedes `mi_option_use_numa_nodes` in mimalloc.h.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = libmimalloc_sys::mi_option_use_numa_nodes - 1;
+    // SAFETY: the call is not thread safe, and `main` makes it before any other thread exists.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+}

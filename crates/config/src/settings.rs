@@ -58,6 +58,8 @@ pub struct TuningConfig {
     pub min_block_spacing: Option<Duration>,
     /// How many blocks a sequencer keeps in the first voting round at once.
     pub max_unlocked_blocks: Option<NonZeroU64>,
+    /// With this many operations waiting, `max_unlocked_blocks` does not apply.
+    pub backlog_operations: Option<NonZeroUsize>,
     pub max_block_operations: Option<NonZeroUsize>,
     /// How long each sequencer leads. Set the same value on every node.
     #[serde(with = "humantime_serde")]

@@ -6,6 +6,8 @@ use attestlog_types::{Header, MAX_BLOCK_ENTRIES};
 pub struct CoreConfig {
     /// A sequencer cuts a block only while fewer of its blocks than this lack a lock.
     pub max_unlocked_blocks: u64,
+    /// With this many operations pending, `max_unlocked_blocks` does not apply.
+    pub backlog_operations: usize,
     /// A sequencer cuts a block only while fewer blocks than this are unfinalized. At most 16 applies.
     pub max_unfinalized_blocks: u64,
     pub min_block_spacing_us: u64,
@@ -58,6 +60,7 @@ impl Default for CoreConfig {
     fn default() -> Self {
         Self {
             max_unlocked_blocks: 2,
+            backlog_operations: 8192,
             max_unfinalized_blocks: 8,
             min_block_spacing_us: 4_000,
             max_block_spacing_us: 200_000,

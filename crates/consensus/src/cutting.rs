@@ -26,7 +26,9 @@ pub(crate) fn get_cut_time_us(
     now: Time,
     pipeline: Pipeline,
 ) -> Option<u64> {
-    if pipeline.unlocked_blocks >= config.max_unlocked_blocks
+    // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
+    let has_backlog = pipeline.pending_operations >= config.backlog_operations;
+    if (pipeline.unlocked_blocks >= config.max_unlocked_blocks && !has_backlog)
         || is_window_full(config, pipeline.unfinalized_blocks)
     {
         return None;
@@ -104,6 +106,13 @@ mod tests {
     fn full_pipeline_prevents_cutting() {
         assert_eq!(get_default_cut_time_us(None, Pipeline { unlocked_blocks: 2, ..IDLE }), None);
         assert_eq!(get_default_cut_time_us(Some(200), Pipeline { unfinalized_blocks: 8, ..IDLE }), None);
+    }
+
+    #[test]
+    fn backlog_overrides_the_lock_limit_but_not_the_window() {
+        let backlog = Pipeline { unlocked_blocks: 2, pending_operations: 8192, ..IDLE };
+        assert_eq!(get_default_cut_time_us(None, backlog), Some(4_500));
+        assert_eq!(get_default_cut_time_us(None, Pipeline { unfinalized_blocks: 8, ..backlog }), None);
     }
 
     #[test]

@@ -37,7 +37,7 @@ pub use error::{ExecutionError, ReadError, StateError};
 pub use fault::ExecutionFault;
 pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
 pub use ledger::Ledger;
-pub use signatures::verify_block_signatures;
+pub use signatures::{find_invalid_signatures, verify_block_signatures};
 pub use signer_table::SignerTable;
 pub use trace::ExecutionTrace;
 

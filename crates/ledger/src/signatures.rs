@@ -1,8 +1,6 @@
 //! Verifies the envelope signatures of a block.
 
-use std::ops::Range;
-
-use attestlog_types::{Block, BlockBody, Genesis, SignatureBatch};
+use attestlog_types::{Block, Genesis, Hash, Signature, SignatureBatch, SignerIndex};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
@@ -23,35 +21,37 @@ pub fn verify_block_signatures(
     let body = block.get_body();
     let envelope_count = body.get_envelopes().len();
     (0..envelope_count).try_for_each(|index| signers.get_envelope_signer(body, index).map(drop))?;
-    let task_count =
-        pool.map_or(1, ThreadPool::current_num_threads).min(envelope_count / MIN_TASK_ENVELOPE_COUNT);
-    match pool.filter(|_| task_count > 1) {
-        None => verify_envelopes(genesis, signers, body, 0..envelope_count),
-        Some(pool) => pool.install(|| {
-            let verify_task = |task: usize| {
-                let range = task * envelope_count / task_count..(task + 1) * envelope_count / task_count;
-                verify_envelopes(genesis, signers, body, range).err()
-            };
-            (0..task_count).into_par_iter().find_map_first(verify_task).map_or(Ok(()), Err)
-        }),
+    let spans = body.get_envelopes();
+    let get_signature = |index: usize| (spans[index].signer, body.get_signed_digest(genesis, &spans[index]));
+    match find_invalid_signatures(signers, envelope_count, get_signature, pool).first() {
+        None => Ok(()),
+        Some(&envelope_index) => {
+            Err(ExecutionError::InvalidSignature { envelope_index, signer: spans[envelope_index].signer })
+        }
     }
 }
 
-fn verify_envelopes(
-    genesis: &Genesis,
+/// Returns the indexes below `count` whose signatures are invalid, in ascending order.
+///
+/// `get_signature` returns a signer that `signers` holds, the signed digest and the signature.
+pub fn find_invalid_signatures(
     signers: &SignerTable,
-    body: &BlockBody,
-    range: Range<usize>,
-) -> Result<(), ExecutionError> {
-    let mut batch = SignatureBatch::default();
-    for span in &body.get_envelopes()[range.clone()] {
-        let (digest, signature) = body.get_signed_digest(genesis, span);
-        batch.add_decompressed(signers.get_decompressed_key(span.signer), digest, signature);
+    count: usize,
+    get_signature: impl Fn(usize) -> (SignerIndex, (Hash, Signature)) + Sync,
+    pool: Option<&ThreadPool>,
+) -> Vec<usize> {
+    let task_count =
+        pool.map_or(1, ThreadPool::current_num_threads).min(count / MIN_TASK_ENVELOPE_COUNT).max(1);
+    let run_task = |task: usize| {
+        let range = task * count / task_count..(task + 1) * count / task_count;
+        let mut batch = SignatureBatch::default();
+        for (signer, (digest, signature)) in range.clone().map(&get_signature) {
+            batch.add_decompressed(signers.get_decompressed_key(signer), digest, signature);
+        }
+        batch.find_invalid().into_iter().map(move |offset| range.start + offset)
+    };
+    match pool.filter(|_| task_count > 1) {
+        None => run_task(0).collect(),
+        Some(pool) => pool.install(|| (0..task_count).into_par_iter().flat_map_iter(run_task).collect()),
     }
-    let Some(offset) = batch.find_invalid().first().copied() else { return Ok(()) };
-    let envelope_index = range.start + offset;
-    Err(ExecutionError::InvalidSignature {
-        envelope_index,
-        signer: body.get_envelopes()[envelope_index].signer,
-    })
 }

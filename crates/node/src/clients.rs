@@ -86,7 +86,7 @@ impl Session {
             Err(Refusal::Forbidden)
         };
         match admission {
-            Ok(true) => self.shared.send_event(Event::PoolFilled),
+            Ok(true) => self.shared.send_event(Event::PoolGrew),
             Ok(false) => {}
             Err(refusal) => {
                 if matches!(refusal, Refusal::Overloaded { .. }) {

@@ -70,6 +70,9 @@ impl Driver {
             if self.shared.get_monotonic_us() >= self.core.get_next_deadline_us() {
                 self.handle_input(Input::Tick);
             }
+            if self.peers.get_deadline().is_some_and(|deadline| now >= deadline) {
+                self.peers.flush_finality();
+            }
             if now >= next_housekeeping {
                 self.run_housekeeping();
                 next_housekeeping = now + HOUSEKEEPING_INTERVAL;
@@ -81,7 +84,9 @@ impl Driver {
                 self.core.get_next_deadline_us().saturating_sub(self.shared.get_monotonic_us()),
             );
             let deadline = (Instant::now() + core_delay.min(HOUSEKEEPING_INTERVAL)).min(next_housekeeping);
-            let deadline = self.shutdown.map_or(deadline, |(_, exit_time)| deadline.min(exit_time));
+            let exit_time = self.shutdown.map(|(_, exit_time)| exit_time);
+            let deadline =
+                exit_time.into_iter().chain(self.peers.get_deadline()).fold(deadline, Instant::min);
             let _ = tokio::time::timeout_at(deadline.into(), events.recv_many(&mut batch, MAX_BATCH_EVENTS))
                 .await;
             let is_full_batch = batch.len() == MAX_BATCH_EVENTS;
@@ -102,7 +107,7 @@ impl Driver {
                 }
             }
             Event::PeerInput(input, _permit) => self.handle_input(input),
-            Event::PoolFilled => self.report_pool_size(),
+            Event::PoolGrew => self.report_pool_size(),
             Event::Shutdown => {
                 self.shutdown.get_or_insert((Instant::now(), Instant::now()));
                 self.handle_input(Input::EndTerm);
@@ -138,7 +143,7 @@ impl Driver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Send { to, message } => self.peers.send_message(to, &message),
-            Action::Disseminate(message) => self.peers.get_network().disseminate(message.encode()),
+            Action::Disseminate(message) => self.peers.disseminate_message(&message),
             Action::Persist { records, sync_sequence } => {
                 self.journal
                     .push_records(records, sync_sequence.map_or(Completion::None, Completion::Sequence));

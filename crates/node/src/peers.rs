@@ -1,11 +1,13 @@
 //! Carries consensus messages over the peer mesh.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Input, Message, Recipients, TrafficClass};
 use attestlog_network::{Lane, PeerHandler, PeerNetwork};
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, Phase};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
@@ -20,6 +22,8 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 /// A smaller block delays a vote by less than a second connection's wake-ups would.
 const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
+/// How long a finality certificate for verifiers waits for another broadcast to share a packet with.
+const MAX_FINALITY_DELAY: Duration = Duration::from_millis(6);
 
 pub struct PeerReceiver {
     shared: Arc<Shared>,
@@ -53,7 +57,7 @@ impl PeerHandler for PeerReceiver {
             }
             None => {}
         }
-        let start = std::time::Instant::now();
+        let start = Instant::now();
         match Message::decode(&frame) {
             Ok(message) => {
                 if matches!(message, Message::Proposal { .. }) {
@@ -78,31 +82,66 @@ impl PeerHandler for PeerReceiver {
     }
 }
 
-#[derive(Clone)]
 pub struct PeerSender {
     shared: Arc<Shared>,
     network: PeerNetwork,
+    /// A finality certificate that verifiers have yet to get, and when it is due at the latest.
+    deferred_finality: Option<(Bytes, Instant)>,
 }
 
 impl PeerSender {
     pub fn new(shared: Arc<Shared>, network: PeerNetwork) -> Self {
-        Self { shared, network }
+        Self { shared, network, deferred_finality: None }
     }
 
     pub fn get_network(&self) -> &PeerNetwork {
         &self.network
     }
 
-    pub fn send_message(&self, to: Recipients, message: &Message) {
-        let frame = message.encode();
-        let lane = match message.get_traffic_class() {
-            TrafficClass::Bulk if frame.len() > MAX_CONTROL_BLOCK_BYTES => Lane::Bulk,
-            TrafficClass::Control | TrafficClass::Bulk => Lane::Control,
-            TrafficClass::Sync => Lane::Sync,
-        };
-        let replica = &self.shared.replica;
-        for peer in to.get_nodes(&replica.genesis).filter(|peer| *peer != replica.node) {
+    pub fn send_message(&mut self, to: Recipients, message: &Message) {
+        let (frame, genesis) = (message.encode(), &self.shared.replica.genesis);
+        let mut recipients = to.get_nodes(genesis);
+        let is_finality =
+            matches!(message, Message::Certificate(certificate) if certificate.vote.phase == Phase::Commit);
+        if to == Recipients::All && is_finality {
+            // No vote or receipt waits for a verifier to learn of finality, so the certificate shares the
+            // packet of the next broadcast, and receipts do not queue behind it. It covers an earlier one.
+            recipients.start = genesis.get_verifiers().end;
+            let deadline = self.get_deadline().unwrap_or_else(|| Instant::now() + MAX_FINALITY_DELAY);
+            self.deferred_finality = Some((frame.clone(), deadline));
+        } else if matches!(to, Recipients::All | Recipients::Verifiers) {
+            self.flush_finality();
+        }
+        self.send_frame(recipients, select_lane(message, &frame), &frame);
+    }
+
+    pub fn disseminate_message(&mut self, message: &Message) {
+        self.flush_finality();
+        self.network.disseminate(message.encode());
+    }
+
+    /// Returns when `flush_finality` must be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deferred_finality.as_ref().map(|(_, deadline)| *deadline)
+    }
+
+    pub fn flush_finality(&mut self) {
+        if let Some((frame, _)) = self.deferred_finality.take() {
+            self.send_frame(self.shared.replica.genesis.get_verifiers(), Lane::Control, &frame);
+        }
+    }
+
+    fn send_frame(&self, recipients: Range<NodeIndex>, lane: Lane, frame: &Bytes) {
+        for peer in recipients.filter(|peer| *peer != self.shared.replica.node) {
             self.network.send(peer, lane, frame.clone());
         }
+    }
+}
+
+fn select_lane(message: &Message, frame: &Bytes) -> Lane {
+    match message.get_traffic_class() {
+        TrafficClass::Bulk if frame.len() > MAX_CONTROL_BLOCK_BYTES => Lane::Bulk,
+        TrafficClass::Control | TrafficClass::Bulk => Lane::Control,
+        TrafficClass::Sync => Lane::Sync,
     }
 }

@@ -20,8 +20,8 @@ pub enum Event {
     Input(Input),
     /// A peer's message. The permit bounds the bytes that wait for the core.
     PeerInput(Input, OwnedSemaphorePermit),
-    /// The pool is no longer empty.
-    PoolFilled,
+    /// The pool has grown enough to affect when a block is cut.
+    PoolGrew,
     Shutdown,
     /// The node cannot continue safely.
     Failure(anyhow::Error),

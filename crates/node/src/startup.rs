@@ -194,6 +194,7 @@ fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
     CoreConfig {
         max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
         min_block_spacing_us: tuning.min_block_spacing.map_or(defaults.min_block_spacing_us, to_us),
+        backlog_operations: tuning.backlog_operations.map_or(defaults.backlog_operations, Into::into),
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),

@@ -1,8 +1,8 @@
 //! Turns pooled envelopes into a block, leaving out those that a verifier would reject.
 
-use attestlog_ledger::{Ledger, SignerTable, verify_block_signatures};
+use attestlog_ledger::{Ledger, find_invalid_signatures};
 use attestlog_types::wire::Refusal;
-use attestlog_types::{Block, Envelope, Genesis, Hash, SignatureBatch};
+use attestlog_types::{Block, Envelope, Hash};
 
 use crate::{Executor, PooledEnvelope};
 
@@ -34,14 +34,23 @@ impl Executor {
             select_envelopes(ledger, candidates, &request.quarantined_envelopes, published_end);
         drop(ledger_guard);
 
-        // Forgeries are rare, so the signatures are checked on the built block, exactly as verifiers check them.
-        let pool = self.thread_pool.as_deref();
-        let is_authentic =
-            |block: &Block| verify_block_signatures(&replica.genesis, &signers, block, pool).is_ok();
-        let block = self.execute_selection(request, &selection).filter(is_authentic).or_else(|| {
-            selection.remove_forged_envelopes(&replica.genesis, &signers);
-            self.execute_selection(request, &selection)
-        });
+        // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
+        let included = &selection.included;
+        let get_signature = |index: usize| {
+            let envelope = &included[index].envelope;
+            (envelope.get_signer(), envelope.get_signed_digest(&replica.genesis))
+        };
+        let (mut block, forged_indexes) = self.run_concurrently(
+            included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum(),
+            || self.execute_selection(request, &selection),
+            || find_invalid_signatures(&signers, included.len(), get_signature, self.thread_pool.as_deref()),
+        );
+        if !forged_indexes.is_empty() {
+            for index in forged_indexes.into_iter().rev() {
+                selection.refused.push((selection.included.remove(index).hash, Refusal::InvalidSignature));
+            }
+            block = self.execute_selection(request, &selection);
+        }
 
         let mut submissions = replica.submissions.lock();
         selection.refused.into_iter().for_each(|(hash, refusal)| submissions.refuse_envelope(&hash, refusal));
@@ -57,20 +66,6 @@ impl Executor {
         let built =
             ledger.as_mut()?.build_block(request.parent_hash, request.timestamp_us, &envelopes, self.path);
         built.inspect_err(|error| tracing::error!(%error, "cannot build a block")).ok()
-    }
-}
-
-impl Selection {
-    fn remove_forged_envelopes(&mut self, genesis: &Genesis, signers: &SignerTable) {
-        let mut batch = SignatureBatch::default();
-        for PooledEnvelope { envelope, .. } in &self.included {
-            let signer = signers.get_signer(envelope.get_signer()).expect("selection checked the signer");
-            let (digest, signature) = envelope.get_signed_digest(genesis);
-            batch.add(signer.public_key, digest, signature);
-        }
-        for index in batch.find_invalid().into_iter().rev() {
-            self.refused.push((self.included.remove(index).hash, Refusal::InvalidSignature));
-        }
     }
 }
 

@@ -18,6 +18,8 @@ use crate::builder::BlockRequest;
 const RETAINED_STATE_US: u64 = 1_000_000;
 /// Undo logs of large blocks are released sooner, down to a few blocks.
 const MAX_RETAINED_ENTRIES: u64 = 1 << 18;
+/// Executing fewer takes less time than waking a thread.
+const MIN_CONCURRENT_OPERATIONS: usize = 128;
 
 pub struct Executor {
     pub(crate) replica: Arc<Replica>,
@@ -71,23 +73,51 @@ impl Executor {
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
     }
 
+    /// Runs `verify` on the pool while this thread runs `execute`, if the block is large enough to gain.
+    pub(crate) fn run_concurrently<E, V: Send>(
+        &self,
+        operation_count: usize,
+        execute: impl FnOnce() -> E,
+        verify: impl FnOnce() -> V + Send,
+    ) -> (E, V) {
+        let Some(pool) = self.thread_pool.as_deref().filter(|_| operation_count >= MIN_CONCURRENT_OPERATIONS)
+        else {
+            return (execute(), verify());
+        };
+        let mut verdict = None;
+        let output = pool.in_place_scope(|scope| {
+            scope.spawn(|_| verdict = Some(verify()));
+            execute()
+        });
+        (output, verdict.expect("the scope waits for its task"))
+    }
+
     fn execute_block(
         &mut self,
         block: &Block,
         check_signatures: bool,
     ) -> Result<ExecutionOutcome, ExecutionError> {
         let Replica { genesis, ledger, .. } = &*self.replica;
-        if check_signatures {
-            let parent_hash = block.get_header().parent_hash;
-            let signers = ledger.read().as_ref().map(|ledger| ledger.get_parent_signers(parent_hash));
-            let Some(signers) = signers else { return Ok(ExecutionOutcome::ParentUnavailable) };
-            verify_block_signatures(genesis, &*signers?, block, self.thread_pool.as_deref())?;
-        }
-        let mut ledger = ledger.write();
-        let Some(ledger) = ledger.as_mut() else { return Ok(ExecutionOutcome::ParentUnavailable) };
-        if try_execution(ledger, block, self.path)? {
+        let parent_hash = block.get_header().parent_hash;
+        let signers = ledger.read().as_ref().map(|ledger| ledger.get_parent_signers(parent_hash));
+        let Some(signers) = signers.transpose()? else { return Ok(ExecutionOutcome::ParentUnavailable) };
+        let execute = || ledger.write().as_mut().map(|ledger| try_execution(ledger, block, self.path));
+        let verify = || verify_block_signatures(genesis, &signers, block, self.thread_pool.as_deref());
+        let (has_matched, signature_verdict) = if check_signatures {
+            self.run_concurrently(block.get_results().len(), execute, verify)
+        } else {
+            (execute(), Ok(()))
+        };
+        if has_matched == Some(Ok(true)) && signature_verdict.is_ok() {
             return Ok(ExecutionOutcome::Matched);
         }
+
+        let mut ledger = ledger.write();
+        let Some((ledger, has_matched)) = ledger.as_mut().zip(has_matched) else {
+            return Ok(ExecutionOutcome::ParentUnavailable);
+        };
+        ledger.rollback_to(parent_hash)?;
+        signature_verdict.and(has_matched)?;
         let plain_trace = trace_block(ledger, block, ExecutionPath::Plain)?;
         if self.path == ExecutionPath::Plain {
             return Ok(ExecutionOutcome::Mismatched(plain_trace));

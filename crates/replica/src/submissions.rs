@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crate::pool::{ClientId, EnvelopePool, PooledEnvelope};
 
 const OVERLOAD_RETRY_MS: u32 = 50;
+const REPORT_STEP_OPERATIONS: usize = 2048;
 /// Bounds the memory of a client that sends one envelope again and again.
 const MAX_WAITERS_PER_ENVELOPE: usize = 8;
 
@@ -68,8 +69,8 @@ impl Submissions {
         self.pool.get_operation_count()
     }
 
-    /// Pools an envelope, whose signature is verified when a block is built. Returns whether the pool was
-    /// empty before.
+    /// Pools an envelope, whose signature is verified when a block is built. Returns whether the core should
+    /// be told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
     pub fn submit_envelope(
         &mut self,
         client: ClientId,
@@ -92,10 +93,11 @@ impl Submissions {
         if !self.pool.has_room_for(client) {
             return Err(overloaded);
         }
-        let was_empty = self.pool.get_operation_count() == 0;
+        let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);
+        let previous_steps = count_steps(&self.pool);
         self.waiters.insert(pooled.hash, vec![waiter]);
         self.pool.push_envelope(client, pooled);
-        Ok(was_empty)
+        Ok(count_steps(&self.pool) > previous_steps)
     }
 
     /// Tells every client about a change. A sequencer that stops accepting refuses what is still pooled.
