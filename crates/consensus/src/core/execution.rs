@@ -6,7 +6,7 @@ use attestlog_types::record::Record;
 use attestlog_types::{Block, Certificate, Header, Role};
 
 use super::Core;
-use crate::block_tree::{BlockId, Verdict, get_block_id};
+use crate::block_tree::{BlockId, RETAINED_DEPTH, Verdict, get_block_id};
 use crate::executor_queue::Request;
 use crate::handover::get_view_block;
 use crate::rules::Rule;
@@ -17,7 +17,9 @@ const MAX_EXECUTION_REQUESTS: usize = 32;
 
 impl Core {
     pub(super) fn schedule_execution(&mut self) {
-        if self.state_sync.is_some() || self.executor.is_building() {
+        // Planning walks the whole unfinalized chain, which is long during replay, so the queue refills in batches.
+        let is_queue_long = self.executor.get_request_count() > MAX_EXECUTION_REQUESTS / 2;
+        if self.state_sync.is_some() || self.executor.is_building() || is_queue_long {
             return;
         }
         for id in self.plan_chain() {
@@ -52,8 +54,9 @@ impl Core {
             .map_while(|height| self.tree.get_certified_node(height))
             .map(|node| get_block_id(&node.block))
             .collect();
-        if chain.len() < max_length {
-            let certified_tip = chain.last().copied().unwrap_or(final_block);
+        let certified_tip = chain.last().copied().unwrap_or(final_block);
+        // Below a gap that replay has yet to fill, the search for a path from each tip is long and futile.
+        if chain.len() < max_length && self.get_certified_height() <= certified_tip.height + RETAINED_DEPTH {
             let base = self.rules.get_base();
             let proposed_tips = (self.iter_current_proposals().rev().map(Proposal::get_block))
                 .filter(|id| self.tree.is_descendant(*id, base) || !self.rules.is_enforced(Rule::A2));

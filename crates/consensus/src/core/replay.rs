@@ -7,7 +7,7 @@ use std::sync::Arc;
 use attestlog_types::{Block, FinalityProof, Header, NodeIndex};
 
 use super::Core;
-use crate::block_tree::{REPLAY_WINDOW_BLOCKS, Verdict, get_block_id, get_parent_id};
+use crate::block_tree::{REPLAY_WINDOW_BLOCKS, RETAINED_DEPTH, Verdict, get_block_id, get_parent_id};
 use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients, StateSyncReason};
 
 /// A gap longer than this is not explained by blocks in transit.
@@ -129,6 +129,10 @@ impl Core {
         if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
             self.request_gaps(gaps);
         }
+    }
+
+    pub(super) fn has_long_backlog(&self) -> bool {
+        self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
     }
 
     fn is_state_sync_cheaper(&self) -> bool {

@@ -4,7 +4,6 @@ use attestlog_types::Role;
 
 use super::Core;
 use super::term::Stage;
-use crate::block_tree::RETAINED_DEPTH;
 use crate::{CoreStatus, StallReason};
 
 impl Core {
@@ -12,7 +11,7 @@ impl Core {
     pub fn get_status(&self) -> CoreStatus {
         let (final_height, certified_height) = (self.tree.get_final_height(), self.get_certified_height());
         let (ready, amnesiac) = (self.is_ready(), self.rules.get_record().is_amnesiac);
-        let is_caught_up = ready && certified_height <= final_height + RETAINED_DEPTH;
+        let is_caught_up = ready && !self.has_long_backlog();
         CoreStatus {
             view: self.rules.get_view(),
             sequencer: self.get_view_sequencer(),

@@ -98,7 +98,8 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
 impl Core {
     pub(super) fn advance_verifier(&mut self) {
         let mut batch = SignedBatch::default();
-        if self.state_sync.is_none() && !self.rules.is_fenced() {
+        // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
+        if self.state_sync.is_none() && !self.rules.is_fenced() && !self.has_long_backlog() {
             self.attest_proposals(&mut batch);
             self.commit_locks(&mut batch);
             self.repeat_dissent_for_view();
