@@ -1,0 +1,73 @@
+# Catch-up
+
+Every figure comes from a local cluster on one 32-core machine that other work loaded heavily (the load average is given),
+with 4 verifiers, 2 sequencers and 25,000 transfers/s unless stated. Each is a single run, so read them as orders of
+magnitude. The effect on live p99 could not be measured there: p99 moved between 20 and 200 ms with no node catching up.
+
+## The problem
+
+A verifier that is 90 million transfers behind must vote within 30 s. An hour at 200 blocks a second is 720,000 blocks, and
+replay reaches about 3,900 a second: three minutes. The state of 40 million accounts is about 400 MB encoded, which takes
+2.7 s at 150 MB/s. So the state is downloaded, and the history follows in the background.
+
+## Decisions
+
+These were chosen by reasoning. The alternatives were not built.
+
+| Choice | Alternative | Why |
+| --- | --- | --- |
+| Serve a pinned in-memory state of the current height | Serve snapshot files | Nodes take snapshots at different heights on purpose, so no two could serve one download, and up to 15 million entries would remain to replay. |
+| Two rounds: heads, then one manifest from all | Ask each peer for its latest manifest | Each would pin another height. A checkpoint also needs a certificate of exactly its height, which a head always has. |
+| Download blocks from the top down | Upwards, with a finality proof in each reply | The top hash is known, so hashes verify everything, and the start of the id window need not be searched for. Backfill, repair and the id window share the code. |
+| A 10 s timeout, and a duplicate request after 500 ms | A short timeout | A short timeout never finishes on a slow link, and a long one alone lets a silent peer hold the last chunk. |
+| A reply repeats its request | Request ids | A reply to the previous process would match a new id and get an honest peer suspended. |
+| No resumption of a half-written snapshot | A progress file | 25,000 transfers/s touch nearly all 1,221 chunks within a second: the runs under load reused 0 chunks. Finished snapshots and imported blocks are reused. |
+| One serving thread with a byte rate | A semaphore of blocking tasks | It bounds CPU, bandwidth and readers of the ledger's lock at once, and orders requests by urgency. |
+
+## What went wrong
+
+**State sync repeated for ever.** With the threshold lowered to 100,000 entries, a sync took 8 s, during which 200,000
+entries became final, so the core started the next one: three in a row until the run ended. The default threshold would hit
+the same loop above about a million transfers a second. The blocks certified by the end of a sync now do not count.
+
+**Replay ran at 750 blocks a second**, with the consensus thread busy and the executor idle. A profile showed B-tree lookups
+from walks over the unexecuted backlog, on every input.
+
+| Change | Gap of about 4,200 blocks (1 million accounts) | Load |
+| --- | --- | --- |
+| Before (40 million accounts, 10,556 blocks) | 8.2 s, 1,290 blocks/s | 103 |
+| First guess: plan execution in batches, and skip the search for speculative tips below a gap | 6.4 s, 750 blocks/s | 184 |
+| Also try no votes while over 64 blocks behind | 1.1 s, 3,900 blocks/s | 140 |
+
+The first guess showed no gain by itself. The cost was the voting rules, which checked every live proposal's path to the
+final block. The slowest case is a backlog that just fits the replay window of 4,096 blocks, because then all of it is present.
+
+**The first round waited 250 ms for a silent peer.** A node retains a final state for 2^18 entries at most, which is 262 ms at
+a million a second, so the chosen head would always have been released. Found by reading; the wait is now 30 ms.
+
+## Where the time goes
+
+40 million accounts, from process start to voting:
+
+| Case | Load | Load own state | State | Id window | Replay | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wiped, first version | 85 | 3.5 s | 6.6 s | 1.1 s | (looped) | |
+| Wiped | 80 | skipped | 3.5 s | 2.7 s | 0.8 s | 7.1 s |
+| 15 million behind, all inside the id window | 67 | skipped | 3.8 s | 6.3 s | 1.6 s | 11.9 s |
+| Wiped, 14 million inside the id window | 187 | skipped | | | | 28.2 s (18 s of CPU) |
+| Restart with 15 million inside the id window | 68 | 4.2 s | | | 0.3 s | 4.7 s |
+| Restart that replays 14 million entries | 186 | | | | | 12.5 and 14.6 s (12.4 and 13.5 s of CPU) |
+
+- Three servers at 40 MB/s bound the state at 3.3 s, so that phase is near its limit.
+- Asking the peers before loading the state takes 13 ms and saves the 3.5 to 6 s of the load. A rule based on the clock
+  alone is wrong: after an outage of the whole cluster, every node would skip its load and wait for the others.
+- One thread seals 1.7 to 2.5 million transfers a second, so the id window is imported as four files at once, and its ids go
+  to the ledger on arrival instead of being read back. Together that gave 2.4 million a second; neither was measured alone.
+- In the profile of the last row, the account index took 24% of the first 8 s, and decoding segments about as much. The
+  process got about one core in that run, so the figure says little about four idle ones.
+
+## Not done
+
+A window filled at a million transfers a second holds 65 million entries, or about 27 s at the measured rate. Downloading
+it before the state would let its old end expire meanwhile, and should save about a third. It matters only in the minute
+after such a burst.
