@@ -126,6 +126,7 @@ impl CatchUp {
     pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
         self.requests.set_time(now_us);
         self.requests.expire_requests();
+        self.requests.resend_oldest_request();
         let is_runnable = match &mut self.state_sync {
             Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),
             None => self.backfill.run_step(&self.resources, &mut self.requests),

@@ -10,6 +10,8 @@ use crate::{Output, SyncReply, SyncRequest};
 
 /// A request this old is sent to a second peer if progress depends on it. The first reply is used.
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
+/// After this long without data from any peer, the oldest request or its reply was probably lost.
+const RESEND_DELAY_US: u64 = 1_000_000;
 /// This only frees the peer's slot, so it can be long enough for a slow link.
 const TIMEOUT_US: u64 = 10_000_000;
 /// How long a peer gets no request after a refusal, a disconnection, a timeout and an invalid reply.
@@ -28,6 +30,8 @@ pub(crate) struct Requests {
     last_use_numbers: Vec<u64>,
     sent_count: u64,
     now_us: u64,
+    /// The time of the last reply with data, or of the last retransmission.
+    activity_us: u64,
     outputs: Vec<Output>,
 }
 
@@ -47,6 +51,7 @@ impl Requests {
             last_use_numbers: zeros,
             sent_count: 0,
             now_us: 0,
+            activity_us: 0,
             outputs: Vec::new(),
         }
     }
@@ -121,6 +126,8 @@ impl Requests {
         let was_in_flight = self.send_times_us.remove(&(peer, request)).is_some();
         if was_in_flight && matches!(reply, SyncReply::Unavailable) {
             self.delay_peer(peer, REFUSAL_DELAY_US);
+        } else if was_in_flight {
+            self.activity_us = self.now_us;
         }
         was_in_flight
     }
@@ -134,6 +141,17 @@ impl Requests {
             self.send_times_us.iter().find(|(_, time_us)| **time_us + TIMEOUT_US <= self.now_us)
         {
             self.suspend_peer(*peer, TIMEOUT_DELAY_US);
+        }
+    }
+
+    /// Hedging cannot help once every peer that holds the data has been asked. Only one request is repeated,
+    /// because the link may be slow instead.
+    pub fn resend_oldest_request(&mut self) {
+        let Some((oldest, age_us)) = self.iter_requests().max_by_key(|(_, age_us)| *age_us) else { return };
+        if age_us.min(self.now_us - self.activity_us) >= RESEND_DELAY_US {
+            self.activity_us = self.now_us;
+            let copies = self.send_times_us.keys().filter(|(_, request)| *request == oldest);
+            self.outputs.extend(copies.map(|&(to, request)| Output::Request { to, request }));
         }
     }
 
