@@ -6,7 +6,7 @@ use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 use attestlog_types::state::CHUNK_ACCOUNTS;
 
-use crate::start_cluster;
+use crate::{RESUME_TIMEOUT_US, start_cluster};
 
 const NODE: NodeIndex = 0;
 const TIMEOUT_US: u64 = 30 * SECOND;
@@ -82,5 +82,18 @@ fn state_sync_survives_a_crash_at_each_disk_operation() {
         if has_finished {
             return assert!(success_count > 8, "a state sync took {success_count} disk operations");
         }
+    }
+}
+
+/// Found by random seeds: a lost request to the only source was repeated only after 15 s.
+#[test]
+fn state_sync_resumes_soon_after_its_requests_were_lost() {
+    for delay_ms in 0..15 {
+        let mut simulation = begin_state_sync(create_setup(1, &[1; 4], 12));
+        simulation.run_for(delay_ms * MILLISECOND).unwrap();
+        simulation.isolate_nodes(&[NODE]);
+        simulation.run_for(2 * SECOND).unwrap();
+        simulation.heal_partitions();
+        simulation.wait_for_honest_nodes(RESUME_TIMEOUT_US).unwrap();
     }
 }

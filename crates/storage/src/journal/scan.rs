@@ -12,7 +12,7 @@ use super::sector::{BatchId, SECTORS_PER_PAGE, Sector, decode_sector};
 use crate::chain::BlockSource;
 use crate::container::check_origin;
 use crate::error::Result;
-use crate::file_system::{AlignedBuffer, NamedFile, SECTOR_BYTES};
+use crate::file_system::{AlignedBuffer, NamedFile, PAGE_BYTES, SECTOR_BYTES};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -125,12 +125,13 @@ impl Scanner {
     pub fn scan_file(mut self, buffer: &mut AlignedBuffer) -> Result<FileScan> {
         let length = self.scan.file.get_length()?;
         for offset in (0..length).step_by(READ_BYTES) {
-            let bytes = buffer.get_slice(READ_BYTES);
+            let remaining_bytes = (length - offset) as usize;
+            let bytes = buffer.get_slice(READ_BYTES.min(remaining_bytes.next_multiple_of(PAGE_BYTES)));
             let read_length = match self.scan.file.read_at(bytes, offset) {
                 Err(error) if error.is_damage() => {
                     // Unreadable sectors count as corrupt ones.
                     bytes.fill(0xff);
-                    READ_BYTES.min((length - offset) as usize)
+                    READ_BYTES.min(remaining_bytes)
                 }
                 result => result?,
             };
