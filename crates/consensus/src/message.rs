@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::{
-    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
+    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Vote, VoteSignature,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -29,7 +29,7 @@ pub enum Message {
     /// The sender's `Attest` or `Commit`.
     Vote {
         vote: Vote,
-        signature: Signature,
+        signature: VoteSignature,
     },
     /// A lock certificate or a finality certificate.
     Certificate(Certificate),

@@ -109,8 +109,6 @@ impl FrameHeaders {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        let signatures =
-            self.certificates.iter().map(|certificate| size_of_val(certificate.get_signatures()));
-        size_of_val(&self.headers[..]) + signatures.sum::<usize>()
+        size_of_val(&self.headers[..]) + size_of_val(&self.certificates[..])
     }
 }
