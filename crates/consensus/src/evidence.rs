@@ -1,6 +1,6 @@
 //! Proofs of equivocation, which anybody can check with the genesis alone.
 
-use attestlog_types::{DecodeError, Genesis, NodeIndex, VerifyError, Vote, VoteSignature};
+use attestlog_types::{DecodeError, Domain, Genesis, NodeIndex, Signature, VerifyError, Vote};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Proposal;
@@ -9,7 +9,7 @@ use crate::Proposal;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     Proposals([Proposal; 2]),
-    Votes { verifier: NodeIndex, votes: [(Vote, VoteSignature); 2] },
+    Votes { verifier: NodeIndex, votes: [(Vote, Signature); 2] },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +39,7 @@ impl Evidence {
                     return Err(EvidenceError::NoConflict);
                 }
                 for (vote, signature) in votes {
-                    vote.verify(genesis, *verifier, signature)?;
+                    genesis.verify_value(*verifier, &Domain::VOTE, vote, signature)?;
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::{
-    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Vote, VoteSignature,
+    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -29,7 +29,7 @@ pub enum Message {
     /// The sender's `Attest` or `Commit`.
     Vote {
         vote: Vote,
-        signature: VoteSignature,
+        signature: Signature,
     },
     /// A lock certificate or a finality certificate.
     Certificate(Certificate),

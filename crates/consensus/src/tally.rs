@@ -41,21 +41,6 @@ impl<T: Copy> Tally<T> {
         }
     }
 
-    /// Checks the new signatures one by one, removes the invalid ones and returns their senders.
-    pub fn remove_signatures_if(
-        &mut self,
-        genesis: &Genesis,
-        is_invalid: impl Fn(NodeIndex, &T) -> bool,
-    ) -> Vec<NodeIndex> {
-        let mut offenders = std::mem::take(&mut self.unverified);
-        offenders.retain(|verifier| is_invalid(*verifier, &self.signatures[verifier]));
-        for offender in &offenders {
-            self.signatures.remove(offender);
-            self.stake -= genesis.get_stake(*offender);
-        }
-        offenders
-    }
-
     /// Verifies the new signatures, removes the invalid ones and returns their senders.
     pub fn remove_invalid_signatures(
         &mut self,

@@ -2,11 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::bls::{self, CompressedSignature};
-use crate::genesis::MAX_NODES;
-use crate::{
-    Domain, Genesis, Hash, Header, NodeIndex, SignatureBatch, SigningKey, VerifyError, VoteSignature,
-};
+use crate::{Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
@@ -29,59 +25,49 @@ impl Vote {
         genesis.compute_value_digest(&Domain::VOTE, self)
     }
 
-    pub fn sign(&self, genesis: &Genesis, key: &SigningKey) -> VoteSignature {
-        bls::sign_digest(key, &self.compute_digest(genesis))
-    }
-
-    pub fn verify(
-        &self,
-        genesis: &Genesis,
-        verifier: NodeIndex,
-        signature: &VoteSignature,
-    ) -> Result<(), VerifyError> {
-        let keys = [genesis.get_vote_key(verifier)?];
-        bls::verify_aggregate(&keys, &self.compute_digest(genesis), &bls::aggregate_signatures(&[*signature]))
+    pub fn sign(&self, genesis: &Genesis, key: &SigningKey) -> Signature {
+        key.sign_digest(&self.compute_digest(genesis))
     }
 }
 
-/// The aggregate signature of a quorum over one vote. Decoding does not verify it.
+/// Signatures of a quorum over one vote. Decoding does not verify it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
     pub vote: Vote,
-    /// Bit `i % 8` of byte `i / 8` is set if verifier `i` signed. The last byte is not zero.
-    signer_bitmap: Vec<u8>,
-    aggregate: CompressedSignature,
+    /// In ascending order of verifier.
+    signatures: Vec<(NodeIndex, Signature)>,
 }
 
 impl Certificate {
-    pub fn new(vote: Vote, signatures: impl IntoIterator<Item = (NodeIndex, VoteSignature)>) -> Self {
-        let (signers, signatures): (Vec<_>, Vec<_>) = signatures.into_iter().unzip();
-        let mut signer_bitmap = vec![0; signers.iter().max().map_or(0, |last| usize::from(last / 8) + 1)];
-        for signer in signers {
-            signer_bitmap[usize::from(signer / 8)] |= 1 << (signer % 8);
-        }
-        Self { vote, signer_bitmap, aggregate: bls::aggregate_signatures(&signatures) }
+    pub fn new(vote: Vote, signatures: impl IntoIterator<Item = (NodeIndex, Signature)>) -> Self {
+        let mut signatures: Vec<_> = signatures.into_iter().collect();
+        signatures.sort_unstable_by_key(|(verifier, _)| *verifier);
+        Self { vote, signatures }
     }
 
     pub fn iter_signers(&self) -> impl Iterator<Item = NodeIndex> + '_ {
-        let bit_count = (8 * self.signer_bitmap.len()).min(MAX_NODES) as NodeIndex;
-        (0..bit_count).filter(|signer| self.signer_bitmap[usize::from(signer / 8)] & (1 << (signer % 8)) != 0)
+        self.signatures.iter().map(|(verifier, _)| *verifier)
     }
 
-    /// Checks that verifiers with more than two thirds of the stake signed, and the aggregate signature.
+    pub fn get_signatures(&self) -> &[(NodeIndex, Signature)] {
+        &self.signatures
+    }
+
+    /// Checks that distinct verifiers with more than two thirds of the stake signed, and every signature.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        if self.signer_bitmap.len() > MAX_NODES / 8 || self.signer_bitmap.last() == Some(&0) {
-            return Err(VerifyError::InvalidSignature);
-        }
-        genesis.check_quorum(self.iter_signers())?;
-        let keys: Result<Vec<_>, _> =
-            self.iter_signers().map(|signer| genesis.get_vote_key(signer)).collect();
-        bls::verify_aggregate(&keys?, &self.vote.compute_digest(genesis), &self.aggregate)
+        let mut batch = SignatureBatch::default();
+        self.add_to_batch(genesis, &mut batch)?;
+        batch.verify()
     }
 
-    /// Verifies at once, because an aggregate cannot join an Ed25519 batch.
-    pub fn add_to_batch(&self, genesis: &Genesis, _: &mut SignatureBatch) -> Result<(), VerifyError> {
-        self.verify(genesis)
+    /// Checks the signers and leaves the signatures to `batch`.
+    pub fn add_to_batch(&self, genesis: &Genesis, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
+        genesis.check_quorum(self.iter_signers())?;
+        let digest = self.vote.compute_digest(genesis);
+        for (verifier, signature) in &self.signatures {
+            batch.add_decompressed(genesis.get_node_key(*verifier), digest, *signature);
+        }
+        Ok(())
     }
 
     /// Checks, without the signatures, that this is a finality certificate for `header`.

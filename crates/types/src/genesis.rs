@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DecompressedKey, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signature, Signer,
-    SignerIndex, SigningKey, TransferId, VerifyError, VoteKey,
+    SignerIndex, SigningKey, TransferId, VerifyError,
 };
 
 /// An index into the genesis nodes: verifiers first, then sequencers, then observers.
@@ -32,8 +32,6 @@ pub struct GenesisNode {
     /// Positive for a verifier, zero otherwise.
     pub stake: u64,
     pub public_key: PublicKey,
-    /// Required for a verifier.
-    pub vote_key: Option<VoteKey>,
 }
 
 /// The contents of `genesis.json`. The cluster id is the hash of their borsh encoding.
@@ -74,8 +72,6 @@ pub struct Genesis {
     header: Header,
     /// By node index.
     node_keys: Vec<DecompressedKey>,
-    /// By verifier index.
-    vote_keys: Vec<blst::min_sig::PublicKey>,
     total_stake: u64,
     verifier_count: NodeIndex,
     sequencer_count: NodeIndex,
@@ -109,13 +105,7 @@ impl Genesis {
         };
         let (verifier_count, sequencer_count) = (count_role(Role::Verifier), count_role(Role::Sequencer));
         let node_keys = document.nodes.iter().map(|node| node.public_key.decompress()).collect();
-        let validate_vote_key = |node: &GenesisNode| {
-            let key = node.vote_key.as_ref().and_then(VoteKey::validate);
-            key.ok_or_else(|| GenesisError(format!("the vote_key of {} is missing or invalid", node.name)))
-        };
-        let verifiers = &document.nodes[..usize::from(verifier_count)];
-        let vote_keys = verifiers.iter().map(validate_vote_key).collect::<Result<_, _>>()?;
-        Ok(Self { document, header, node_keys, vote_keys, total_stake, verifier_count, sequencer_count })
+        Ok(Self { document, header, node_keys, total_stake, verifier_count, sequencer_count })
     }
 
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
@@ -143,10 +133,6 @@ impl Genesis {
     /// Panics unless `index` names a node.
     pub fn get_node_key(&self, index: NodeIndex) -> &DecompressedKey {
         &self.node_keys[usize::from(index)]
-    }
-
-    pub(crate) fn get_vote_key(&self, index: NodeIndex) -> Result<&blst::min_sig::PublicKey, VerifyError> {
-        self.vote_keys.get(usize::from(index)).ok_or(VerifyError::NotVerifier(index))
     }
 
     pub fn find_node(&self, name: &str) -> Option<NodeIndex> {

@@ -7,7 +7,6 @@ compile_error!("account records are hashed in memory order, which must be little
 
 pub mod account;
 pub mod block;
-pub mod bls;
 pub mod certificate;
 mod codec;
 pub mod entry_tree;
@@ -31,7 +30,6 @@ pub mod wire;
 
 pub use account::{Account, AccountKind, Currency};
 pub use block::{Block, BlockBody, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
-pub use bls::{VoteKey, VoteSignature};
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
 pub use entry_tree::{Entry, EntryTree};
 pub use envelope::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS};

@@ -6,7 +6,6 @@ use crate::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root, generate_a
 use crate::{
     Block, BlockBody, Certificate, Domain, Envelope, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode,
     Hash, Header, NodeIndex, Operation, Permissions, Phase, ResultCode, Role, Signer, SigningKey, Vote,
-    VoteKey,
 };
 
 /// 2027-01-01T00:00:00Z.
@@ -38,7 +37,6 @@ impl TestCluster {
     ) -> Self {
         let create_node = |name: String, role, stake| GenesisNode {
             public_key: derive_test_key(&name).get_public_key(),
-            vote_key: Some(VoteKey::derive(&derive_test_key(&name))),
             name,
             role,
             stake,

@@ -10,7 +10,7 @@ use attestlog_config::{
     Addresses, ClusterDirectory, GATEWAY_NAME, NodeAddresses, SUBMITTER_COUNT, Scope, TokenFile, TokenRecord,
     derive_submitter_key, files,
 };
-use attestlog_types::{Genesis, GenesisNode, Permissions, PublicKey, Role, Signer, VoteKey};
+use attestlog_types::{Genesis, GenesisNode, Permissions, PublicKey, Role, Signer};
 
 use super::first_disk::initialize_node;
 use super::genesis::GenesisArguments;
@@ -127,11 +127,7 @@ impl ClusterPlan {
         let mut nodes = Vec::new();
         for NodePlan { name, role, stake, public_key, .. } in &self.nodes {
             let public_key = self.resolve_key(*public_key, &directory.get_node_key_path(name), name)?;
-            let vote_key = match role {
-                Role::Verifier => Some(VoteKey::derive(&directory.load_node_key(name)?)),
-                Role::Sequencer | Role::Observer => None,
-            };
-            nodes.push(GenesisNode { name: name.clone(), role: *role, stake: *stake, public_key, vote_key });
+            nodes.push(GenesisNode { name: name.clone(), role: *role, stake: *stake, public_key });
         }
         nodes.sort_by_key(|node| node.role);
         Ok(nodes)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use attestlog_types::{Hash, NodeIndex, Role, Vote, VoteSignature};
+use attestlog_types::{Hash, NodeIndex, Role, Signature, Vote};
 
 use super::Core;
 use crate::{Evidence, Message, Recipients, Report};
@@ -12,7 +12,7 @@ const MAX_VOTES_PER_VERIFIER: usize = 16;
 #[derive(Debug, Default)]
 pub(super) struct EquivocationDetector {
     /// On a sequencer, the latest votes of each verifier, unverified.
-    recent_votes: BTreeMap<NodeIndex, VecDeque<(Vote, VoteSignature)>>,
+    recent_votes: BTreeMap<NodeIndex, VecDeque<(Vote, Signature)>>,
     /// By offender, the highest view with evidence. This allows one report for each offender and view.
     reported_views: BTreeMap<NodeIndex, u64>,
 }
@@ -32,12 +32,7 @@ impl EquivocationDetector {
 }
 
 impl Core {
-    pub(super) fn detect_vote_equivocation(
-        &mut self,
-        verifier: NodeIndex,
-        vote: Vote,
-        signature: VoteSignature,
-    ) {
+    pub(super) fn detect_vote_equivocation(&mut self, verifier: NodeIndex, vote: Vote, signature: Signature) {
         let votes = self.equivocation.recent_votes.entry(verifier).or_default();
         match votes.iter().find(|(known, _)| Vote { block_hash: vote.block_hash, ..*known } == vote) {
             Some((known, _)) if *known == vote => {}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::record::Record;
-use attestlog_types::{Hash, NodeIndex, Phase, Role, Vote, VoteSignature};
+use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
 use super::Core;
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
@@ -19,7 +19,7 @@ pub(super) struct VerifierState {
     /// The locks of the current view whose blocks await execution.
     pending_commits: BTreeSet<ViewBlock<Hash>>,
     /// The votes of the current view, for retransmission.
-    sent_votes: BTreeMap<Vote, VoteSignature>,
+    sent_votes: BTreeMap<Vote, Signature>,
     sent_timeout: Option<Box<Timeout>>,
     has_blocking_timeouts: bool,
 }

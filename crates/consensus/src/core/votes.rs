@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_types::{Certificate, Genesis, NodeIndex, Phase, Vote, VoteSignature};
+use attestlog_types::{Certificate, Genesis, NodeIndex, Phase, Signature, Vote};
 
 use super::Core;
 use crate::tally::Tally;
@@ -12,7 +12,7 @@ use crate::{Message, Recipients};
 pub(super) struct VoteCollector {
     /// Only the sequencer opens tallies, so voters cannot make this grow. Commit tallies outlive their
     /// view, because the last block of a term becomes final during the handover.
-    tallies: BTreeMap<Vote, Tally<VoteSignature>>,
+    tallies: BTreeMap<Vote, Tally<Signature>>,
     /// Verifiers that sent an invalid signature in this term. Each could otherwise make every batch fail.
     ignored_verifiers: BTreeSet<NodeIndex>,
     last_vote_heights: Vec<u64>,
@@ -42,23 +42,24 @@ impl VoteCollector {
         genesis: &Genesis,
         from: NodeIndex,
         vote: Vote,
-        signature: VoteSignature,
+        signature: Signature,
     ) -> Option<Certificate> {
         let tally = self.tallies.get_mut(&vote).filter(|_| !self.ignored_verifiers.contains(&from))?;
         tally.add_signature(genesis, from, signature);
         if !genesis.is_quorum(tally.get_stake()) {
             return None;
         }
-        let mut certificate = Certificate::new(vote, tally.iter_signatures());
-        if certificate.verify(genesis).is_err() {
-            self.ignored_verifiers.extend(tally.remove_signatures_if(genesis, |verifier, signature| {
-                vote.verify(genesis, verifier, signature).is_err()
-            }));
-            if !genesis.is_quorum(tally.get_stake()) {
-                return None;
-            }
-            certificate = Certificate::new(vote, tally.iter_signatures());
+        let digest = vote.compute_digest(genesis);
+        self.ignored_verifiers.extend(tally.remove_invalid_signatures(
+            genesis,
+            |verifier, signature, batch| {
+                batch.add_decompressed(genesis.get_node_key(verifier), digest, *signature);
+            },
+        ));
+        if !genesis.is_quorum(tally.get_stake()) {
+            return None;
         }
+        let certificate = Certificate::new(vote, tally.iter_signatures());
         // A certificate covers the ancestors of its block.
         self.tallies.retain(|open, _| open.phase != vote.phase || open.height > vote.height);
         Some(certificate)
@@ -72,7 +73,7 @@ impl Core {
         &self.votes.last_vote_heights
     }
 
-    pub(super) fn handle_vote(&mut self, from: NodeIndex, vote: Vote, signature: VoteSignature) {
+    pub(super) fn handle_vote(&mut self, from: NodeIndex, vote: Vote, signature: Signature) {
         self.votes.last_vote_heights[usize::from(from)] = vote.height;
         self.detect_vote_equivocation(from, vote, signature);
         let Some(certificate) = self.votes.add_vote(&self.genesis, from, vote, signature) else { return };

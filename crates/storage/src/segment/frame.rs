@@ -109,6 +109,8 @@ impl FrameHeaders {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        size_of_val(&self.headers[..]) + size_of_val(&self.certificates[..])
+        let signatures =
+            self.certificates.iter().map(|certificate| size_of_val(certificate.get_signatures()));
+        size_of_val(&self.headers[..]) + signatures.sum::<usize>()
     }
 }
