@@ -42,6 +42,10 @@ pub(crate) fn configure_socket(stream: &TcpStream, detection: FailureDetection) 
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(detection.user_timeout))?;
+    // BBR paces each burst at the rate of the quiet period before it, which delays the blocks of a new term.
+    // The system's default stays if cubic is not permitted. See `journal/reference-cluster.md`.
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_congestion(b"cubic");
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(detection.keepalive_idle).with_interval(Duration::from_secs(1)),
     )

@@ -12,6 +12,7 @@ use attestlog_ledger::LedgerConfig;
 use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, Replica, recover_ledger};
 use attestlog_storage::{RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, open_store};
+use attestlog_types::Genesis;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -35,6 +36,8 @@ use crate::shared::{Event, Shared};
 /// More threads do not help at any measured load.
 const MAX_COMPUTE_THREADS: usize = 8;
 const MAX_IO_THREADS: usize = 4;
+/// Larger blocks save little CPU, and each stage of the pipeline waits for a whole block.
+const MAX_PIPELINED_BLOCK_OPERATIONS: usize = 16_384;
 
 /// Runs the node `name` until SIGTERM, SIGINT or a failure.
 pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
@@ -52,7 +55,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let store = open_store(file_system, &data_directory, genesis.clone(), create_storage_config(&config))?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
-    let core_config = create_core_config(&config.tuning, genesis.account_count);
+    let core_config = create_core_config(&config.tuning, &genesis);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let shared = Arc::new(Shared {
@@ -188,8 +191,11 @@ fn create_sync_threshold(tuning: &TuningConfig, account_count: u64) -> StateSync
     StateSyncThreshold { cost_per_account: 0, fixed_cost, ..Default::default() }
 }
 
-fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
-    let defaults = CoreConfig::default();
+fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
+    let mut defaults = CoreConfig::default();
+    if genesis.block_interval_ms.is_none() {
+        defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
+    }
     let to_us = |duration: std::time::Duration| duration.as_micros() as u64;
     CoreConfig {
         max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
@@ -198,7 +204,7 @@ fn create_core_config(tuning: &TuningConfig, account_count: u64) -> CoreConfig {
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
-        state_sync_threshold: Some(create_sync_threshold(tuning, account_count)),
+        state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
         ..defaults
     }
 }
