@@ -1,0 +1,87 @@
+# The simulator
+
+## The problem
+
+The voting rules had passed a model check, and each crate its own tests. Nothing had run consensus, the ledger, storage and
+catch-up together under faults, and nothing had tested progress beyond directed scenarios. All figures here come from a
+32-core machine that other builds and clusters kept at a load of 60 to 190, so CPU times are inflated and vary.
+
+## Design decisions
+
+**Certificates that could exist, not those that do.** Comparing what nodes publish finds a fork only if some sequencer
+assembles and delivers both certificates. The checker instead counts every vote as it leaves an honest verifier, adds all
+Byzantine stake, and treats each quorum as final at once. An adversary therefore need not finish an attack for it to be found.
+
+**One sequencer that follows no protocol.** Most adversaries filter the messages of an honest node, which takes 15 to 60
+lines each. Such a filter cannot break A2, C1 or C3, because the honest core never builds below its own lock. `fork.rs` makes
+random moves among all that the existing signatures allow. The alternative was to check each rule directly ("no commit after
+a timeout"). That would catch each removal in the first seed, but would only restate the rules, and could not show that they
+are sufficient. The checks name consequences only.
+
+**A mock signature behind a thread-local switch.** A plain Cargo feature would be unified into the `attestlog` binary by
+`cargo test --workspace`, and every other test would silently lose its cryptography. So the feature only compiles the mock,
+and a thread must turn it on. For the same reason the crate's library is empty unless its own tests or example enable it.
+
+**A random subset of fault kinds for each seed.** With every kind on, frequent power cuts erase the states that slower
+faults build. This was a choice and was not measured against the alternative.
+
+**Cost.** The profile is flat: no function takes more than 11%. A seed has about 5,500 events and 28 final blocks. On 12
+threads of one process it took 80 ms of CPU, a third of it in the kernel: each ledger maps and unmaps its reserved address
+space, and every unmap interrupts the other threads. Twelve processes with mimalloc took 44 to 54 ms. The two changes were
+made together and not measured apart.
+
+## Do the checks fail when they should?
+
+Seeds 0 to 399 with one rule removed from every node, before the last adversary was added:
+
+| Removed | Failing seeds by violation | First |
+| --- | --- | --- |
+| A2 | 6 `Fork`, 5 `NoProgress` | 131 |
+| A3 | 98 `Equivocation` | 6 |
+| A4 | 89 `InvalidBlock` | 2 |
+| C1 | 11 `Fork`, 3 `NoProgress` | 37 |
+| C3 | 9 `Fork`, 10 `NoProgress` | 23 |
+| The sync before a vote | 1 `Fork`, 15 `StaleRead`, 193 `UnexpectedFailure` | 2 |
+| The restart fence | 12 `Equivocation` | 2 |
+
+"First" is the first seed with a safety violation. A bug as grave as a missing A2 shows in one seed of 70.
+
+## Bugs found
+
+None was a safety violation. Each stopped the log or wasted fault budget. Each has a directed test that fails without the fix.
+
+1. **A batch whose sync had failed was trusted after a restart** (storage, at least 2 of the first 1,000 seeds).
+   After a failed `fdatasync`, Linux keeps the pages readable and marks them clean. The node stopped, restarted, read the
+   batch, synced the file without effect, and built on it. The next power loss left a hole, and the verifier became an
+   amnesiac. Recovery now writes the last batch again.
+2. **A damaged journal file was reported twice** (storage, 1 in 2,000 seeds). After it was retired and removed, a power loss
+   undid the removal, and one corrupt sector in its first page counted as a lost batch. A verifier that had rejoined became
+   an amnesiac again. A synced batch replaces a whole page, so one older sector proves that there was none. The first bug
+   appeared only as a log stuck with too many amnesiacs. I then added the check "no amnesia without a loss", which found this one.
+3. **A sequencer that diverged on a locked block stopped the log for good** (consensus, 13 in 12,000 seeds). It declined
+   every term, because it could not build on the base. Its repair starts only when that block is final, and only a sequencer
+   can make it final. This needs it to be the only honest sequencer, which the protocol claims is enough. It now proposes
+   the base alone, which needs no execution.
+4. **One proposal for a distant view disabled a sequencer for ever** (consensus, about 10 in 6,000 seeds once
+   `extreme_values.rs` existed). Nodes keep only each sequencer's highest view, so that it can displace nothing but its own
+   proposals. That includes its own future ones: after a compromised sequencer was repaired, verifiers ignored it, and
+   anybody could replay the proposal after their restart. Statements more than one rotation ahead are now ignored.
+5. **A lost catch-up request stalled a state sync for 15 s** (catch-up, 1 in 12,000 seeds). Hedging asks another peer, so it
+   did nothing once the only source had been asked. Two verifiers were downloading, and the quorum waited for them. Repeating
+   every overdue request would multiply the load on a slow link, so only the oldest is repeated, after a second without
+   data from any peer.
+
+One case is not fixed. If the memory of the only sequencer is damaged before the first block, no certified state exists to
+download, and the log does not start until that node restarts. The simulator now damages memory only after the first block.
+
+## Failures that were the simulator's own
+
+- 275 of the first 300 seeds made no progress, because the batch verifier bypassed the mock signature.
+- Blocks of 4 or 16 operations with a client that resent expired envelopes for ever: the backlog outgrew the capacity, and
+  no new envelope was reached within its window. The client now stops at the end of the window.
+- An id window of 600 ms with a permitted clock skew of 1 s: a sequencer 990 ms ahead made every id expire. The skew is now a
+  third of the window. The genesis accepts that combination, and the defaults (60 s and 1 s) are far from it.
+- With a retention of 1.2 s, old ids were rightly "unavailable" instead of final or expired. Seeds that prune skip that check.
+- A backup seals blocks under a random key, which would have made a seed depend on it. The simulator seals them first.
+
+I expected the extreme values to hit an arithmetic overflow, since release builds panic on one. They found none.
