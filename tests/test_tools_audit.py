@@ -1,5 +1,6 @@
 """The audit names the height of any byte changed on disk."""
 
+import itertools
 import json
 import re
 import shutil
@@ -14,15 +15,15 @@ SIGNATURE_BYTES = 64
 
 
 def audit_changed_byte(cluster, path, offset):
-    """Inverts a bit of the file during one audit, and returns the height that the audit names."""
+    """Inverts a bit of the file during one audit, and returns the heights that the audit names."""
     original = path.read_bytes()
     path.write_bytes(original[:offset] + bytes([original[offset] ^ 1]) + original[offset + 1 :])
     result = cluster.run_command("audit", "--node", NODE, "--json", check=False)
     path.write_bytes(original)
     assert result.returncode == 1 and result.stdout, f"{path.name}, offset {offset}: {result.stdout} {result.stderr}"
-    height = json.loads(result.stdout)["failed_height"]
-    assert f"height {height}" in result.stderr
-    return height
+    report = json.loads(result.stdout)
+    assert all(f"height {report[name]}" in result.stderr for name in ["failed_height", "last_failed_height"])
+    return range(report["failed_height"], report["last_failed_height"] + 1)
 
 
 def find_bytes(directory, pattern):
@@ -61,13 +62,16 @@ def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster)
     result_offset = amount_offset + 1 + SIGNATURE_BYTES
     assert [path.read_bytes()[offset] for offset in (amount_offset, result_offset)] == [250, 0]
     for offset in (header_offset + 200, amount_offset, result_offset):
-        assert audit_changed_byte(cluster, path, offset) == height
+        assert height in audit_changed_byte(cluster, path, offset)
 
-    # A finality certificate starts with its phase, view, height and block hash.
-    block_hash = bytes.fromhex(cluster.run_json("cutoff", height)["chain_head"])
-    vote_pattern = b"\x01.{8}" + re.escape(height.to_bytes(8, "little") + block_hash)
-    votes = [match.end() for match in re.finditer(vote_pattern, path.read_bytes(), re.DOTALL)]
-    assert audit_changed_byte(cluster, path, votes[0] + 20) == height
+    # A verifier need not store a certificate for each block. One starts with its phase, view, height and block hash.
+    def find_certificate(height):
+        block_hash = bytes.fromhex(cluster.run_json("cutoff", height)["chain_head"])
+        pattern = b"\x01.{8}" + re.escape(height.to_bytes(8, "little") + block_hash) + b"[\x03\x04]\0\0\0"
+        return re.search(pattern, path.read_bytes(), re.DOTALL)
+
+    certified_height = next(candidate for candidate in itertools.count(height) if find_certificate(candidate))
+    assert certified_height in audit_changed_byte(cluster, path, find_certificate(certified_height).end() + 20)
 
 
 def test_changed_or_removed_segment(start_local_cluster):
@@ -82,7 +86,7 @@ def test_changed_or_removed_segment(start_local_cluster):
     path = min(segment_directory.glob("*.segment"))
     length = path.stat().st_size
     for offset in [*range(0, length, length // 40), *range(length - 100, length, 9)]:
-        assert audit_changed_byte(cluster, path, offset) in get_heights(path.name)
+        assert set(audit_changed_byte(cluster, path, offset)) <= set(get_heights(path.name))
 
     shutil.move(path, cluster.working_directory)
     assert "height 1: the block is missing" in cluster.run_failing_command("audit", "--node", NODE)

@@ -15,12 +15,14 @@ use crate::source::{EncodedBatch, Source};
 #[error("the log is invalid at height {height}: {problem}")]
 pub struct InvalidLog {
     pub height: u64,
+    /// Above `height` if the evidence is a checksum that covers several heights.
+    pub last_height: u64,
     pub problem: String,
 }
 
 impl InvalidLog {
     pub fn new(height: u64, problem: impl Display) -> Self {
-        Self { height, problem: problem.to_string() }
+        Self { height, last_height: height, problem: problem.to_string() }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::manifest::{Condition, Manifest};
 pub(crate) struct Damage {
     /// The first height that was not final when the lost data was written.
     height: u64,
-    /// The height of a lost block, if a later certificate shows one.
+    /// The highest block that a lost certificate could name, or that a later certificate shows to be lost.
     last_height: u64,
     path: PathBuf,
     reason: String,
@@ -202,7 +202,8 @@ impl Replay {
 
     fn create_damage(&self, path: PathBuf, reason: String) -> Damage {
         let height = self.chain.get_tip().header.height + 1;
-        Damage { height, last_height: height, path, reason }
+        let unfinalized_heights = self.chain.list_unfinalized().into_iter().map(|entry| entry.header.height);
+        Damage { height, last_height: unfinalized_heights.fold(height, u64::max), path, reason }
     }
 
     fn report_damage(&mut self, sequence: u32, intact_batch_count: u32, path: PathBuf, reason: String) {

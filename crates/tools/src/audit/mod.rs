@@ -67,7 +67,12 @@ pub fn run_audit(arguments: &AuditArgs) -> Result<()> {
         Err(error) => error,
     };
     if let Some(invalid) = error.downcast_ref::<InvalidLog>().filter(|_| arguments.output.is_json()) {
-        let report = json!({"valid": false, "failed_height": invalid.height, "problem": invalid.problem});
+        let report = json!({
+            "valid": false,
+            "failed_height": invalid.height,
+            "last_failed_height": invalid.last_height,
+            "problem": invalid.problem,
+        });
         arguments.output.print_report(&report)?;
     }
     Err(error)

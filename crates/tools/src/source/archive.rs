@@ -114,9 +114,13 @@ fn convert_error(error: StorageError) -> anyhow::Error {
                 .into()
         }
         StorageError::Damaged { height, last_height, path, reason } => {
-            let extent =
-                if height == last_height { String::new() } else { format!(", up to height {last_height}") };
-            InvalidLog::new(height, format!("{} is damaged{extent}: {reason}", path.display())).into()
+            let extent = if height == last_height {
+                String::new()
+            } else {
+                format!(" in data from height {height} to height {last_height}")
+            };
+            let problem = format!("{} is damaged{extent}: {reason}", path.display());
+            InvalidLog { height, last_height, problem }.into()
         }
         other => other.into(),
     }
