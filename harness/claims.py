@@ -5,7 +5,7 @@ from array import array
 from collections import Counter, defaultdict
 
 from harness.check_chain import Chain, get_end_position
-from harness.formats import Json
+from harness.formats import Json, decode_absent_ids
 from harness.model import Entry
 from harness.record import Record
 from harness.report import Report
@@ -100,9 +100,11 @@ class Claims:
             for result in reply["results"]:
                 if result["status"] in OUTCOMES:
                     self.add_read_entry("lookups", server, height, result)
-                else:
-                    is_final = result["status"] == "expired" or "absence" in result
-                    self.add_absence(result["id"], math.inf if is_final else height, server)
+                elif result["id"] not in reply.get("unavailable", ()):
+                    self.add_absence(result["id"], math.inf if result["status"] == "expired" else height, server)
+            if reply.get("absence"):
+                for transfer_id in decode_absent_ids(bytes.fromhex(reply["absence"])):
+                    self.add_absence(transfer_id, math.inf, server)
 
     def add_read_entry(self, check: str, server: str, read_height: int, entry: Json) -> None:
         self.report.expect_true(check, entry["height"] <= read_height, server, "at", read_height, "returned", entry)

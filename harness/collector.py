@@ -1,10 +1,12 @@
 """Adds the cluster's final state to a record, once the faults have ended."""
 
+import contextlib
 import random
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
-from harness.cluster import GATEWAY, Cluster, HttpClient, wait_until
+from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, wait_until
 from harness.formats import Json
 from harness.record import EventLog, Record, read_events
 
@@ -21,6 +23,10 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     """Every node in `node_names` must catch up and backfill its history within `timeout` seconds."""
     for name in [*node_names, GATEWAY]:
         wait_until(partial(has_recovered, cluster, name), f"{name} is ready, votes and holds the whole log", timeout)
+    for name in sorted({fault["name"] for fault in read_events(record.faults_path) if fault["type"] == "flip_bit"}):
+        # The scrubber finds damage in the background. If it does not, the final audit reports the cause.
+        with contextlib.suppress(HarnessError):
+            wait_until(partial(is_repaired, cluster, name), f"{name} has repaired its disk", timeout)
     groups = sample_groups(record)
     events = EventLog(record.events_path)
     resend_groups(cluster, events, groups)
@@ -49,6 +55,12 @@ def has_recovered(cluster: Cluster, name: str) -> bool:
     status = cluster.get_status(name)
     is_voting = status.get("voting") or name not in cluster.list_names("verifier")
     return bool(status.get("ready") and is_voting and status["history_start_height"] <= 1)
+
+
+def is_repaired(cluster: Cluster, name: str) -> bool:
+    is_valid = run_audit(cluster, f"--node={name}")["exit_code"] == 0
+    time.sleep(0 if is_valid else 1)
+    return is_valid
 
 
 def sample_groups(record: Record) -> list[list[Json]]:
@@ -91,7 +103,12 @@ def sample_server(client: HttpClient, events: EventLog, ids: list[str], timeout:
 
     generator = random.Random(client.server)
     status = read_until_answered("status", "/v1/status")
-    read_until_answered("lookup", "/v1/transfers/lookup", {"ids": generator.sample(ids, min(len(ids), BATCH_SIZE))})
+    body = {"ids": generator.sample(ids, min(len(ids), BATCH_SIZE))}
+    wait_until(
+        lambda: not read_until_answered("lookup", "/v1/transfers/lookup", body).get("unavailable"),
+        f"{client.server} can look up every id",
+        timeout,
+    )
     for _ in range(SAMPLE_HEIGHT_COUNT):
         read_until_answered("block", f"/v1/blocks/{generator.randint(1, status['height'])}")
     for _ in range(SAMPLE_PAGE_COUNT):

@@ -177,7 +177,9 @@ class FaultInjector:
         """Gives a minority of the stake and a sequencer an old disk, then an empty one, then flipped bits."""
         self.sleep_until(0.05)
         for fault in ("old_disk", "wipe", "flip_bits"):
-            self.apply_faults(dict.fromkeys([*self.choose_minority(), self.random.choice(self.sequencers)], fault), 2)
+            names = [*self.choose_minority(), self.random.choice(self.sequencers)]
+            self.apply_faults(dict.fromkeys(names, fault), 2)
+            self.wait_until_recovered(names)
 
     def apply_random_faults(self) -> None:
         """Repeats rounds of mixed faults on less than a third of the stake and all sequencers but one.
@@ -196,12 +198,13 @@ class FaultInjector:
                 faults[GATEWAY] = self.random.choice(["kill", "pause"])
             duration_seconds, crash_count = self.random.uniform(0.1, 4), self.random.choice([0, 0, 1, 2])
             is_total = self.random.random() < 0.15
-            with self.declare_outage() if is_total else nullcontext():
-                others = dict.fromkeys(self.cluster.server_names if is_total else [], "kill")
-                self.apply_faults(others | faults, duration_seconds, crash_count)
+            faults = dict.fromkeys(self.cluster.server_names if is_total else [], "kill") | faults
+            with self.declare_outage(RESTART_ALLOWANCE_US) if is_total else nullcontext():
+                self.apply_faults(faults, duration_seconds, crash_count)
+            self.wait_until_recovered(list(faults))
 
     def apply_faults(self, faults: dict[str, str], duration_seconds: float, crash_count: int = 0) -> None:
-        """Applies each process's fault, kills them all `crash_count` times as they recover, and lets them rejoin."""
+        """Applies each process's fault, ends it, and kills them all `crash_count` times as they recover."""
 
         def select_names(*kinds: str) -> list[str]:
             return [name for name, kind in faults.items() if kind in kinds]
@@ -227,7 +230,6 @@ class FaultInjector:
             time.sleep(self.random.uniform(0, 1))
             self.processes.stop_processes(list(faults))
             self.processes.restore_processes()
-        self.wait_until_recovered(list(faults))
 
 
 SCENARIOS: dict[str, Callable[[FaultInjector], None]] = {

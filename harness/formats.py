@@ -136,6 +136,10 @@ def encode_envelope(cluster_id: bytes, signer_index: int, seed: bytes, transfers
     return payload + sign_message(seed, compute_digest("envelope", cluster_id, payload))
 
 
+def decode_absent_ids(statement: bytes) -> list[str]:
+    return [str(uuid.UUID(bytes=encoding)) for (encoding,) in struct.iter_unpack("16s", statement[6:-64])]
+
+
 def decode_genesis_accounts(data: bytes) -> Iterator[tuple[int, Account]]:
     """Yields the ids and accounts of a genesis-accounts.bin file, in slot order."""
     offset = 16

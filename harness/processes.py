@@ -96,7 +96,7 @@ class LocalProcesses:
             if written_length := len(path.read_bytes().rstrip(b"\0")):
                 offset = generator.randrange(written_length)
                 flip_bit(path, offset)
-                self.events.append_event("flip_bit", time_us=get_time_us(), path=str(path), offset=offset)
+                self.events.append_event("flip_bit", time_us=get_time_us(), name=name, path=str(path), offset=offset)
 
     def sample_resources(self, samples: EventLog) -> None:
         for name, pid in self.cluster.get_pids().items():

@@ -14,7 +14,7 @@ READ_FIELDS = {
     "status": ("chain_head", "state_root", "next_position"),
     "account": ("id", "currency", "balance", "frozen"),
     "log": ("entries",),
-    "lookup": ("results",),
+    "lookup": ("results", "unavailable", "absence"),
     "block": ("height", "hash", "parent_hash", "delta_hash", "state_root"),
 }
 
@@ -60,7 +60,7 @@ class EventLog:
         if status_code != 200 or reply.get("ready") is False:
             return None
         height = reply["read_height"] if "read_height" in reply else reply["height"]
-        fields = {field: reply[field] for field in READ_FIELDS[kind]}
+        fields = {field: reply[field] for field in READ_FIELDS[kind] if field in reply}
         self.append_event("read", **times, kind=kind, path=path, height=height, min_height=min_height, reply=fields)
         return reply
 
