@@ -20,7 +20,7 @@ pub struct StorageConfig {
     /// The limit on each of pre-zeroing, merging and copying to the archive directory.
     pub background_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
-    /// The pause before each pass of the scrubber over the segments.
+    /// The pause between the scrubber's passes over the segments, and between those over the snapshots.
     pub scrub_interval: Duration,
     /// How many snapshots to keep; at least 1.
     pub snapshot_count: usize,

@@ -5,6 +5,7 @@ mod merge;
 mod prune;
 mod repair;
 mod scrub;
+mod scrub_snapshots;
 mod seal;
 
 use std::ops::RangeInclusive;
@@ -91,11 +92,13 @@ struct Tasks {
     sealer: seal::Sealer,
     merger: merge::Merger,
     scrubber: scrub::Scrubber,
+    snapshot_scrubber: scrub_snapshots::SnapshotScrubber,
     pruner: prune::Pruner,
     zero_timer: Timer,
     repair_timer: Timer,
     merge_timer: Timer,
     scrub_timer: Timer,
+    snapshot_scrub_timer: Timer,
     prune_timer: Timer,
 }
 
@@ -113,11 +116,13 @@ impl Maintenance {
             sealer: seal::Sealer::new(&context),
             merger: merge::Merger::default(),
             scrubber: scrub::Scrubber::default(),
+            snapshot_scrubber: scrub_snapshots::SnapshotScrubber::default(),
             pruner: prune::Pruner::new(&context)?,
             zero_timer: Timer::default(),
             repair_timer: Timer::default(),
             merge_timer: Timer::default(),
             scrub_timer: Timer { remaining: context.config.scrub_interval },
+            snapshot_scrub_timer: Timer::default(),
             prune_timer: Timer::default(),
             context,
         };
@@ -141,12 +146,14 @@ impl Maintenance {
         if !has_backlog {
             tasks.merge_timer.run_if_due(|| tasks.merger.run_step(context))?;
             tasks.scrub_timer.run_if_due(|| tasks.scrubber.run_step(context))?;
+            tasks.snapshot_scrub_timer.run_if_due(|| tasks.snapshot_scrubber.run_step(context))?;
         }
         let timers = [
             &mut tasks.zero_timer,
             &mut tasks.repair_timer,
             &mut tasks.merge_timer,
             &mut tasks.scrub_timer,
+            &mut tasks.snapshot_scrub_timer,
             &mut tasks.prune_timer,
         ];
         let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);

@@ -66,3 +66,19 @@ fn bit_flip_at_every_offset_fails_the_read_or_selects_the_older_snapshot() {
         disk.file_system.flip_bit(path, offset * 8 + 1).unwrap();
     }
 }
+
+#[test]
+fn scrubber_removes_a_snapshot_with_a_damaged_chunk_or_footer_and_keeps_the_other() {
+    for (damaged_index, is_footer_damaged) in [(0, false), (0, true), (1, false), (1, true)] {
+        let disk = Disk::new_sealed(5);
+        let store = disk.open_store().unwrap();
+        (4..=5).for_each(|height| write_snapshot(&store, height).unwrap());
+        run_maintenance(&store, 200).unwrap();
+        let path = &disk.list_files(".snapshot")[damaged_index];
+        let offset = if is_footer_damaged { disk.read_file(path).len() as u64 - 1 } else { 0 };
+        disk.file_system.flip_bit(path, offset * 8).unwrap();
+        run_maintenance(&store, 200).unwrap();
+        assert_eq!(store.snapshots.list_heights().unwrap(), [5 - damaged_index as u64]);
+        store.reader.verify_checksums().unwrap();
+    }
+}
