@@ -48,10 +48,10 @@ impl NodeService {
     }
 
     /// Only a state that the ledger has finalized can be served, and the executor does that shortly after
-    /// the block is published.
-    async fn wait_for_final_state(&self) {
+    /// the block is published. Waits for `height`, or for the published head if that is lower.
+    async fn wait_for_final_state(&self, height: u64) {
         let replica = &self.shared.replica;
-        let height = replica.chain.get_head().height;
+        let height = height.min(replica.chain.get_head().height);
         let is_final = || {
             let ledger = replica.ledger.try_read();
             ledger.is_some_and(|ledger| {
@@ -62,6 +62,11 @@ impl NodeService {
         while !is_final() && Instant::now() < deadline {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    async fn read_final_state(&self, height: u64, query: Query) -> Result<QueryReply, QueryError> {
+        self.wait_for_final_state(height).await;
+        self.run_slow_read(query).await
     }
 
     async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
@@ -105,9 +110,9 @@ impl QueryService for NodeService {
                     Err(error) => Err(error),
                 }
             }
-            Query::StateManifest { .. } => {
-                self.wait_for_final_state().await;
-                self.run_slow_read(query).await
+            Query::StateManifest { height: None } => self.read_final_state(u64::MAX, query).await,
+            Query::StateManifest { height: Some(height) } | Query::StateChunk { height, .. } => {
+                self.read_final_state(height, query).await
             }
             // A balance takes microseconds, unless a block is executing.
             Query::Account { .. } if !shared.replica.ledger.is_locked_exclusive() => {

@@ -81,6 +81,10 @@ impl Replica {
                     self.is_state_damaged.store(true, Ordering::Relaxed);
                     QueryError::NotReady
                 }
+                // Clients believe `NotFound` from a blocking set, and every ledger lags the published head.
+                ReadError::NotFinal { height, .. } if height <= head.height => {
+                    QueryError::Unavailable(error.to_string())
+                }
                 ReadError::UnknownChunk { .. } | ReadError::NotFinal { .. } => {
                     QueryError::NotFound(error.to_string())
                 }

@@ -41,8 +41,13 @@ impl Node {
         )
     }
 
-    /// Panics unless execution matches the header of `block`.
     pub fn apply_block(&mut self, block: &Arc<Block>, certificate: &Certificate) {
+        self.publish_block(block, certificate);
+        Executor::new(self.replica.clone(), None).finalize_height(block.get_height());
+    }
+
+    /// Leaves the ledger's final height behind. Panics unless execution matches the header of `block`.
+    pub fn publish_block(&mut self, block: &Arc<Block>, certificate: &Certificate) {
         self.replica.ledger.write().as_mut().unwrap().execute_block(block, ExecutionPath::Tuned).unwrap();
         self.store
             .writer
@@ -50,6 +55,5 @@ impl Node {
             .unwrap();
         self.store.writer.sync().unwrap();
         self.replica.publish_blocks(std::slice::from_ref(block), certificate);
-        Executor::new(self.replica.clone(), None).finalize_height(block.get_height());
     }
 }

@@ -1,4 +1,5 @@
 use attestlog_catchup::{Priority, ServingQueue, SyncReply, SyncRequest, answer_request};
+use attestlog_types::wire::{Query, QueryError};
 
 use crate::cluster::{Cluster, SECOND_US};
 
@@ -50,4 +51,15 @@ fn requests_out_of_range_are_refused() {
             "{request:?}"
         );
     }
+}
+
+#[test]
+fn state_of_a_published_block_is_never_reported_as_not_final() {
+    let mut cluster = Cluster::new(0, 1);
+    let (block, certificate) = cluster.blocks[0].clone();
+    cluster.nodes[0].publish_block(&block, &certificate);
+    let read_chunk =
+        |height| cluster.nodes[0].replica.answer_query(&Query::StateChunk { height, index: 0 }, 0);
+    assert!(matches!(read_chunk(1), Err(QueryError::Unavailable(_))));
+    assert!(matches!(read_chunk(2), Err(QueryError::NotFound(_))));
 }
