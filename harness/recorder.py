@@ -37,30 +37,27 @@ class Recorder:
         for path in self.cluster.directory.glob("genesis*"):
             shutil.copy(path, self.record.directory)
         self.workload.write_trace(self.record.trace_path, rate, duration_seconds)
-        first_position = wait_until(self.get_next_position, "a node is ready")[0]
-        # The delay lets `bench` parse the trace and connect.
-        start_seconds = get_time_us() // 1_000_000 + 3 + int(rate * duration_seconds) // 1_000_000
-        schedule = {"start_us": start_seconds * 1_000_000, "duration_us": int(duration_seconds * 1_000_000)}
-        self.record.write_json("schedule", schedule | {"first_position": first_position})
-        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + 1) as pool:
+        wait_until(lambda: self.cluster.get_status(GATEWAY).get("ready"), "the gateway is ready")
+        first_position = self.get_next_position()
+        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + 2) as pool:
+            bench = pool.submit(self.run_bench)
+            bench.add_done_callback(lambda _: self.stopped.set())
+            # `bench` first parses the whole trace.
+            wait_until(lambda: bench.done() or self.get_next_position() > first_position, "the load starts", 1800)
+            schedule = {"start_us": get_time_us(), "duration_us": int(duration_seconds * 1_000_000)}
+            self.record.write_json("schedule", schedule | {"first_position": first_position})
             tasks = [pool.submit(self.poll_server, name) for name in self.cluster.server_names]
             tasks += [pool.submit(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
-            tasks.append(pool.submit(self.toggle_freeze))
-            try:
-                report = self.run_bench(start_seconds)
-            finally:
-                self.stopped.set()
-            for task in tasks:
+            for task in [*tasks, pool.submit(self.toggle_freeze)]:
                 task.result()
-        return report
+            return bench.result()
 
-    def get_next_position(self) -> list[int]:
-        statuses = map(self.cluster.get_status, self.cluster.node_names)
-        return sorted((status["next_position"] for status in statuses if status.get("ready")), reverse=True)
+    def get_next_position(self) -> int:
+        return int(self.cluster.get_status(GATEWAY).get("next_position", 0))
 
-    def run_bench(self, start_seconds: int) -> Json:
+    def run_bench(self) -> Json:
         files = ("--trace", self.record.trace_path, "--history", self.record.history_path)
-        command = self.cluster.build_command("bench", *files, "--start-at", start_seconds, "--threads", 2, "--json")
+        command = self.cluster.build_command("bench", *files, "--threads", 2, "--json")
         with (self.record.directory / "bench.log").open("w") as log:
             result = subprocess.run(command, stdout=subprocess.PIPE, stderr=log)
         if result.returncode:
