@@ -2,6 +2,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from faulty_cluster import FaultyCluster
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
 
@@ -21,3 +22,9 @@ def postgres_server():
         server.start_server()
         yield server
         server.crash_server()
+
+
+@pytest.fixture
+def faulty_cluster(tmp_path):
+    with FaultyCluster(tmp_path) as cluster:
+        yield cluster

@@ -27,7 +27,11 @@ pub enum ClientLie {
 
 /// A censored envelope gets no answer.
 pub fn is_censored(envelope: &Envelope) -> bool {
-    get_settings().censored_signer == Some(envelope.get_signer())
+    let is_censored = get_settings().censored_signer == Some(envelope.get_signer());
+    if is_censored {
+        tracing::warn!("censored an envelope");
+    }
+    is_censored
 }
 
 /// Alters or drops a frame of the submission protocol.

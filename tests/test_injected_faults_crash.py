@@ -1,0 +1,77 @@
+"""The sequencer dies after its proposal or a certificate has reached only some verifiers."""
+
+import os
+import re
+
+import pytest
+from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, check_gap
+from local_cluster import wait_until
+
+STAGES = ["proposal", "lock_certificate", "finality_certificate"]
+# One verifier; the most that are not a blocking set; a blocking set; a quorum.
+RECIPIENT_COUNTS = range(len(STAKES) + 1) if IS_FULL_SCALE else [1, 3, 5]
+# Enough blocks for every node to load the crash point first.
+HEIGHT_MARGIN = 40
+
+
+def list_signatures(cluster, kind, height):
+    """Returns (view, block hash, node name) for each signature of `kind` at `height`, lowest view first."""
+    pattern = rf"signed {kind} in view (\d+) for block (\w+) at height {height}\b"
+    matches = ((match, name) for name in cluster.stakes for match in re.finditer(pattern, cluster.read_output(name)))
+    return sorted({(int(match[1]), match[2], name) for match, name in matches})
+
+
+def crash_sequencer(cluster, height, stage, recipient_count):
+    """Returns the sequencer that died, or None if no sequencer built `height` in the middle of its term."""
+    crash_point = {"height": height, "stage": stage, "recipient_count": recipient_count}
+    cluster.set_faults(cluster.stakes, crash_point=crash_point)
+    wait_until(lambda: cluster.get_height() >= height + 10, f"the log passes height {height}", timeout=600)
+    return next(iter(set(SEQUENCERS) - set(cluster.list_running_nodes())), None)
+
+
+def check_signed_block(cluster, height, sequencer):
+    """Checks that the block that `sequencer` proposed is final if a blocking set attested it."""
+    view, block_hash, _ = max(row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer)
+    attesters = [name for *vote, name in list_signatures(cluster, "Attest", height) if vote == [view, block_hash]]
+    final_hashes = {cluster.read_block(height, name)["hash"] for name in cluster.list_running_nodes()}
+    print(f"height {height}: {len(attesters)} attested {block_hash} in view {view}; final: {final_hashes}")
+    assert len(final_hashes) == 1
+    if 3 * sum(cluster.stakes[name] for name in attesters) >= sum(cluster.stakes.values()):
+        assert final_hashes == {block_hash}
+    return attesters
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_signed_block_survives_sequencer_crash(faulty_cluster, stage):
+    cluster = faulty_cluster.start_cluster()
+    stop_trickle = cluster.start_trickle()
+    attester_counts = []
+    for recipient_count in RECIPIENT_COUNTS:
+        sequencer = None
+        while not sequencer:
+            height = cluster.get_height() + HEIGHT_MARGIN
+            sequencer = crash_sequencer(cluster, height, stage, recipient_count)
+        attester_counts.append(len(check_signed_block(cluster, height, sequencer)))
+        cluster.set_faults([sequencer])
+        cluster.run_command("cluster", "start", sequencer)
+    assert max(attester_counts) >= 3, "no case had a blocking set of attestations"
+    check_gap("longest latency", stop_trickle())
+    cluster.check_recovery()
+
+
+@pytest.mark.skipif("ATTESTLOG_CRASH_HEIGHT" not in os.environ, reason="set ATTESTLOG_CRASH_HEIGHT=90000")
+@pytest.mark.timeout(0)
+def test_signed_block_survives_at_given_height_with_31_verifiers(faulty_cluster):
+    height, recipient_count = int(os.environ["ATTESTLOG_CRASH_HEIGHT"]), 12
+    cluster = faulty_cluster.start_cluster(stakes=[1] * 31)
+    # Each block costs the same signatures, so a small load raises the height fastest.
+    while (remaining_count := height - cluster.get_height()) > 1_000:
+        report = cluster.start_load(min(30, remaining_count // 400), "--clients=2", rate=1_000)()
+        print(f"{remaining_count} blocks remained; longest gap {report['longest_gap_ms']} ms", flush=True)
+        assert report["unresolved_count"] == 0
+    stop_trickle = cluster.start_trickle()
+    sequencer = crash_sequencer(cluster, height, "proposal", recipient_count)
+    assert sequencer, f"height {height} followed a failed view, so the crash point did not apply"
+    assert len(check_signed_block(cluster, height, sequencer)) == recipient_count
+    check_gap("longest latency", stop_trickle())
+    cluster.check_recovery()
