@@ -16,7 +16,6 @@ pub type StateIndex = u32;
 pub const COMPLETE_HANDSHAKE: usize = 0;
 pub const RESTART: usize = 1;
 pub const RESTART_WITH_AMNESIA: usize = 2;
-pub const TIMEOUT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Input {
@@ -78,6 +77,33 @@ impl Automaton {
         self.outputs[state as usize]
     }
 
+    /// Returns the simulation preorder: `[first][second]` is true if `first` accepts every sequence of inputs
+    /// that `second` accepts, with the same outputs.
+    pub fn compute_simulation(&self) -> Vec<Vec<bool>> {
+        let has_outputs_of = |first: &Output, second: &Output| {
+            *first == Output { timeout_rank: second.timeout_rank.or(first.timeout_rank), ..*second }
+        };
+        let list_row = |first| self.outputs.iter().map(|second| has_outputs_of(first, second)).collect();
+        let mut relation: Vec<Vec<bool>> = self.outputs.iter().map(list_row).collect();
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            for (first, first_row) in self.transitions.iter().enumerate() {
+                for (second, second_row) in self.transitions.iter().enumerate() {
+                    let is_matched = |successors: (&Option<StateIndex>, &Option<StateIndex>)| match successors
+                    {
+                        (Some(first), Some(second)) => relation[*first as usize][*second as usize],
+                        (_, second) => second.is_none(),
+                    };
+                    if relation[first][second] && !first_row.iter().zip(second_row).all(is_matched) {
+                        relation[first][second] = false;
+                        has_changed = true;
+                    }
+                }
+            }
+        }
+        relation
+    }
+
     /// Moore's algorithm.
     fn merge_equivalent_states(self) -> Self {
         let mut classes = number_distinct_values(self.outputs.iter());
@@ -120,9 +146,12 @@ fn list_inputs(bounds: &Bounds) -> Vec<Input> {
         Input::Timeout,
     ];
     let locks = bounds.list_locks();
-    inputs.extend(locks.iter().flat_map(|&lock| [Input::Attest(lock), Input::Commit(lock), Input::ObserveLock(lock)]));
+    inputs.extend(
+        locks.iter().flat_map(|&lock| [Input::Attest(lock), Input::Commit(lock), Input::ObserveLock(lock)]),
+    );
     for ended_view in 1..bounds.get_last_view() {
-        let bases = [GENESIS_LOCK].into_iter().chain(locks.iter().copied().filter(|lock| lock.view <= ended_view));
+        let bases =
+            [GENESIS_LOCK].into_iter().chain(locks.iter().copied().filter(|lock| lock.view <= ended_view));
         inputs.extend(bases.map(|base| Input::ObserveHandover { ended_view, base }));
     }
     inputs
@@ -139,7 +168,8 @@ fn apply_input(bounds: &Bounds, mut rules: SigningRules<u8>, input: Input) -> Op
         Input::CompleteHandshake => rules.get_fence().is_none().then(|| rules.complete_handshake())?,
         Input::Restart { has_amnesia } => {
             // Inputs that no scheduled restart uses would only keep states apart.
-            let is_used = |(_, disk): &(usize, Disk)| has_amnesia == matches!(disk, Disk::Empty | Disk::Restored);
+            let is_used =
+                |(_, disk): &(usize, Disk)| has_amnesia == matches!(disk, Disk::Empty | Disk::Restored);
             rules = bounds.restarts.iter().any(is_used).then(|| restore_rules(bounds, &rules))?;
             if has_amnesia {
                 rules.declare_amnesia();

@@ -60,7 +60,8 @@ impl Bounds {
 
     /// Returns every pair of a view and a block, in ascending order of rank.
     pub fn list_locks(&self) -> Vec<Lock> {
-        let list_view_locks = |view| self.list_blocks().into_iter().map(move |block| ViewBlock { view, block });
+        let list_view_locks =
+            |view| self.list_blocks().into_iter().map(move |block| ViewBlock { view, block });
         let mut locks: Vec<_> = (FIRST_VIEW..=self.get_last_view()).flat_map(list_view_locks).collect();
         locks.sort_by_key(Lock::get_rank);
         locks
@@ -75,7 +76,8 @@ impl Bounds {
 
     /// Starts with `hash` and ends with genesis.
     fn iter_ancestors(&self, hash: u8) -> impl Iterator<Item = u8> {
-        let get_parent = |hash: &u8| (*hash != 0).then(|| *self.parents.get(usize::from(*hash)).unwrap_or(&0));
+        let get_parent =
+            |hash: &u8| (*hash != 0).then(|| *self.parents.get(usize::from(*hash)).unwrap_or(&0));
         std::iter::successors(Some(hash), get_parent)
     }
 }

@@ -33,7 +33,8 @@ const FOUR_HONEST: Bounds = Bounds { honest_stakes: &[3, 2, 2, 1], ..THREE_HONES
 fn run_checker(bounds: Bounds, thread_count: usize) -> impl Checker<Cluster> {
     let start = Instant::now();
     let stop_condition = HasDiscoveries::AnyFailures;
-    let checker = Cluster::new(bounds).checker().threads(thread_count).finish_when(stop_condition).spawn_bfs().join();
+    let checker =
+        Cluster::new(bounds).checker().threads(thread_count).finish_when(stop_condition).spawn_bfs().join();
     let automaton = &checker.model().automaton;
     println!(
         "{bounds:?}\n  {} states in {:.1?}; one verifier has {} states, merged into {}",
@@ -89,27 +90,45 @@ fn disabling_any_rule_gives_a_counterexample() {
     }
     assert_violation(Bounds { disabled_rule: Some(Rule::A4), ..THREE_HONEST }, VALIDITY);
     let restarts = &[(0, Disk::Intact)];
-    assert_violation(Bounds { disabled_rule: Some(Rule::SyncBeforeVote), restarts, ..THREE_HONEST }, AGREEMENT);
+    assert_violation(
+        Bounds { disabled_rule: Some(Rule::SyncBeforeVote), restarts, ..THREE_HONEST },
+        AGREEMENT,
+    );
     let restarts = &[(0, Disk::Empty)];
     assert_violation(Bounds { disabled_rule: Some(Rule::RestartFence), restarts, ..THREE_HONEST }, AGREEMENT);
 }
 
 #[test]
-fn one_third_of_the_stake_can_fork_the_log() {
-    assert_violation(Bounds { honest_stakes: &[2, 2, 2], byzantine_stake: 4, ..THREE_HONEST }, AGREEMENT);
+fn more_than_a_third_of_the_stake_can_fork_the_log() {
+    assert_violation(Bounds { honest_stakes: &[3, 3], byzantine_stake: 4, ..THREE_HONEST }, AGREEMENT);
 }
 
 /// The limit that `docs/protocol.md` states.
 #[test]
 fn unmarked_old_disk_counts_as_faulty_stake() {
     let restarts = &[(0, Disk::Old)];
-    assert_safe(Bounds { honest_stakes: &[1, 3, 3], byzantine_stake: 1, restarts, ..THREE_HONEST });
+    assert_safe(Bounds { honest_stakes: &[1; 4], byzantine_stake: 0, restarts, ..THREE_HONEST });
     assert_violation(Bounds { restarts, ..THREE_HONEST }, AGREEMENT);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn rules_are_safe_within_large_bounds() {
-    assert_safe(Bounds { parents: DEEP_FORK, ..THREE_HONEST });
     assert_safe(Bounds { view_count: 4, ..THREE_HONEST });
+    assert_safe(Bounds { view_count: 3, ..FOUR_HONEST });
+    assert_safe(Bounds { parents: DEEP_FORK, ..THREE_HONEST });
+    assert_safe(Bounds { parents: UNEVEN_FORK, view_count: 3, ..THREE_HONEST });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn restarts_are_safe_within_large_bounds() {
+    let bounds = Bounds { view_count: 3, ..THREE_HONEST };
+    assert_safe(Bounds { restarts: &[(0, Disk::Restored)], ..bounds });
+    assert_safe(Bounds { restarts: &[(0, Disk::Empty), (0, Disk::Intact)], ..bounds });
+    assert_safe(Bounds { restarts: &[(0, Disk::Intact), (1, Disk::Empty)], ..bounds });
+    assert_safe(Bounds { restarts: &[(0, Disk::Empty)], ..FOUR_HONEST });
+    assert_safe(Bounds { restarts: &[(0, Disk::Empty)], parents: UNEVEN_FORK, ..THREE_HONEST });
+    // The second amnesiac needs a handshake reply from the first, which must have rejoined.
+    assert_safe(Bounds { restarts: &[(0, Disk::Empty), (1, Disk::Empty)], view_count: 4, ..bounds });
 }

@@ -3,12 +3,15 @@
 //! Certificates never expire and observing one is invisible to others. So a step lets one verifier observe
 //! any sequence of certificates and then sign, and no execution is lost. Likewise a restart includes its
 //! handshake: the replies that reveal least are those sent at the moment of the crash.
+//!
+//! A signature that can complete no certificate is left out if the automaton proves that it only restricts
+//! its signer.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use attestlog_consensus::rules::Chain;
+use parking_lot::RwLock;
 use stateright::{Model, Property};
 
 use crate::automaton::{Automaton, COMPLETE_HANDSHAKE, Input, RESTART, RESTART_WITH_AMNESIA, StateIndex};
@@ -35,12 +38,31 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Sign { verifier: usize, input: Input, statements: StatementSet, next: StateIndex },
+    Sign {
+        verifier: usize,
+        input: Input,
+        statements: StatementSet,
+        next: StateIndex,
+    },
     /// An amnesiac rejoins without signing, and can then answer a handshake.
-    Rejoin { verifier: usize, next: StateIndex },
-    BackUp { verifier: usize },
-    Restart { verifier: usize, next: StateIndex },
+    Rejoin {
+        verifier: usize,
+        next: StateIndex,
+    },
+    BackUp {
+        verifier: usize,
+    },
+    Restart {
+        verifier: usize,
+        next: StateIndex,
+    },
 }
+
+/// A `Step::Sign`, with the statements of which one must be useful for the step to matter. `None` if the
+/// step could enable its signer to do something new.
+type SigningStep = (Step, Option<StatementSet>);
+/// By verifier, its state and the certified statements.
+type StepCache = HashMap<(usize, StateIndex, StatementSet), Arc<[SigningStep]>>;
 
 pub struct Cluster {
     pub bounds: Bounds,
@@ -48,6 +70,8 @@ pub struct Cluster {
     statements: Statements,
     /// By view: the statements of that view and later ones.
     statements_from_view: Vec<StatementSet>,
+    simulation: Vec<Vec<bool>>,
+    step_cache: RwLock<StepCache>,
 }
 
 impl Cluster {
@@ -55,7 +79,16 @@ impl Cluster {
         let statements = Statements::new(&bounds);
         let select_from_view = |view| statements.select(|statement| statement.get_view() >= view);
         let statements_from_view = (0..=bounds.get_last_view()).map(select_from_view).collect();
-        Self { bounds, automaton: Automaton::new(&bounds), statements, statements_from_view }
+        let automaton = Automaton::new(&bounds);
+        let simulation = automaton.compute_simulation();
+        Self {
+            bounds,
+            automaton,
+            statements,
+            statements_from_view,
+            simulation,
+            step_cache: RwLock::default(),
+        }
     }
 
     /// Returns the states that observing any sequence of certificates leads to, `start` included.
@@ -64,7 +97,8 @@ impl Cluster {
         let observations = self.list_constructible_inputs(certified, is_observation);
         let (mut states, mut next_index) = (vec![start], 0);
         while let Some(&state) = states.get(next_index) {
-            for successor in observations.iter().filter_map(|input| self.automaton.apply_input(state, *input)) {
+            for successor in observations.iter().filter_map(|input| self.automaton.apply_input(state, *input))
+            {
                 if !states.contains(&successor) {
                     states.push(successor);
                 }
@@ -74,13 +108,22 @@ impl Cluster {
         states
     }
 
-    fn list_constructible_inputs(&self, certified: StatementSet, is_selected: impl Fn(Input) -> bool) -> Vec<usize> {
+    fn list_constructible_inputs(
+        &self,
+        certified: StatementSet,
+        is_selected: impl Fn(Input) -> bool,
+    ) -> Vec<usize> {
         let inputs = &self.automaton.inputs;
         let is_listed = |input| is_selected(input) && self.statements.can_construct(input, certified);
         (0..inputs.len()).filter(|index| is_listed(inputs[*index])).collect()
     }
 
-    fn list_signing_steps(&self, verifier: usize, start: StateIndex, certified: StatementSet) -> Vec<Step> {
+    fn list_signing_steps(
+        &self,
+        verifier: usize,
+        start: StateIndex,
+        certified: StatementSet,
+    ) -> Vec<SigningStep> {
         let is_signature = |input| matches!(input, Input::Attest(_) | Input::Commit(_) | Input::Timeout);
         let signatures = self.list_constructible_inputs(certified, is_signature);
         let mut steps = Vec::new();
@@ -92,9 +135,13 @@ impl Cluster {
                 let statements = match (input, output.timeout_rank) {
                     (Input::Attest(vote), _) => self.statements.select(|it| it == Statement::Attest(vote)),
                     (Input::Commit(vote), _) => self.statements.select(|it| it == Statement::Commit(vote)),
-                    (_, rank) => self.statements.select_timeouts(output.view, rank.expect("it was permitted")),
+                    (_, rank) => {
+                        self.statements.select_timeouts(output.view, rank.expect("it was permitted"))
+                    }
                 };
-                let step = Step::Sign { verifier, input, statements, next };
+                let only_restricts = self.simulation[observer as usize][next as usize];
+                let step =
+                    (Step::Sign { verifier, input, statements, next }, only_restricts.then_some(statements));
                 if !steps.contains(&step) {
                     steps.push(step);
                 }
@@ -103,14 +150,23 @@ impl Cluster {
         steps
     }
 
-    /// Caches `list_signing_steps`. Each check starts its own threads, so their caches never mix bounds.
-    fn get_signing_steps(&self, state: &State, verifier: usize) -> Rc<[Step]> {
-        type Cache = HashMap<(usize, StateIndex, StatementSet), Rc<[Step]>>;
-        thread_local!(static CACHE: RefCell<Cache> = RefCell::default());
+    fn add_signing_steps(
+        &self,
+        state: &State,
+        verifier: usize,
+        open_statements: StatementSet,
+        steps: &mut Vec<Step>,
+    ) {
         let key = (verifier, state.verifiers[verifier], state.certified);
-        CACHE.with_borrow_mut(|cache| {
-            cache.entry(key).or_insert_with(|| self.list_signing_steps(key.0, key.1, key.2).into()).clone()
-        })
+        let cached_steps = self.step_cache.read().get(&key).cloned();
+        let candidates = cached_steps.unwrap_or_else(|| {
+            let candidates = self.list_signing_steps(key.0, key.1, key.2).into();
+            self.step_cache.write().entry(key).or_insert(candidates).clone()
+        });
+        let useful_statements = open_statements & !state.signed[verifier];
+        let is_relevant =
+            |(_, statements): &&SigningStep| statements.is_none_or(|set| set & useful_statements != 0);
+        steps.extend(candidates.iter().filter(is_relevant).map(|(step, _)| *step));
     }
 
     fn add_restart_steps(&self, state: &State, verifier: usize, disk: Disk, steps: &mut Vec<Step>) {
@@ -142,26 +198,31 @@ impl Cluster {
         let is_amnesiac = |state| self.automaton.get_output(state).is_amnesiac;
         if is_amnesiac(state.verifiers[verifier]) {
             let observers = self.list_observers(state.verifiers[verifier], state.certified).into_iter();
-            steps.extend(observers.filter(|next| !is_amnesiac(*next)).map(|next| Step::Rejoin { verifier, next }));
+            steps.extend(
+                observers.filter(|next| !is_amnesiac(*next)).map(|next| Step::Rejoin { verifier, next }),
+            );
         }
     }
 
-    /// Forgets the signatures of statements that are certified, or that too many verifiers have moved past.
-    fn collect_garbage(&self, state: &mut State) {
+    /// Returns the statements that are not certified, and that enough verifiers have signed or can still sign.
+    fn find_open_statements(&self, state: &State) -> StatementSet {
         let mut possible = state.signed;
         for (verifier, possible) in possible.iter_mut().enumerate() {
-            let mut restarts = (state.restart_count.into()..).map_while(|index| self.bounds.get_restart(index));
+            let mut restarts =
+                (state.restart_count.into()..).map_while(|index| self.bounds.get_restart(index));
             let can_go_back = restarts.any(|(restarted, disk)| restarted == verifier && disk != Disk::Intact);
-            let view = if can_go_back { 0 } else { self.automaton.get_output(state.verifiers[verifier]).view };
+            let view =
+                if can_go_back { 0 } else { self.automaton.get_output(state.verifiers[verifier]).view };
             *possible |= self.statements_from_view[view as usize];
         }
-        let open_statements = self.statements.find_certified(&possible) & !state.certified;
-        state.signed.iter_mut().for_each(|signed| *signed &= open_statements);
+        self.statements.find_certified(&possible) & !state.certified
     }
 
     fn has_agreement(&self, state: &State) -> bool {
         let blocks = self.statements.list_final_blocks(state.certified);
-        let is_on_one_chain = |first, second| self.bounds.is_descendant(first, second) || self.bounds.is_descendant(second, first);
+        let is_on_one_chain = |first, second| {
+            self.bounds.is_descendant(first, second) || self.bounds.is_descendant(second, first)
+        };
         blocks.iter().all(|first| blocks.iter().all(|second| is_on_one_chain(*first, *second)))
     }
 
@@ -171,8 +232,11 @@ impl Cluster {
             matches!(step, Step::Sign { input: Input::Commit(_), .. })
                 && self.next_state(state, *step).is_some_and(|next| next.certified != state.certified)
         };
-        usize::from(state.restart_count) == self.bounds.restarts.len()
-            && self.get_signing_steps(state, verifier).iter().any(is_finalizing)
+        let mut steps = Vec::new();
+        if usize::from(state.restart_count) == self.bounds.restarts.len() {
+            self.add_signing_steps(state, verifier, StatementSet::MAX, &mut steps);
+        }
+        steps.iter().any(is_finalizing)
     }
 }
 
@@ -182,12 +246,18 @@ impl Model for Cluster {
 
     fn init_states(&self) -> Vec<State> {
         let started = self.automaton.apply_input(Automaton::INITIAL_STATE, COMPLETE_HANDSHAKE);
-        vec![State { verifiers: [started.expect("the handshake is open"); MAX_HONEST_VERIFIERS], ..State::default() }]
+        vec![State {
+            verifiers: [started.expect("the handshake is open"); MAX_HONEST_VERIFIERS],
+            ..State::default()
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let verifiers = 0..self.bounds.honest_stakes.len();
-        verifiers.clone().for_each(|verifier| steps.extend(self.get_signing_steps(state, verifier).iter()));
+        let open_statements = self.find_open_statements(state);
+        verifiers
+            .clone()
+            .for_each(|verifier| self.add_signing_steps(state, verifier, open_statements, steps));
         if let Some((verifier, disk)) = self.bounds.get_restart(state.restart_count.into()) {
             verifiers.for_each(|verifier| self.add_rejoin_steps(state, verifier, steps));
             self.add_restart_steps(state, verifier, disk, steps);
@@ -210,7 +280,8 @@ impl Model for Cluster {
                 state.backup = Automaton::INITIAL_STATE;
             }
         }
-        self.collect_garbage(&mut state);
+        let open_statements = self.find_open_statements(&state);
+        state.signed.iter_mut().for_each(|signed| *signed &= open_statements);
         (state != *previous).then_some(state)
     }
 
@@ -218,7 +289,10 @@ impl Model for Cluster {
         let mut properties = vec![
             Property::always(AGREEMENT, Self::has_agreement),
             Property::always(VALIDITY, |model: &Self, state: &State| {
-                !model.statements.list_final_blocks(state.certified).contains(&model.bounds.get_invalid_block())
+                !model
+                    .statements
+                    .list_final_blocks(state.certified)
+                    .contains(&model.bounds.get_invalid_block())
             }),
             Property::sometimes(FINALITY, |model: &Self, state: &State| {
                 let last_statements = model.statements_from_view[model.bounds.get_last_view() as usize];

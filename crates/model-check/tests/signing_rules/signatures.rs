@@ -17,7 +17,10 @@ pub enum Statement {
     Commit(Lock),
     /// The signer's lock ranks at most `lock_rank`. One timeout implies this for every higher rank, because
     /// a handover certificate may carry a higher lock than its timeouts name.
-    Timeout { view: u64, lock_rank: Rank },
+    Timeout {
+        view: u64,
+        lock_rank: Rank,
+    },
 }
 
 impl Statement {
@@ -38,7 +41,8 @@ pub struct Statements {
 impl Statements {
     pub fn new(bounds: &Bounds) -> Self {
         let locks = bounds.list_locks();
-        let mut list: Vec<_> = locks.iter().flat_map(|&lock| [Statement::Attest(lock), Statement::Commit(lock)]).collect();
+        let mut list: Vec<_> =
+            locks.iter().flat_map(|&lock| [Statement::Attest(lock), Statement::Commit(lock)]).collect();
         for view in FIRST_VIEW..bounds.get_last_view() {
             let mut ranks: Vec<_> = [GENESIS_LOCK].iter().chain(&locks).map(Lock::get_rank).collect();
             ranks.retain(|rank| rank.view <= view);
@@ -64,7 +68,8 @@ impl Statements {
 
     /// Returns the statements that a quorum has signed, given those of each honest verifier.
     pub fn find_certified(&self, signed: &[StatementSet]) -> StatementSet {
-        let intersect = |quorum| iter_members(quorum).fold(StatementSet::MAX, |common, member| common & signed[member]);
+        let intersect =
+            |quorum| iter_members(quorum).fold(StatementSet::MAX, |common, member| common & signed[member]);
         self.quorums.iter().fold(0, |certified, quorum| certified | intersect(*quorum))
     }
 
@@ -72,8 +77,11 @@ impl Statements {
     pub fn can_construct(&self, input: Input, certified: StatementSet) -> bool {
         let is_certified = |statement| certified & self.select(|other| other == statement) != 0;
         // A finality certificate counts as a lock.
-        let is_lock =
-            |lock| lock == GENESIS_LOCK || is_certified(Statement::Attest(lock)) || is_certified(Statement::Commit(lock));
+        let is_lock = |lock| {
+            lock == GENESIS_LOCK
+                || is_certified(Statement::Attest(lock))
+                || is_certified(Statement::Commit(lock))
+        };
         match input {
             Input::Commit(lock) | Input::ObserveLock(lock) => is_lock(lock),
             Input::ObserveHandover { ended_view, base } => {
@@ -94,7 +102,8 @@ impl Statements {
 }
 
 pub fn iter_members(set: VerifierSet) -> impl Iterator<Item = usize> {
-    (0..VerifierSet::BITS as usize - set.leading_zeros() as usize).filter(move |member| set >> member & 1 == 1)
+    (0..VerifierSet::BITS as usize - set.leading_zeros() as usize)
+        .filter(move |member| set >> member & 1 == 1)
 }
 
 /// Uses the production quorum arithmetic.
