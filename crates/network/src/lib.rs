@@ -17,6 +17,8 @@ mod tls;
 pub use client::{
     Authorizer, ClientConnection, ClientLimits, ClientListener, FrameReader, FrameSender, connect_client,
 };
+#[cfg(feature = "fuzzing")]
+pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
 pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Runtimes};

@@ -6,6 +6,8 @@
 
 mod assembly;
 mod erasure;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod message;
 mod origin;
 #[cfg(test)]

@@ -1,0 +1,65 @@
+//! Lets a fuzzer act as a Byzantine origin, whose manifests have valid signatures and hashes.
+
+use std::time::{Duration, Instant};
+
+use attestlog_types::testing::TestCluster;
+use bytes::Bytes;
+
+use super::message::{Layout, Message, hash_shard};
+use super::{Action, Disseminator, SessionId};
+
+const SESSION: SessionId = SessionId(1);
+
+/// Returns the messages that the first sequencer sends for one payload, once for each relayed method.
+pub fn create_transmissions(cluster: &TestCluster) -> Vec<Vec<Bytes>> {
+    let (origin, relays) =
+        (cluster.genesis.get_sequencers().start, Vec::from_iter(cluster.genesis.get_verifiers()));
+    let key = cluster.node_keys[usize::from(origin)].clone();
+    let mut sender = Disseminator::new(cluster.genesis.clone(), origin, key, SESSION);
+    let payload = Bytes::from_iter(0..=255);
+    let transmissions = [sender.send_tree(&payload, &relays), sender.send_stripes(&payload, &relays)];
+    let list_messages = |transmission: Option<super::Transmission>| {
+        let transmission = transmission.expect("the cluster has enough relays");
+        // Recovery shards come first, so that the receiver must decode.
+        let actions = transmission.recovery_actions.into_iter().chain(transmission.actions);
+        actions
+            .filter_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
+            .collect()
+    };
+    transmissions.map(list_messages).into()
+}
+
+/// Passes `frames` from the first sequencer to the first verifier. Returns whether a payload arrived.
+pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
+    let (origin, now, mut actions) = (cluster.genesis.get_sequencers().start, Instant::now(), Vec::new());
+    let mut receiver = Disseminator::new(cluster.genesis.clone(), 0, cluster.node_keys[0].clone(), SESSION);
+    receiver.set_session(origin, SESSION);
+    let messages: Vec<_> = frames.iter().filter_map(|frame| Message::decode(frame).ok()).collect();
+    for (mut message, data) in frames.iter().filter_map(|frame| Message::decode(frame).ok()) {
+        if let Message::Shard { signed, .. } | Message::Announcement(signed) = &mut message {
+            correct_hashes(&mut signed.manifest.layout, &messages);
+            *signed = signed.manifest.clone().sign(&cluster.genesis, &cluster.node_keys[usize::from(origin)]);
+        }
+        let _ = receiver.handle_message(origin, message.encode(&data), now, &mut actions);
+    }
+    receiver.request_overdue_repairs(now + Duration::from_secs(60), &mut actions);
+    let is_delivery = |action: &&Action| match action {
+        Action::Decode { shards, .. } => shards.decode_payload().is_ok(),
+        action => matches!(action, Action::Deliver { .. }),
+    };
+    actions.iter().filter(is_delivery).count() > 0
+}
+
+fn correct_hashes(layout: &mut Layout, messages: &[(Message, Bytes)]) {
+    let hashes = match layout {
+        Layout::Tree { payload_hash, .. } => std::slice::from_mut(payload_hash),
+        Layout::Stripes { shard_hashes, .. } => shard_hashes,
+    };
+    for (message, shard) in messages {
+        if let Message::Shard { index, .. } = message
+            && let Some(hash) = hashes.get_mut(usize::from(*index))
+        {
+            *hash = hash_shard(shard);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What arrives from clients and peers.
+
+use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
+use attestlog_consensus::rules::Rank;
+use attestlog_consensus::{
+    Certificates, Core, CoreConfig, Dissent, Evidence, ExecutionTrace, HandoverCertificate, HandshakeReply,
+    Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature,
+};
+use attestlog_network::fuzzing::{create_transmissions, receive_frames};
+use attestlog_types::record::{DiskCondition, RecoveredState};
+use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
+use attestlog_types::{AbsenceStatement, Hash, NodeIndex, RangeReceipt};
+use bytes::Bytes;
+
+use crate::Target;
+use crate::fixture::{CLUSTER, LOG, create_envelopes, decode_canonical, encode_value, prove_finality};
+use crate::types::prove_balance;
+
+const VERIFIER: NodeIndex = 1;
+const NONCE: [u8; 32] = [1; 32];
+
+pub const CLIENT_WIRE: Target = Target {
+    name: "client_wire",
+    create_seeds: create_client_frames,
+    check_input: |input| {
+        let is_request = decode_canonical::<ClientRequest>(input).is_some();
+        let message = decode_canonical::<ServerMessage>(input);
+        if let Some(ServerMessage::Reply { reply: Ok(reply), .. }) = &message {
+            verify_answer(&reply.answer);
+        }
+        is_request || message.is_some()
+    },
+};
+
+/// The input is a list of frames. A verifier and a sequencer receive each from both kinds of peer.
+pub const CONSENSUS: Target = Target {
+    name: "consensus",
+    create_seeds: || {
+        let frames: Vec<_> = create_consensus_messages().iter().map(Message::encode).collect();
+        frames.windows(1).chain(frames.windows(3)).map(|frames| encode_value(&frames)).collect()
+    },
+    check_input: |input| {
+        let frames: Vec<Bytes> = borsh::from_slice(input).unwrap_or_default();
+        let decode_frame = |frame: &Bytes| {
+            Message::decode(frame).ok().inspect(|message| assert_eq!(message.encode(), frame))
+        };
+        let messages: Vec<_> = frames.iter().filter_map(decode_frame).collect();
+        for node in [0, CLUSTER.genesis.get_view_sequencer(2)] {
+            deliver_messages(node, &messages);
+        }
+        !messages.is_empty()
+    },
+};
+
+pub const STATE_SYNC: Target = Target {
+    name: "state_sync",
+    create_seeds: || {
+        let (header, height) = (*LOG.1.get_tip(), LOG.1.get_final_height());
+        let head = SyncReply::Head { header: header.into(), certificate: CLUSTER.certify_header(&header) };
+        let manifest = SyncReply::Manifest(LOG.1.read_manifest(height).expect("the state is retained"));
+        [head, manifest]
+            .map(|reply| SyncMessage::Reply(SyncRequest::Manifest { height }, reply).encode().to_vec())
+            .into()
+    },
+    check_input: |input| {
+        let Some(message) = SyncMessage::decode(input) else { return false };
+        assert_eq!(message.encode(), input);
+        if let SyncMessage::Reply(_, SyncReply::Manifest(manifest)) = message
+            && manifest.matches_state_root(&LOG.1.get_tip().state_root)
+        {
+            assert_eq!(Ok(manifest), LOG.1.read_manifest(LOG.1.get_final_height()));
+        }
+        true
+    },
+};
+
+/// The input is a list of frames.
+pub const DISSEMINATION: Target = Target {
+    name: "dissemination",
+    create_seeds: || create_transmissions(&CLUSTER).iter().map(encode_value).collect(),
+    check_input: |input| {
+        receive_frames(&CLUSTER, &borsh::from_slice::<Vec<Bytes>>(input).unwrap_or_default())
+    },
+};
+
+fn create_client_frames() -> Vec<Vec<u8>> {
+    let [envelope, _] = create_envelopes(1);
+    let ids = vec![envelope.get_operations()[0].id];
+    let lookup = LookupAnswer {
+        receipts: vec![RangeReceipt::new(&LOG.0[3], 0..2, prove_finality(3))],
+        absence: Some(AbsenceStatement::sign(&CLUSTER.genesis, 0, &CLUSTER.node_keys[0], ids.clone())),
+        unavailable: ids.clone(),
+    };
+    let answers = [
+        Answer::Status(Box::default()),
+        Answer::Account { account: None, proof: prove_balance(1).map(Box::new) },
+        Answer::Lookup(lookup),
+        Answer::Finality(prove_finality(2).into()),
+    ];
+    let encode_reply = |answer| {
+        encode_value(&ServerMessage::Reply {
+            request_id: 1,
+            reply: Ok(QueryReply { height: 4, answer }.into()),
+        })
+    };
+    let requests = [
+        ClientRequest::Submit { request_id: 1, envelope },
+        ClientRequest::Query { request_id: 2, min_height: 3, query: Query::Lookup { ids } },
+    ];
+    requests.iter().map(encode_value).chain(answers.map(encode_reply)).collect()
+}
+
+fn verify_answer(answer: &Answer) {
+    let genesis = &CLUSTER.genesis;
+    let _ = match answer {
+        Answer::Account { proof: Some(proof), .. } => proof.check_inclusion().map(drop),
+        Answer::Finality(proof) => proof.verify(genesis),
+        Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(RangeReceipt::check_inclusion))
+            .and(lookup.absence.iter().try_for_each(|absence| absence.verify(genesis))),
+        _ => Ok(()),
+    };
+}
+
+fn create_consensus_messages() -> Vec<Message> {
+    let (genesis, keys, block) = (&CLUSTER.genesis, &CLUSTER.node_keys, &LOG.0[0]);
+    let key = &keys[usize::from(VERIFIER)];
+    let sign_proposal =
+        |hash| Proposal::sign(genesis, &keys[usize::from(genesis.get_view_sequencer(1))], 1, 1, hash);
+    let (proposal, certificate) =
+        (sign_proposal(block.get_hash()), CLUSTER.certify_header(block.get_header()));
+    let sign_timeout = |verifier| {
+        TimeoutSignature::sign(genesis, verifier, &keys[usize::from(verifier)], 1, Rank::default())
+    };
+    let timeouts = TimeoutSet { view: 1, signatures: (1..6).map(sign_timeout).collect() };
+    let handover = HandoverCertificate { timeouts: timeouts.clone(), lock: Some(certificate.clone()) };
+    let certificates =
+        Certificates { handover: Some(handover.clone()), lock: None, finality: Some(certificate.clone()) };
+    let trace = ExecutionTrace { roots: genesis.get_header().into(), entry_digests: vec![1, 2] };
+    let timeout = Timeout {
+        view: 1,
+        signature: sign_timeout(VERIFIER),
+        lock: None,
+        handover: None,
+        tips: vec![proposal],
+    };
+    vec![
+        Message::Proposal { proposal, block: Some(block.clone()) },
+        Message::Vote { vote: certificate.vote, signature: certificate.vote.sign(genesis, key) },
+        Message::Dissent(Dissent::sign(genesis, key, 1, block.get_hash(), trace).into()),
+        Message::Timeout(timeout.into()),
+        Message::BlockingTimeouts(timeouts),
+        Message::Handover(handover),
+        Message::Tips { view: 2, tips: vec![proposal] },
+        Message::EndTerm { view: 2, lock: Some(certificate.clone()) },
+        Message::HandshakeReply(HandshakeReply::sign(genesis, key, NONCE, certificates).into()),
+        Message::Heartbeat { view: 3, certified_height: 4 },
+        Message::Certificate(CLUSTER.certify_header(LOG.1.get_tip())),
+        Message::FinalBlocks { blocks: vec![block.clone()], proof: prove_finality(0).into() },
+        Message::BlocksUnavailable { from_height: 1, final_height: 4 },
+        Message::FinalBlocksRequest { from_height: 1, max_blocks: 2 },
+        Message::Evidence(Evidence::Proposals([proposal, sign_proposal(Hash::ZERO)]).into()),
+    ]
+}
+
+fn deliver_messages(node: NodeIndex, messages: &[Message]) {
+    let (genesis, key) = (&CLUSTER.genesis, CLUSTER.node_keys[usize::from(node)].clone());
+    let recovered = RecoveredState {
+        disk: DiskCondition::Intact,
+        safety: Default::default(),
+        final_header: *genesis.get_header(),
+        final_certificate: None,
+        unfinalized_blocks: Vec::new(),
+    };
+    let get_time = |monotonic_us| Time { monotonic_us, wall_us: GENESIS_TIMESTAMP_US + monotonic_us };
+    let mut core =
+        Core::new(CoreConfig::default(), genesis.clone(), node, key, recovered, NONCE, get_time(0));
+    let senders = [VERIFIER, genesis.get_view_sequencer(1)];
+    let inputs = messages
+        .iter()
+        .flat_map(|message| senders.map(|from| Input::Message { from, message: message.clone() }));
+    for (input, index) in senders.map(Input::PeerConnected).into_iter().chain(inputs).zip(0..) {
+        core.handle_input(get_time(index * 100_000), input, &mut Vec::new());
+    }
+}

@@ -1,0 +1,124 @@
+//! Operations, blocks, state and proofs.
+
+use attestlog_ledger::ExecutionPath;
+use attestlog_types::state::{BalanceProof, StateChunk, compute_chunk_root};
+use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+use attestlog_types::{Block, BlockBody, Envelope, Header, Operation, RangeReceipt};
+use bytes::Bytes;
+
+use crate::Target;
+use crate::fixture::{
+    CLUSTER, LOG, create_envelopes, create_ledger, decode_canonical, encode_value, prove_finality,
+};
+
+pub const OPERATION: Target = Target {
+    name: "operation",
+    create_seeds: || LOG.0[0].get_body().get_operations().iter().map(encode_operation).collect(),
+    check_input: |input| {
+        let mut remaining = input;
+        let Ok(operation) = Operation::decode(&mut remaining) else { return false };
+        assert_eq!(encode_operation(&operation), input[..input.len() - remaining.len()]);
+        operation.check_fields().expect("a decoded operation is valid");
+        true
+    },
+};
+
+/// Also executes what decodes, because an authorized signer can submit anything.
+pub const ENVELOPE: Target = Target {
+    name: "envelope",
+    create_seeds: || create_envelopes(1).map(|envelope| envelope.as_bytes().to_vec()).into(),
+    check_input: |input| {
+        let Ok(envelope) = Envelope::decode(Bytes::copy_from_slice(input)) else { return false };
+        let envelopes = [CLUSTER.sign_envelope(envelope.get_operations().to_vec())];
+        let (mut ledger, parent_hash) = (create_ledger(), CLUSTER.genesis.get_header().compute_hash());
+        let block =
+            ledger.build_block(parent_hash, GENESIS_TIMESTAMP_US + 1, &envelopes, ExecutionPath::Tuned);
+        let block = block.expect("the envelope is valid");
+        ledger.execute_block(&block, ExecutionPath::Plain).expect("both paths agree");
+        assert_eq!(Block::decode(block.as_bytes().clone()).as_ref(), Ok(&block));
+        true
+    },
+};
+
+pub const BLOCK: Target = Target {
+    name: "block",
+    create_seeds: || LOG.0.iter().map(|block| block.as_bytes().to_vec()).collect(),
+    check_input: |input| {
+        // A fuzzer cannot find `body_hash`, so the body is also decoded by itself.
+        let body = input.get(Header::ENCODED_BYTES..).unwrap_or_default();
+        for entry_count in 0..body.len().min(16) {
+            let _ = BlockBody::decode(Bytes::copy_from_slice(&body[..body.len() - entry_count]), entry_count);
+        }
+        let Ok(block) = Block::decode(Bytes::copy_from_slice(input)) else { return false };
+        assert_eq!(block.iter_entries().count(), block.get_header().entry_count as usize);
+        assert_eq!(block.get_header().encode()[..], input[..Header::ENCODED_BYTES]);
+        if create_ledger().execute_block(&block, ExecutionPath::Tuned).is_ok() {
+            assert_eq!(block.get_header().state_root, LOG.0[0].get_header().state_root);
+        }
+        true
+    },
+};
+
+pub const STATE_CHUNK: Target = Target {
+    name: "state_chunk",
+    create_seeds: || {
+        vec![LOG.1.read_chunk(LOG.1.get_final_height(), 0).expect("it is retained").encode().to_vec()]
+    },
+    check_input: |input| {
+        let Ok(chunk) = StateChunk::decode(input) else { return false };
+        compute_chunk_root(&chunk.accounts);
+        assert_eq!(StateChunk::decode(&chunk.encode()), Ok(chunk));
+        true
+    },
+};
+
+/// Whatever verifies is true.
+pub const RECEIPT: Target = Target {
+    name: "receipt",
+    create_seeds: || {
+        let create_seed = |(index, range): (usize, _)| {
+            encode_value(&RangeReceipt::new(&LOG.0[index], range, prove_finality(index)))
+        };
+        [(1, 0..1), (2, 3..8), (3, 1..4)].map(create_seed).into()
+    },
+    check_input: |input| {
+        let Some(receipt) = decode_canonical::<RangeReceipt>(input) else { return false };
+        let first_receipt = receipt.extract_entry(0);
+        if receipt.verify(&CLUSTER.genesis).is_err() {
+            return false;
+        }
+        let entries = LOG.0.iter().flat_map(|block| block.iter_entries());
+        let logged_entries = entries.skip(receipt.get_first_position() as usize).take(receipt.entries.len());
+        assert_eq!(receipt.entries, Vec::from_iter(logged_entries));
+        first_receipt
+            .expect("it has an entry")
+            .check_inclusion()
+            .expect("a part of a valid receipt is valid");
+        true
+    },
+};
+
+/// Whatever verifies is true.
+pub const BALANCE_PROOF: Target = Target {
+    name: "balance_proof",
+    create_seeds: || {
+        [1, 77, 1004].map(|id| encode_value(&prove_balance(id).expect("the account exists"))).into()
+    },
+    check_input: |input| {
+        let Some(proof) = decode_canonical::<BalanceProof>(input) else { return false };
+        let Ok(account) = proof.verify(&CLUSTER.genesis) else { return false };
+        assert_eq!(prove_balance(account.id).map(|expected| expected.account).as_ref(), Some(&proof.account));
+        true
+    },
+};
+
+pub fn prove_balance(id: u64) -> Option<BalanceProof> {
+    let account = LOG.1.prove_account(id, LOG.1.get_final_height()).expect("the state is retained")?;
+    Some(BalanceProof { finality: prove_finality(LOG.0.len() - 1), account })
+}
+
+fn encode_operation(operation: &Operation) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    operation.encode(&mut bytes);
+    bytes
+}
