@@ -10,6 +10,7 @@ from local_cluster import wait_until
 
 MARKED_CODE = 77
 LOAD_SECONDS = 6
+ROTATION_SECONDS = 8
 FAULTY_NODES = {
     "one": VERIFIERS[-1:],
     "under_third": VERIFIERS[:2],
@@ -30,14 +31,28 @@ def cluster(faulty_cluster):
     return faulty_cluster.start_cluster("--block-interval=200ms", "--id-window-after=20s")
 
 
+def wait_for_first_sequencer(cluster):
+    wait_until(lambda: cluster.get_status("gateway")["sequencer"] == SEQUENCERS[0], f"{SEQUENCERS[0]} leads")
+
+
+def start_load(cluster, scope):
+    """For the scope `sequencer`, the load outlasts a rotation, and this returns when the faulty sequencer leads."""
+    if scope != "sequencer":
+        return cluster.start_load(LOAD_SECONDS)
+    wait_for_report = cluster.start_load(ROTATION_SECONDS + LOAD_SECONDS // 2)
+    wait_for_first_sequencer(cluster)
+    return wait_for_report
+
+
+def list_differences(cluster, causes):
+    """Returns the reports with one of `causes` that name an entry."""
+    reports = cluster.list_reports(cluster.stakes)
+    return [report for report in reports if report["cause"] in causes and report["first_difference"]]
+
+
 def wait_for_difference(cluster, causes):
-    """Returns the earliest report with one of `causes` that names an entry."""
-
-    def list_matches():
-        reports = cluster.list_reports(cluster.stakes)
-        return [report for report in reports if report["cause"] in causes and report["first_difference"]]
-
-    return min(wait_until(list_matches, f"a {causes} report names an entry"), key=lambda report: report["time_us"])
+    reports = wait_until(lambda: list_differences(cluster, causes), f"a {causes} report names an entry")
+    return min(reports, key=lambda report: report["time_us"])
 
 
 def check_first_difference(cluster, report):
@@ -60,7 +75,7 @@ def check_load(wait_for_report):
 
 @pytest.mark.parametrize(("scope", "source"), list_cases(FAULTY_NODES, [("all", "clock")]))
 def test_tuned_path_fault_falls_back_to_plain_path(cluster, scope, source):
-    wait_for_report = cluster.start_load(LOAD_SECONDS)
+    stop_trickle, wait_for_report = cluster.start_trickle(), start_load(cluster, scope)
     cluster.set_faults(FAULTY_NODES[scope], execution={"source": source})
     check_load(wait_for_report)
     report = wait_for_difference(cluster, ["tuned_path", "blocking_dissent"])
@@ -68,42 +83,46 @@ def test_tuned_path_fault_falls_back_to_plain_path(cluster, scope, source):
         check_first_difference(cluster, report)
     else:
         assert report["quarantined_envelope"] is None, "the block was wrong, and no envelope was at fault"
-    cluster.commit_transfer()
+    check_gap("longest latency", stop_trickle())
     cluster.check_recovery()
 
 
-@pytest.mark.parametrize(("scope", "source"), list_cases(FAULTY_NODES, [("under_third", "clock"), ("half", "map_order")]))
+@pytest.mark.parametrize(
+    ("scope", "source"), list_cases(FAULTY_NODES, [("under_third", "clock"), ("half", "map_order")])
+)
 def test_fault_in_one_transfer_is_named_and_other_payments_continue(cluster, scope, source):
     execution = {"source": source, "affects_plain_path": True, "code": MARKED_CODE}
     cluster.set_faults(FAULTY_NODES[scope], execution=execution)
-    wait_for_report = cluster.start_load(LOAD_SECONDS)
-    if scope == "sequencer":
-        wait_until(lambda: cluster.get_status("gateway")["sequencer"] != SEQUENCERS[0], "another sequencer leads")
-        wait_until(lambda: cluster.get_status("gateway")["sequencer"] == SEQUENCERS[0], "the faulty sequencer leads")
-    transfer = make_transfer(PAYER, PAYEE, 5, code=MARKED_CODE)
-    result = cluster.submit_until_final(transfer)
-    assert result["status"] == ("expired" if scope in BLOCKING_SCOPES else "committed")
+    wait_for_report = start_load(cluster, scope)
+    cause = "minority_dissent" if scope in ["one", "under_third"] else "blocking_dissent"
+    marked_ids = []
+    # Only the sequencer that builds the block can be wrong about it, and its term may end first.
+    while not marked_ids or (scope == "sequencer" and not list_differences(cluster, [cause])):
+        result = cluster.submit_until_final(make_transfer(PAYER, PAYEE, 5, code=MARKED_CODE))
+        assert result["status"] == ("expired" if scope in BLOCKING_SCOPES else "committed")
+        marked_ids.append(result["id"])
+        if scope == "sequencer" and not list_differences(cluster, [cause]):
+            wait_for_first_sequencer(cluster)
     check_load(wait_for_report)
 
-    is_minority = scope in ["one", "under_third"]
-    report = wait_for_difference(cluster, ["minority_dissent" if is_minority else "blocking_dissent"])
-    assert report["first_difference"]["id"] == transfer["id"]
+    report = wait_for_difference(cluster, [cause])
+    assert report["first_difference"]["id"] in marked_ids
     assert report["first_difference"]["accounts"] == [PAYER, PAYEE]
     cluster.check_recovery()
 
 
-@pytest.mark.parametrize(("scope", "source"), list_cases(["one", "under_third", "sequencer"], [("sequencer", "map_order")]))
+@pytest.mark.parametrize(
+    ("scope", "source"), list_cases(["one", "under_third", "sequencer"], [("sequencer", "map_order")])
+)
 def test_log_continues_past_nodes_that_differ_on_every_transfer(cluster, scope, source):
-    wait_for_report = cluster.start_load(LOAD_SECONDS)
-    if scope == "sequencer":
-        wait_until(lambda: cluster.get_status("gateway")["sequencer"] == SEQUENCERS[0], "the faulty sequencer leads")
+    stop_trickle, wait_for_report = cluster.start_trickle(), start_load(cluster, scope)
     cluster.set_faults(FAULTY_NODES[scope], execution={"source": source, "affects_plain_path": True})
     check_load(wait_for_report)
     if scope == "sequencer":
-        assert cluster.list_reports(SEQUENCERS[:1])
+        wait_until(lambda: "the local state diverged" in cluster.read_output(SEQUENCERS[0]), "it stops answering")
     else:
         check_first_difference(cluster, wait_for_difference(cluster, ["minority_dissent"]))
-    cluster.commit_transfer()
+    check_gap("longest latency", stop_trickle())
     cluster.check_recovery()
 
 
@@ -148,7 +167,7 @@ def test_verifier_with_damaged_state_repairs_itself_and_votes(cluster, trigger):
     check_gap("repair", time.monotonic() - start)
     check_load(wait_for_report)
 
-    # Without these two, every quorum needs the repaired verifier.
-    cluster.kill_nodes(VERIFIERS[1], VERIFIERS[2])  # Stake 33 of 100.
+    # These two hold 33 of 100, so every quorum then needs the repaired verifier.
+    cluster.kill_nodes(VERIFIERS[1], VERIFIERS[2])
     cluster.commit_transfer()
     cluster.check_recovery()

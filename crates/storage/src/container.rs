@@ -85,6 +85,7 @@ impl ContainerWriter {
 pub(crate) struct ContainerReader {
     file: NamedFile,
     mode: OpenMode,
+    length: u64,
 }
 
 impl ContainerReader {
@@ -94,8 +95,9 @@ impl ContainerReader {
         mode: OpenMode,
         cluster_id: Hash,
     ) -> Result<(Self, F)> {
-        let reader = Self { file: directory.open_file(name, mode)?, mode };
-        let trailer_offset = (reader.file.get_length()?.checked_sub(TRAILER_BYTES as u64))
+        let file = directory.open_file(name, mode)?;
+        let reader = Self { length: file.get_length()?, file, mode };
+        let trailer_offset = (reader.length.checked_sub(TRAILER_BYTES as u64))
             .ok_or_else(|| reader.create_damage_error("the file is shorter than its trailer"))?;
         let trailer_bytes = reader.read_exact(trailer_offset, TRAILER_BYTES)?;
         let (fields, checksum) = trailer_bytes.split_at(TRAILER_BYTES - CHECKSUM_BYTES);
@@ -124,7 +126,10 @@ impl ContainerReader {
     }
 
     fn read_exact(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
-        let bytes = if self.mode == OpenMode::Read {
+        // A forged footer must not decide how much is allocated.
+        let bytes = if offset.saturating_add(length as u64) > self.length {
+            Vec::new()
+        } else if self.mode == OpenMode::Read {
             self.file.read_vec(offset, length)?
         } else {
             let start = offset as usize % PAGE_BYTES;

@@ -7,8 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::container::{ContainerReader, ContainerWriter, Footer};
 use crate::error::Result;
 use crate::file_system::{Directory, OpenMode};
+use crate::journal::MAX_SEQUENCE;
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
+/// A larger height is forged.
+const MAX_HEIGHT: u64 = u64::MAX / 2;
 
 /// The stored form of [`DiskCondition`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +37,13 @@ impl From<Condition> for DiskCondition {
 pub(crate) struct CertifiedHeader {
     pub header: Header,
     pub certificate: Certificate,
+}
+
+impl CertifiedHeader {
+    /// Does not check signatures. It ensures that arithmetic on the height cannot overflow.
+    pub fn is_well_formed(&self) -> bool {
+        (1..=MAX_HEIGHT).contains(&self.header.height) && self.certificate.vote.height == self.header.height
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,11 +79,20 @@ impl Manifest {
     }
 
     pub fn read(directory: &Directory, cluster_id: Hash) -> Result<Option<Self>> {
-        match ContainerReader::open(directory, MANIFEST_NAME, OpenMode::Read, cluster_id) {
-            Ok((_, manifest)) => Ok(Some(manifest)),
+        match ContainerReader::open::<Self>(directory, MANIFEST_NAME, OpenMode::Read, cluster_id) {
+            Ok((_, manifest)) if manifest.is_well_formed() => Ok(Some(manifest)),
+            Ok((reader, _)) => {
+                Err(reader.create_damage_error("a sequence number or a height is out of range"))
+            }
             Err(error) if error.is_file_missing() => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.first_sequence.max(self.durable_sequence) <= MAX_SEQUENCE
+            && self.pruned_height <= MAX_HEIGHT
+            && self.sealed.iter().chain(&self.checkpoints).all(CertifiedHeader::is_well_formed)
     }
 
     pub fn write(&self, directory: &Directory, cluster_id: Hash) -> Result<()> {

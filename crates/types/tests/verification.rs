@@ -217,3 +217,29 @@ proptest! {
         prop_assert_eq!(StateChunk::decode(&chunk.encode()), Ok(chunk));
     }
 }
+
+#[test]
+fn certificate_covers_every_field_of_its_vote_and_the_order_of_keys() {
+    let cluster = TestCluster::new(&[1; 4], 1, 0);
+    let vote = Vote { phase: Phase::Commit, view: 2, height: 3, block_hash: Hash([4; 32]) };
+    let mut certificate = cluster.sign_certificate(vote, 0..3);
+    assert_eq!(certificate.verify(&cluster.genesis), Ok(()));
+
+    let mut document = GenesisDocument::clone(&cluster.genesis);
+    let (first, rest) = document.nodes.split_first_mut().unwrap();
+    std::mem::swap(&mut first.public_key, &mut rest[2].public_key);
+    let swapped = Genesis::new(document).unwrap();
+    assert_ne!(swapped.get_cluster_id(), cluster.genesis.get_cluster_id());
+    assert_eq!(certificate.verify(&swapped), Err(VerifyError::InvalidSignature));
+
+    let changed_votes = [
+        Vote { phase: Phase::Attest, ..vote },
+        Vote { view: 3, ..vote },
+        Vote { height: 2, ..vote },
+        Vote { block_hash: Hash::ZERO, ..vote },
+    ];
+    for changed_vote in changed_votes {
+        certificate.vote = changed_vote;
+        assert_eq!(certificate.verify(&cluster.genesis), Err(VerifyError::InvalidSignature));
+    }
+}

@@ -13,3 +13,4 @@ mod good_path;
 mod node;
 mod random_faults;
 mod restart;
+mod view_changes;

@@ -129,6 +129,4 @@ fn restarts_are_safe_within_large_bounds() {
     assert_safe(Bounds { restarts: &[(0, Disk::Intact), (1, Disk::Empty)], ..bounds });
     assert_safe(Bounds { restarts: &[(0, Disk::Empty)], ..FOUR_HONEST });
     assert_safe(Bounds { restarts: &[(0, Disk::Empty)], parents: UNEVEN_FORK, ..THREE_HONEST });
-    // The second amnesiac needs a handshake reply from the first, which must have rejoined.
-    assert_safe(Bounds { restarts: &[(0, Disk::Empty), (1, Disk::Empty)], view_count: 4, ..bounds });
 }

@@ -12,4 +12,5 @@ pub(crate) use files::{JOURNAL_DIRECTORY, JournalFiles};
 pub(crate) use location::Location;
 pub(crate) use replay::{Replay, replay_journal};
 pub(crate) use scan::ScanMode;
+pub(crate) use sector::MAX_SEQUENCE;
 pub use writer::JournalWriter;

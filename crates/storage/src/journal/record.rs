@@ -134,7 +134,10 @@ pub(super) fn decode_payload(payload: &[u8]) -> io::Result<Vec<StoredRecord>> {
                 StoredRecord::Safety { key, value }
             }
             FINALITY_TAG => StoredRecord::Finality(borsh::from_slice(content)?),
-            CHECKPOINT_TAG => StoredRecord::Checkpoint(borsh::from_slice(content)?),
+            CHECKPOINT_TAG => match borsh::from_slice::<CertifiedHeader>(content)? {
+                checkpoint if checkpoint.is_well_formed() => StoredRecord::Checkpoint(checkpoint),
+                _ => return Err(io::Error::other("a checkpoint's height is out of range")),
+            },
             _ => return Err(io::Error::other(format!("record tag {tag} is unknown"))),
         });
     }

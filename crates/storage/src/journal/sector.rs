@@ -9,6 +9,9 @@ const HEADER_BYTES: usize = 16;
 pub(super) const PAYLOAD_BYTES: usize = SECTOR_BYTES - HEADER_BYTES;
 pub(super) const SECTORS_PER_PAGE: usize = PAGE_BYTES / SECTOR_BYTES;
 
+/// A larger sequence number is forged. The limit leaves room to count on from any accepted one.
+pub(crate) const MAX_SEQUENCE: u32 = u32::MAX / 2;
+
 /// Names a batch. Every sector of the batch repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct BatchId {
@@ -82,5 +85,8 @@ pub(super) fn decode_sector(sector_index: u32, sector: &[u8]) -> Sector<'_> {
     }
     let field = |index: usize| u32::from_le_bytes(sector.as_chunks().0[index]);
     let batch = BatchId { sequence: field(1), first_sector: field(2), payload_length: field(3) };
+    if batch.sequence > MAX_SEQUENCE {
+        return Sector::Corrupt;
+    }
     Sector::Valid { batch, payload: &sector[HEADER_BYTES..] }
 }
