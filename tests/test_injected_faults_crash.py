@@ -31,7 +31,9 @@ def crash_sequencer(cluster, height, stage, recipient_count):
 
 def check_signed_block(cluster, height, sequencer):
     """Checks that the block that `sequencer` proposed is final if a blocking set attested it."""
-    view, block_hash, _ = max(row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer)
+    # A proposal without recipients is not logged.
+    proposals = [row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer]
+    view, block_hash, _ = max(proposals, default=(0, None, sequencer))
     attesters = [name for *vote, name in list_signatures(cluster, "Attest", height) if vote == [view, block_hash]]
     final_hashes = {cluster.read_block(height, name)["hash"] for name in cluster.list_running_nodes()}
     print(f"height {height}: {len(attesters)} attested {block_hash} in view {view}; final: {final_hashes}")

@@ -87,3 +87,50 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::Hash;
+    use attestlog_types::record::{DiskCondition, RecoveredState};
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+    use crate::{CoreConfig, Time};
+
+    const VOTE: Vote = Vote { phase: Phase::Attest, view: 2, height: 1, block_hash: Hash::ZERO };
+
+    #[test]
+    fn repeated_and_corrupt_copies_do_not_displace_a_vote() {
+        let TestCluster { genesis, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let sign_vote =
+            |verifier: NodeIndex| (verifier, VOTE.sign(&genesis, &node_keys[usize::from(verifier)]));
+        let mut collector = VoteCollector::new(&genesis);
+        collector.open_tally(VOTE);
+        for (from, signature) in [sign_vote(0), sign_vote(0), (0, Signature([7; 64])), sign_vote(1)] {
+            assert_eq!(collector.add_vote(&genesis, from, VOTE, signature), None);
+        }
+        let certificate = collector.add_vote(&genesis, 2, VOTE, sign_vote(2).1).unwrap();
+        assert_eq!(certificate.verify(&genesis), Ok(()));
+    }
+
+    #[test]
+    fn votes_for_distant_views_are_not_retained() {
+        let TestCluster { genesis, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let recovered = RecoveredState {
+            disk: DiskCondition::Intact,
+            safety: BTreeMap::new(),
+            final_header: *genesis.get_header(),
+            final_certificate: None,
+            unfinalized_blocks: Vec::new(),
+        };
+        let (key, now) = (node_keys[4].clone(), Time { monotonic_us: 0, wall_us: 0 });
+        let mut core = Core::new(CoreConfig::default(), genesis.clone(), 4, key, recovered, [0; 32], now);
+        for view in 1_000..2_000 {
+            let vote = Vote { view, ..VOTE };
+            core.handle_vote(0, vote, vote.sign(&genesis, &node_keys[0]));
+        }
+        assert!(core.votes.tallies.is_empty());
+        // The debug form stands in for the retained bytes.
+        assert_eq!(format!("{:?}", core.equivocation).matches("Attest").count(), 16);
+    }
+}
