@@ -167,6 +167,11 @@ impl Core {
             Role::Sequencer => {
                 self.resend_term(Recipients::Verifiers);
                 self.relay_blocking_timeouts();
+                // Timeouts carry only locks. With no other sequencer alive, only verifiers can tell a
+                // sequencer that was cut off which blocks are final, and replay needs that.
+                if self.rules.get_lock().block.height > self.get_certified_height() {
+                    self.outbox.send(Recipients::Verifiers, Message::CertificatesRequest);
+                }
             }
             Role::Observer => {}
         }
