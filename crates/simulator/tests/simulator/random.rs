@@ -22,7 +22,7 @@ fn quick_seeds_pass() {
 #[test]
 fn seeds_that_found_bugs_pass() {
     require_passes(
-        [442, 823, 1562, 1823, 2518, 3280, 3524, 3642, 4173, 4501, 4903, 5831],
+        [442, 823, 1562, 1823, 2518, 3280, 3524, 3642, 4173, 4501, 4903, 5831, 58192],
         RunOptions::default(),
     );
 }

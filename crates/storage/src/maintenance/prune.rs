@@ -71,7 +71,7 @@ impl Pruner {
 /// Returns the oldest segment if it has expired and no snapshot needs it.
 fn select_segment(context: &Context, retention: &RetentionConfig) -> Result<Option<Segment>> {
     let state = context.log.state.read();
-    let Some(&segment) = state.catalog.get_segments().first() else { return Ok(None) };
+    let &[segment, next_segment, ..] = state.catalog.get_segments() else { return Ok(None) };
     let (tip, durable_height) = (state.chain.get_tip().header, state.durable_height);
     let age = Duration::from_micros(tip.timestamp_us.saturating_sub(segment.range.last_timestamp_us));
     // An archive must have no holes, so it waits for the backfill.
@@ -93,7 +93,8 @@ fn select_segment(context: &Context, retention: &RetentionConfig) -> Result<Opti
     let genesis = &context.log.genesis;
     let oldest_id_ms = *genesis.get_admitted_id_times(snapshot.get_header().timestamp_us).start();
     let window_start_us = *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start();
-    Ok((segment.range.last_timestamp_us < window_start_us).then_some(segment))
+    // Only a block at or before the window's start proves to recovery that the window is whole.
+    Ok((next_segment.range.first_timestamp_us <= window_start_us).then_some(segment))
 }
 
 /// Returns the section's length and the cursor, or `None` once the copy is durable.

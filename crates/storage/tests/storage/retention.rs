@@ -42,6 +42,24 @@ fn pruning_keeps_the_blocks_and_the_id_window_of_the_snapshot() {
 }
 
 #[test]
+fn pruning_keeps_a_block_at_or_before_the_start_of_the_id_window() {
+    const ID_WINDOW_US: u64 = 2_500_000;
+    let sealed_disk = create_pruning_disk(None);
+    // For some of these heights, the window starts between two segments.
+    for height in 120..=180 {
+        let store = sealed_disk.copy().open_store().unwrap();
+        write_snapshot(&store, height).unwrap();
+        run_maintenance(&store, 100).unwrap();
+        let range = store.reader.get_ranges()[0];
+        assert!(range.first_height > 1, "nothing was pruned");
+        assert!(
+            range.first_timestamp_us <= get_header(height).timestamp_us - ID_WINDOW_US,
+            "height {height}"
+        );
+    }
+}
+
+#[test]
 fn archive_receives_no_damage_and_no_hole() {
     let disk = create_pruning_disk(Some("/archive"));
     disk.file_system.flip_bit(&disk.list_files(".segment")[1], 9).unwrap();
