@@ -70,6 +70,12 @@ None was a safety violation. Each stopped the log or wasted fault budget. Each h
    did nothing once the only source had been asked. Two verifiers were downloading, and the quorum waited for them. Repeating
    every overdue request would multiply the load on a slow link, so only the oldest is repeated, after a second without
    data from any peer.
+6. **Retention could leave a node unable to load its own snapshot** (storage and recovery, 1 in 68,000 seeds). Recovery
+   accepts an id window only if the log holds a block at or before its start. The pruner removed every segment that ended
+   before that start. The two rules disagree when the window starts between two segments. Nodes seal and snapshot
+   independently, but a pause of the log puts the same gap on all of them: after a power cut all seven processes refused
+   their snapshots and waited to download a state from each other. The pruner now keeps a segment until the next one starts
+   early enough. Each crate's own tests passed, and 12,000 seeds were too few to find it.
 
 One case is not fixed. If the memory of the only sequencer is damaged before the first block, no certified state exists to
 download, and the log does not start until that node restarts. The simulator now damages memory only after the first block.
