@@ -11,17 +11,18 @@ use attestlog_types::{Block, Entry, Header, MAX_BLOCK_ENTRIES, Operation, Signat
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::frame::{MAX_FRAME_BYTES, compress_bytes, decompress_bytes};
+use super::frame::{MAX_FRAME_BYTES, compress_bytes, compress_column, decompress_bytes};
 use crate::container::encode_value;
 
 /// The size of `Entry::encode_leaf`.
 const ROW_BYTES: usize = 64;
-/// Rows are transposed in tiles that fit the L1 cache.
-const TILE_ROWS: usize = 256;
+/// Rows are transposed in square tiles.
+const TILE_ROWS: usize = ROW_BYTES;
 
 const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
 
 type Row = [u8; ROW_BYTES];
+type Tile = [Row; TILE_ROWS];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Bodies {
@@ -42,23 +43,40 @@ pub(super) fn encode_bodies(blocks: &[Arc<Block>]) -> Vec<u8> {
                 .extend(&body.as_bytes()[envelope.bytes.end - size_of::<Signature>()..envelope.bytes.end]);
         }
     }
-    let columns = split_columns(blocks).map(|column| compress_bytes(&column));
+    let columns = split_columns(blocks).map(|column| compress_column(&column));
     encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures })
 }
 
 fn split_columns(blocks: &[Arc<Block>]) -> [Vec<u8>; ROW_BYTES] {
-    let row_count = blocks.iter().map(|block| block.get_results().len()).sum();
-    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count));
-    let mut rows = blocks.iter().flat_map(|block| block.iter_entries()).map(|entry| entry.encode_leaf());
-    let mut tile = Vec::with_capacity(TILE_ROWS);
+    let row_count: usize = blocks.iter().map(|block| block.get_results().len()).sum();
+    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count.next_multiple_of(TILE_ROWS)));
+    let mut entries = blocks.iter().flat_map(|block| block.iter_entries());
+    let mut tile = [[0; ROW_BYTES]; TILE_ROWS];
     for _ in 0..row_count.div_ceil(TILE_ROWS) {
-        tile.clear();
-        tile.extend(rows.by_ref().take(TILE_ROWS));
-        for (index, column) in columns.iter_mut().enumerate() {
-            column.extend(tile.iter().map(|row| row[index]));
+        tile.iter_mut().zip(&mut entries).for_each(|(row, entry)| *row = entry.encode_leaf());
+        transpose_tile(&mut tile);
+        columns.iter_mut().zip(&tile).for_each(|(column, bytes)| column.extend_from_slice(bytes));
+    }
+    columns.iter_mut().for_each(|column| column.truncate(row_count));
+    columns
+}
+
+/// Each round interleaves the two halves of the tile, which rotates the 12 bits of a byte's index by one and
+/// compiles to vector shuffles. Six rounds exchange the row and column bits.
+fn transpose_tile(tile: &mut Tile) {
+    fn interleave_halves(input: &Tile, output: &mut Tile) {
+        let (low, high) = input.as_flattened().split_at(size_of::<Tile>() / 2);
+        for (pair, (low, high)) in
+            output.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(low.iter().zip(high))
+        {
+            *pair = [*low, *high];
         }
     }
-    columns
+    let mut scratch = [[0; ROW_BYTES]; TILE_ROWS];
+    for _ in 0..TILE_ROWS.ilog2() / 2 {
+        interleave_halves(tile, &mut scratch);
+        interleave_halves(&scratch, tile);
+    }
 }
 
 /// Returns the bytes of each block.
@@ -86,10 +104,13 @@ fn join_columns(compressed_columns: &[Vec<u8>; ROW_BYTES], row_count: usize) -> 
     };
     let columns = compressed_columns.iter().map(decompress_column).collect::<io::Result<Vec<_>>>()?;
     let mut rows = vec![[0; ROW_BYTES]; row_count];
-    for (tile, first_row) in rows.chunks_mut(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
-        for (index, column) in (0..ROW_BYTES).zip(&columns) {
-            tile.iter_mut().zip(&column[first_row..]).for_each(|(row, byte)| row[index] = *byte);
+    let mut tile = [[0; ROW_BYTES]; TILE_ROWS];
+    for (rows, first_row) in rows.chunks_mut(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
+        for (bytes, column) in tile.iter_mut().zip(&columns) {
+            bytes[..rows.len()].copy_from_slice(&column[first_row..][..rows.len()]);
         }
+        transpose_tile(&mut tile);
+        rows.copy_from_slice(&tile[..rows.len()]);
     }
     Ok(rows)
 }

@@ -8,10 +8,14 @@ use std::sync::Arc;
 use attestlog_types::{Block, Certificate, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 use crate::container::encode_value;
 
 const COMPRESSION_LEVEL: i32 = 1;
+/// A column gains from entropy coding and from long runs, but not from short matches. This level looks for a
+/// match at every 64th byte only. See `journal/local-cluster.md`.
+const COLUMN_COMPRESSION_LEVEL: i32 = -64;
 /// The limit on `StorageConfig::frame_bytes`. One more block may follow it.
 pub(super) const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Far above the headers and certificates of a frame at the default size, with 2,048 verifiers.
@@ -20,12 +24,28 @@ const MAX_HEADER_SECTION_BYTES: usize = 256 << 20;
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static COLUMN_COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(create_column_compressor().expect("the compression parameters are valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+fn create_column_compressor() -> io::Result<Compressor<'static>> {
+    let mut compressor = Compressor::new(COLUMN_COMPRESSION_LEVEL)?;
+    // Negative levels turn entropy coding off by default.
+    compressor.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
+    Ok(compressor)
+}
+
+fn run_compressor(compressor: &mut Compressor, bytes: &[u8]) -> Vec<u8> {
+    compressor.compress(bytes).expect("zstd sizes its output for the worst case")
+}
+
 pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
-    let result = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes));
-    result.expect("zstd sizes its output for the worst case")
+    COMPRESSOR.with_borrow_mut(|compressor| run_compressor(compressor, bytes))
+}
+
+pub(super) fn compress_column(column: &[u8]) -> Vec<u8> {
+    COLUMN_COMPRESSOR.with_borrow_mut(|compressor| run_compressor(compressor, column))
 }
 
 /// `max_length` bounds the memory that a forged frame can claim.

@@ -52,7 +52,7 @@ impl IdIndexBuilder {
     }
 
     pub fn write_pages(mut self, writer: &mut ContainerWriter) -> Result<IdIndex> {
-        self.items.sort_unstable();
+        radsort::sort_by_key(&mut self.items, |item| (item >> OFFSET_BITS) as u32);
         let mut pages = Vec::new();
         let mut bytes = Vec::with_capacity(ITEMS_PER_PAGE * ITEM_BYTES);
         for items in self.items.chunks(ITEMS_PER_PAGE) {
