@@ -24,7 +24,8 @@ const SIGNER_TABLE_MAX_AGE: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
     /// How long the first operation of an envelope waits for others. It does not wait if no envelope
-    /// was signed within the last `linger`.
+    /// was signed within that time. While receipts are slow, the time grows to an eighth of their latency, up
+    /// to 8 times this value.
     pub linger: Duration,
     /// The most operations in one envelope. A larger linked group gets an envelope of its own.
     pub max_envelope_operations: usize,

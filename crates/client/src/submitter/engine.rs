@@ -25,6 +25,11 @@ use crate::{NodeError, Outcome, PendingCause, Reader, Receipt, get_unix_time_us}
 /// The most submissions or events handled between two sends.
 const INPUT_BATCH_SIZE: usize = 256;
 const IDLE_WAKEUP_INTERVAL: Duration = Duration::from_secs(3600);
+/// Every node verifies every envelope's signature, so a slow cluster gets fewer and larger envelopes: a batch
+/// waits for this fraction of the last receipt's latency. See `journal/local-cluster.md`.
+const LATENCY_PER_LINGER: u32 = 8;
+/// The limit on that wait, in multiples of `SubmitterConfig::linger`.
+const MAX_LINGER_FACTOR: u32 = 8;
 
 /// The operations of the next envelope.
 struct Batch {
@@ -37,6 +42,7 @@ struct RoutedEnvelope {
     envelope: Envelope,
     /// In the order of the envelope's operations.
     parts: Vec<Part>,
+    route_time: Instant,
     was_sent: bool,
     is_being_looked_up: bool,
 }
@@ -49,6 +55,7 @@ pub(super) struct Engine {
     submissions: SubmissionTable,
     batch: Option<Batch>,
     last_seal_time: Option<Instant>,
+    linger: Duration,
     envelopes: BTreeMap<RequestId, RoutedEnvelope>,
     next_request_id: RequestId,
     router: Router,
@@ -71,6 +78,7 @@ impl Engine {
             submissions: SubmissionTable::default(),
             batch: None,
             last_seal_time: None,
+            linger: config.linger,
             envelopes: BTreeMap::new(),
             next_request_id: 0,
             router: Router::new(sequencer_count),
@@ -178,7 +186,7 @@ impl Engine {
             self.seal_batch();
         }
         let batch = self.batch.get_or_insert_with(|| {
-            let (now, linger) = (Instant::now(), self.config.linger);
+            let (now, linger) = (Instant::now(), self.linger);
             let is_idle = self.last_seal_time.is_none_or(|time| now >= time + linger);
             Batch {
                 operations: Vec::new(),
@@ -211,8 +219,10 @@ impl Engine {
     fn route_envelope(&mut self, envelope: Envelope, parts: Vec<Part>) {
         let (request_id, operation_count) = (self.next_request_id, envelope.get_operations().len());
         self.next_request_id += 1;
-        self.router.add_envelope(request_id, operation_count, Instant::now());
-        let routed = RoutedEnvelope { envelope, parts, was_sent: false, is_being_looked_up: false };
+        let route_time = Instant::now();
+        self.router.add_envelope(request_id, operation_count, route_time);
+        let routed =
+            RoutedEnvelope { envelope, parts, route_time, was_sent: false, is_being_looked_up: false };
         self.envelopes.insert(request_id, routed);
         let mut statistics = self.statistics.lock();
         statistics.envelope_count += 1;
@@ -310,6 +320,8 @@ impl Engine {
             Ok(range) => Arc::new(range),
             Err(error) => return self.handle_disconnect(index, error),
         };
+        self.linger = (routed.route_time.elapsed() / LATENCY_PER_LINGER)
+            .clamp(self.config.linger, self.config.linger.saturating_mul(MAX_LINGER_FACTOR));
         let mut first_entry_index = 0;
         for part in self.remove_envelope(request_id, Some(index)).into_iter().flat_map(|routed| routed.parts)
         {
