@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use attestlog_config::{
@@ -37,6 +37,8 @@ pub struct ClusterPlan {
     /// Gives `client/token` the `submit` scope. Commands present that token to nodes, so this suits only a
     /// cluster whose nodes are all trusted with the keys.
     pub has_trusted_nodes: bool,
+    /// Overrides the sequencers' default.
+    pub min_block_spacing: Option<Duration>,
 }
 
 pub struct NodePlan {
@@ -99,9 +101,10 @@ pub fn write_cluster(
 
     files::write_toml(&directory.get_addresses_path(), &addresses)?;
     plan.write_tokens(directory)?;
-    plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads)?;
+    plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, None)?;
     for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
-        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads)?;
+        let spacing = plan.min_block_spacing.filter(|_| node.role == Role::Sequencer);
+        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, spacing)?;
         initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
     }
     files::write_file(&directory.get_genesis_path(), &genesis.to_json())?;
@@ -120,6 +123,7 @@ impl ClusterPlan {
             is_replacement: false,
             allow_plain_http: false,
             has_trusted_nodes: true,
+            min_block_spacing: None,
         }
     }
 
@@ -182,13 +186,21 @@ impl ClusterPlan {
     }
 
     /// Keeps a file that the operator prepared, and omits defaults so that upgrades can change them.
-    fn write_settings(&self, path: &Path, worker_threads: Option<NonZeroUsize>) -> Result<()> {
+    fn write_settings(
+        &self,
+        path: &Path,
+        worker_threads: Option<NonZeroUsize>,
+        min_block_spacing: Option<Duration>,
+    ) -> Result<()> {
         if path.try_exists()? {
             return Ok(());
         }
         let mut text = "# docs/configuration.md lists every setting.\n".to_owned();
         if let Some(count) = worker_threads {
             writeln!(text, "worker_threads = {count}")?;
+        }
+        if let Some(spacing) = min_block_spacing {
+            writeln!(text, "tuning.min_block_spacing = \"{}\"", humantime::format_duration(spacing))?;
         }
         if self.allow_plain_http {
             writeln!(text, "\n[http]\nallow_plain_http = true")?;
