@@ -13,7 +13,7 @@ miss the targets. The CPU times show what the cores could do, but that is a boun
 
 | Archive | Mode | Wall time | Transfers/s | CPU time | Memory |
 | --- | --- | --- | --- | --- | --- |
-| 30 million, 100 an envelope, blocks of 5,000 | Chain | 2.8 to 4.1 s; 7 to 8 s at load 160 | 7.3 to 10.6 million; 4 million | 6 to 8 s | 0.6 GB |
+| 30 million, 100 an envelope, blocks of 5,000 | Chain | 2.8 to 4.9 s; 7 to 8 s at load 160 | 6.1 to 10.6 million; 4 million | 6 to 8 s | 0.6 GB |
 | The same | Replay | 16.9 to 22.4 s; 29.5 s at load 160 | 1.3 to 1.8 million; 1.0 million | 26 to 35 s, 7.8 s of it on the executing thread | 2.9 GB |
 | The same in blocks of 200 | Chain | 4.3 s; 11.5 s at load 160 | 6.9; 2.6 million | 9 to 10 s | 0.6 GB |
 | The same in blocks of 200 | Replay | 17.8, 21.7 s | 1.4 to 1.7 million | 30 to 35 s | 2.9 GB |
