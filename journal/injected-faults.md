@@ -58,6 +58,11 @@ their latest dissent, so each view ran into its timeout. The scenario tests had 
 collection. Failures now live in their own bounded list until their height is final. The regression test fails with 17
 abandoned blocks without that change, and passes with 5.
 
+**No payment went through, and no status said so.** The same fault at 1,000 transfers/s on 2 cores left time for empty
+blocks between the quarantines. The height kept rising, so no node counted as stalled, and only the reports showed the cause.
+Earlier runs had passed because the backlog of envelopes happened to prevent empty blocks for a second. A sequencer's status
+now names the divergence when only empty blocks have followed a quarantine for a second.
+
 **The last sequencer could not catch up.** A sequencer that was cut off for 1,000 blocks, and whose three peers died as it
 returned, followed the views but never led. It learned of finality only from the heartbeats of other sequencers, and timeouts
 carry only locks, so replay never started. A restart would have cured it, through the handshake. A stalled sequencer whose

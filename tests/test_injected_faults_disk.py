@@ -1,6 +1,5 @@
 """A disk error stops that node, and nothing else."""
 
-import os
 import shutil
 import subprocess
 
@@ -42,8 +41,9 @@ def test_full_file_system_stops_verifier_until_space_is_freed(faulty_cluster):
     cluster.callback(subprocess.run, ["umount", "--lazy", mount_point], check=True)
     shutil.copytree(saved_directory, mount_point, dirs_exist_ok=True)
     cluster.run_command("cluster", "start", name)
-    with open(mount_point / "filler", "wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(mount_point).free)
+    with open(mount_point / "filler", "wb", buffering=0) as filler, pytest.raises(OSError, match="No space left"):
+        while True:
+            filler.write(bytes(1 << 20))
 
     # The node runs until it has filled its preallocated journal.
     while name in cluster.list_running_nodes():

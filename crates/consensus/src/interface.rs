@@ -138,7 +138,7 @@ pub struct CoreStatus {
     pub final_height: u64,
     /// The height of the highest finality certificate seen.
     pub certified_height: u64,
-    /// Why `final_height` is not rising, if it is not.
+    /// Why `final_height` is not rising, or rises only by empty blocks.
     pub stall_reason: Option<StallReason>,
 }
 

@@ -37,6 +37,15 @@ struct Investigation {
     quarantined_envelope: Option<Hash>,
 }
 
+/// Quarantines after which only empty blocks have become final.
+#[derive(Clone, Copy, Debug)]
+struct QuarantineStreak {
+    first_us: u64,
+    last_us: u64,
+    /// The height and the dissenting stake of the last one.
+    divergence: (u64, u64),
+}
+
 #[derive(Debug, Default)]
 pub(super) struct DivergenceState {
     /// On a verifier: its latest dissent, and the view in which it was last sent.
@@ -48,6 +57,7 @@ pub(super) struct DivergenceState {
     investigation: Option<Investigation>,
     /// Envelope hashes with their expiry times, oldest first.
     quarantine: VecDeque<(Hash, u64)>,
+    quarantine_streak: Option<QuarantineStreak>,
     pub has_tuned_path_fault: bool,
 }
 
@@ -59,6 +69,11 @@ impl DivergenceState {
     pub fn list_quarantined_envelopes(&mut self, now_us: u64) -> Vec<Hash> {
         while self.quarantine.pop_front_if(|(_, expiry_us)| *expiry_us <= now_us).is_some() {}
         self.quarantine.iter().map(|(envelope, _)| *envelope).collect()
+    }
+
+    pub fn record_final_block(&mut self, block: &Block) {
+        self.quarantine_streak
+            .take_if(|streak| block.get_height() >= streak.divergence.0 && !block.get_results().is_empty());
     }
 
     pub fn record_trace(&mut self, id: BlockId, trace: Option<ExecutionTrace>) {
@@ -146,6 +161,14 @@ impl Core {
         Some((id.height, self.sum_dissenting_stake(id) + self.genesis.get_stake(self.node)))
     }
 
+    /// If every envelope diverges, each is quarantined and empty blocks keep the height rising. Returns the
+    /// height and the dissenting stake once that has lasted `min_duration_us`.
+    pub(super) fn find_lasting_quarantine(&self, min_duration_us: u64) -> Option<(u64, u64)> {
+        let streak = self.divergence.quarantine_streak?;
+        let times_us = streak.first_us + min_duration_us..streak.last_us + self.config.quarantine_us;
+        times_us.contains(&self.clock.get_now_us()).then_some(streak.divergence)
+    }
+
     pub(super) fn handle_dissent(&mut self, from: NodeIndex, dissent: Dissent) {
         let id = get_dissented_block(&dissent);
         let is_known =
@@ -213,7 +236,7 @@ impl Core {
         let blocking_index = self.find_blocking_difference(&differences);
         if is_urgent && let Some(entry) = blocking_index.and_then(|index| DifferingEntry::new(block, index)) {
             investigation.quarantined_envelope = Some(entry.envelope_hash);
-            self.quarantine_envelope(entry.envelope_hash);
+            self.quarantine_envelope(entry.envelope_hash, (id.height, stake));
         }
         let own_roots = own_trace.as_ref().map(|trace| trace.roots);
         self.divergence.has_tuned_path_fault |= investigation.is_built_locally
@@ -249,7 +272,10 @@ impl Core {
         })
     }
 
-    fn quarantine_envelope(&mut self, envelope_hash: Hash) {
+    fn quarantine_envelope(&mut self, envelope_hash: Hash, divergence: (u64, u64)) {
+        let last_us = self.clock.get_now_us();
+        let first_us = self.divergence.quarantine_streak.map_or(last_us, |streak| streak.first_us);
+        self.divergence.quarantine_streak = Some(QuarantineStreak { first_us, last_us, divergence });
         let quarantine = &mut self.divergence.quarantine;
         if quarantine.len() == MAX_QUARANTINED_ENVELOPES {
             quarantine.pop_front();

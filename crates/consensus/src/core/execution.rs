@@ -135,6 +135,7 @@ impl Core {
         self.outbox.append_records(records);
 
         self.tree.finalize_blocks(&blocks);
+        blocks.iter().for_each(|block| self.divergence.record_final_block(block));
         self.executor.remove_final_links(id.height);
         self.failed_blocks.remove_final_heights(id.height);
         self.last_finalized_us = self.clock.get_now_us();

@@ -55,7 +55,11 @@ impl Core {
         if let Some(reason) = self.state_sync {
             return Some(StallReason::StateSync(reason));
         }
-        if self.clock.get_now_us() < self.last_finalized_us + 2 * self.config.progress_timeout_us {
+        let min_stall_us = 2 * self.config.progress_timeout_us;
+        if let Some((height, dissenting_stake)) = self.find_lasting_quarantine(min_stall_us) {
+            return Some(StallReason::Divergence { height, dissenting_stake, total_stake });
+        }
+        if self.clock.get_now_us() < self.last_finalized_us + min_stall_us {
             return None;
         }
         let certified_height = self.get_certified_height();

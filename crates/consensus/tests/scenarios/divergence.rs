@@ -156,3 +156,24 @@ fn many_abandoned_blocks_at_one_height_are_not_proposed_again() {
         cluster.wait_until(200 * MS, |cluster| cluster.get_height() > height);
     }
 }
+
+#[test]
+fn status_names_the_divergence_while_only_empty_blocks_become_final() {
+    let mut cluster = start_cluster();
+    cluster.load_interval_us = None;
+    cluster.run_for(100 * MS);
+    let (height, amount, sequencer) =
+        (cluster.get_height(), cluster.get_next_amount(), cluster.get_sequencer(1));
+    for node in 0..3 {
+        cluster.get_process(node).executor.fault =
+            Some(ExecutionFault { amount, salt: 1, affects_plain_path: true });
+    }
+    cluster.submit_transfer();
+    cluster.run_for(1_500 * MS);
+    assert!(cluster.get_height() > height + 5);
+    let reason = cluster.get_status(sequencer).stall_reason;
+    assert!(matches!(reason, Some(StallReason::Divergence { dissenting_stake: 3, .. })), "{reason:?}");
+
+    cluster.submit_transfer();
+    cluster.wait_until(100 * MS, |cluster| cluster.get_status(sequencer).stall_reason.is_none());
+}
