@@ -74,5 +74,5 @@ corrected checksums, the first 2,000 mutations made the journal reader panic on 
 that code showed two more of the kind: heights near `u64::MAX` in the manifest and in checkpoints, and a section length that
 decided an allocation of up to 4 GB. All are now reported as damage. None could make an audit pass.
 
-libFuzzer then found nothing more in 90 s on each of 11 targets in memory (26,000 to 1.8 million inputs each) and 100 s on each
-of the four file targets (1,100 to 6,100 inputs each, because every input opens a store twice). The file targets need longer runs.
+libFuzzer then found nothing more in 90 s on each of 11 targets in memory (26,000 to 1.8 million inputs each) and 340 s on each
+of the four file targets (42,000 to 130,000 inputs each, because every input opens a store twice). These are short runs.
