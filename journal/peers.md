@@ -1,0 +1,64 @@
+# Comparison with other BFT systems
+
+## Problem
+
+Published BFT figures come from different hardware, node counts and definitions of a transaction, so they cannot say
+whether attestlog is fast. Two open systems were therefore run on the machine that runs attestlog's local cluster:
+
+- **Constantinople** (commonwarexyz/constantinople, f88bb6d553, with the Commonware library at dc1a3dfc15) is the
+  closest peer: it checks client signatures, executes transfers, computes a state root, syncs and answers the client.
+- **Jolteon** (asonnino/hotstuff, dc01ac8626) only orders opaque bytes. It shows the cost of consensus alone.
+
+This repository holds none of their code, and no recipe that builds them.
+
+## Method
+
+Each system runs 31 validator processes on one machine, over loopback, with one disk and no added delay. The client is
+open loop: it sends every 10 ms for 12 s, and the first 2 s (Jolteon) or 3 s (Constantinople) are left out. Latency runs
+from the scheduled send time. A transaction that is refused, or not committed 4 s (Jolteon) or 6 s (Constantinople)
+after the last send, counts as infinitely late. The committed rate counts the commits inside the measured window.
+
+| | Jolteon | Constantinople |
+|---|---|---|
+| Transaction | 100 bytes, mostly zeros | a signed transfer of 147 bytes; 100,000 accounts, used uniformly |
+| Sent to | all validators, in equal shares | one upcoming leader, in one HTTP request |
+| Latency ends at | the commit in the receiving validator's log | the HTTP reply |
+| Threads for each validator | 1 runtime | 2 runtime, 1 compute |
+| Batching | 500 KB, or 25 ms (50 ms from 100,000/s, 100 ms above 200,000/s) | blocks of at most 1.9 MB |
+
+## Changes from upstream
+
+No protocol rule was changed. Every listener binds to loopback.
+
+Jolteon:
+- `TCP_NODELAY` on every connection, and a pause of 1.5 s before the first round, so that all validators listen.
+- Upstream's later one-line fix in `quorum_waiter.rs`, which keeps sending a batch to the slower validators.
+- Debian's RocksDB 7.8.3 replaces the bundled one. Log timestamps have microseconds.
+- Our client replaces upstream's, which sends every 50 ms. It times the first transaction of each burst.
+
+Constantinople:
+- The optional indexer is removed.
+- The block limit is 1.9 MB instead of 8 MiB. In an earlier run with 4 validators, larger blocks exceeded its 1 MiB shard
+  limit and stalled the chain.
+- Our client replaces the load generator and the relayer. It signs everything before the run, polls the last finalized
+  view, and posts each batch once, to the leader three views later. A batch that misses its leader waits for a whole
+  rotation of 31 views, where the relayer would send it again. That can overstate the tail latency.
+
+## What each system leaves out
+
+| | attestlog | Constantinople | Jolteon |
+|---|---|---|---|
+| Client signatures | one for each envelope | one for each transfer | none |
+| Execution and state root | yes; state in memory | yes; state on disk | none |
+| Replay protection | id window | account nonce | none |
+| fsync | before every vote | yes | none |
+| Encrypted peer links | yes | yes | no |
+| Reply to the client | a receipt with a proof, verified | a status without a proof | none |
+
+Constantinople does more than attestlog in two rows. For equal signature work, run `attestlog bench` with
+`--envelope-size 1 --unlinked`. With 31 validators on one machine each has about one core, so these runs measure CPU
+cost, not what separate machines would reach.
+
+## Results
+
+Not measured yet.
