@@ -12,7 +12,7 @@ threads, the second for a pipeline.
 | --- | --- | --- |
 | One thread executes, writes and syncs | 2 | A lock certificate waits behind a 20 ms block, and execution behind a sync |
 | A thread for each of network, core, executor and journal | 6 | Each costs a wake-up |
-| **Core on the control connections' thread, with an executor and a journal thread** | 4 | A certificate check (0.35 ms) blocks those connections |
+| **Core on the control connections' thread, with an executor and a journal thread** | 4 | A certificate check blocks those connections |
 
 Only the last was built. Work that nothing waits for (the finality record, releasing undo logs) is queued without a
 wake-up and taken with the next urgent item, which saves two wake-ups a block on each node.
