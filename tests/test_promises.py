@@ -6,6 +6,7 @@ import pytest
 from harness_cluster import run_harness, start_cluster, write_accounts_file
 
 from harness.record import Record, read_events
+from harness.workload import generate_id
 
 
 @pytest.mark.parametrize(
@@ -26,3 +27,14 @@ def test_promises_hold(tmp_path, scenario, duration, expected_fault):
     with start_cluster(tmp_path, *options, "--accounts-file", write_accounts_file(tmp_path)) as cluster:
         run_harness(cluster, record.directory, "--scenario", scenario, "--duration", duration, "--rate", 500)
     assert Counter(fault["type"] for fault in read_events(record.faults_path))[expected_fault] > 0
+
+
+def test_gateway_lookup_shows_one_height(tmp_path):
+    """Other clients' receipts raise the gateway's height, so here the transfer bypasses the gateway."""
+    with start_cluster(tmp_path, "--sequencers=1", "--verifiers=4", "--accounts=10") as cluster:
+        gateway = cluster.create_client("gateway")
+        for _ in range(20):
+            receipt = cluster.run_json("transfer", "--debit=1", "--credit=2", "--amount=1")
+            _, reply = gateway.send_request("/v1/transfers/lookup", {"ids": [receipt["id"], generate_id()]})
+            is_committed = reply["results"][0]["status"] == "committed"
+            assert is_committed == (reply["height"] >= receipt["height"]), reply

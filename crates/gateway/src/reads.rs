@@ -119,11 +119,27 @@ impl VerifiedReads {
                 ids.len()
             )));
         }
-        let initial_height = self.reader.get_floor_height();
-        let results = self.reader.lookup_ids(ids).await?;
-        // `pending` holds only at the height that the nodes were asked for; the other results are final.
-        let has_pending = results.iter().any(|result| matches!(result, LookupResult::Pending));
-        Ok((if has_pending { initial_height } else { self.reader.get_floor_height() }, results))
+        let mut results = vec![LookupResult::Pending; ids.len()];
+        let is_pending = |result: &LookupResult| matches!(result, LookupResult::Pending);
+        // `pending` holds only at the height that the nodes were asked for. An outcome above that height
+        // raises the floor, so the rest is asked again. Each repetition has fewer ids.
+        loop {
+            let height = self.reader.get_floor_height();
+            let indexes: Vec<_> = (0..ids.len()).filter(|index| is_pending(&results[*index])).collect();
+            let pending_ids: Vec<_> = indexes.iter().map(|index| ids[*index]).collect();
+            let mut is_consistent = true;
+            for (index, result) in indexes.into_iter().zip(self.reader.lookup_ids(&pending_ids).await?) {
+                is_consistent &=
+                    !matches!(&result, LookupResult::Found(receipt) if receipt.get_height() > height);
+                results[index] = result;
+            }
+            if !results.iter().any(is_pending) {
+                return Ok((self.reader.get_floor_height(), results));
+            }
+            if is_consistent {
+                return Ok((height, results));
+            }
+        }
     }
 
     async fn read_status(&self) -> QueryReply {
