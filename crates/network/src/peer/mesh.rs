@@ -196,3 +196,45 @@ fn validate_config(config: &PeerConfig) -> Result<(), String> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{TestCluster, derive_test_key};
+    use bytes::Bytes;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    struct UnusedHandler;
+
+    impl PeerHandler for UnusedHandler {
+        fn handle_frame(&self, _: NodeIndex, _: Lane, _: Bytes) {}
+        fn handle_connected(&self, _: NodeIndex) {}
+        fn handle_disconnected(&self, _: NodeIndex) {}
+    }
+
+    /// `Mesh::new` refuses a key outside the genesis, so only a unit test can dial with one.
+    #[tokio::test]
+    async fn dialer_with_the_right_cluster_id_and_a_key_outside_the_genesis_is_rejected() {
+        let cluster = TestCluster::new(&[1], 1, 2);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let [mut outsider, member] = [0, 1].map(|node| {
+            let config = PeerConfig {
+                genesis: cluster.genesis.clone(),
+                node,
+                key: cluster.node_keys[usize::from(node)].clone(),
+                listen_address: address.clone(),
+                peer_addresses: vec![address.clone(); 2],
+                dissemination: Default::default(),
+            };
+            let runtimes = Runtimes { control: Handle::current(), background: Handle::current() };
+            Mesh::new(config, runtimes, Arc::new(UnusedHandler)).unwrap()
+        });
+        outsider.connector = create_connector(Some(&derive_test_key("outsider"))).unwrap();
+        let accept = async { Arc::new(member).accept_peer(listener.accept().await.unwrap().0).await };
+        let (accepted, dialed) = tokio::join!(accept, Arc::new(outsider).dial_peer(1, Lane::Control));
+        assert!(matches!(accepted, Err(ConnectError::Rejected(Rejection::UnknownNode(_)))));
+        assert!(matches!(dialed, Err(ConnectError::Rejected(Rejection::UnknownNode(_)))));
+    }
+}
