@@ -23,10 +23,6 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     """Every node in `node_names` must catch up and backfill its history within `timeout` seconds."""
     for name in [*node_names, GATEWAY]:
         wait_until(partial(has_recovered, cluster, name), f"{name} is ready, votes and holds the whole log", timeout)
-    for name in sorted({fault["name"] for fault in read_events(record.faults_path) if fault["type"] == "flip_bit"}):
-        # The scrubber finds damage in the background. If it does not, the final audit reports the cause.
-        with contextlib.suppress(HarnessError):
-            wait_until(partial(is_repaired, cluster, name), f"{name} has repaired its disk", timeout)
     groups = sample_groups(record)
     events = EventLog(record.events_path)
     resend_groups(cluster, events, groups)
@@ -34,6 +30,10 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     with ThreadPoolExecutor(WORKER_COUNT) as threads:
         clients = map(cluster.create_client, [*node_names, GATEWAY])
         list(threads.map(partial(sample_server, events=events, ids=ids, timeout=timeout), clients))
+    for name in sorted({fault["name"] for fault in read_events(record.faults_path) if fault["type"] == "flip_bit"}):
+        # A read or the scrubber finds the damage. If no repair follows, the final audit reports the cause.
+        with contextlib.suppress(HarnessError):
+            wait_until(partial(is_repaired, cluster, name), f"{name} has repaired its disk", timeout)
 
     height = cluster.run_json("export", "transfers", "--output", record.log_path)["height"]
     cluster.run_command("export", "balances", "--height", height, "--output", record.balances_path)
@@ -58,9 +58,12 @@ def has_recovered(cluster: Cluster, name: str) -> bool:
 
 
 def is_repaired(cluster: Cluster, name: str) -> bool:
-    is_valid = run_audit(cluster, f"--node={name}")["exit_code"] == 0
-    time.sleep(0 if is_valid else 1)
-    return is_valid
+    if run_audit(cluster, f"--node={name}")["exit_code"] == 0:
+        return True
+    # Makes the node read its blocks, because the scrubber can take minutes to reach them.
+    run_audit(cluster, f"--url=http://{cluster.get_http_address(name)}")
+    time.sleep(1)
+    return False
 
 
 def sample_groups(record: Record) -> list[list[Json]]:

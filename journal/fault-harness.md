@@ -1,0 +1,75 @@
+# An independent check of the promises
+
+## Problem
+
+The product's own tests share its authors' reading of the rules. The harness in `harness/` was written from the
+requirements and `docs/` alone. The Rust source was opened only after a check had failed, to find the cause. It had to
+follow 25,000 transfers/s, on hosts that have Python 3.11 and no packages.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who sends the volume? | `attestlog bench` with the harness's own trace, plus a few Python HTTP clients for retries, conflicts and ids at the ends of the window | Python for everything. Not tried: it cannot sign at that rate, and through the gateway it would miss the native client. |
+| How are concurrent answers checked? | Against the log. Every answer names a position or a height, so one replay on a model checks them all. | A linearizability search, which has to find an order that the product already publishes. |
+| How is the log itself trusted? | The harness recomputes the hash chain from the genesis file, the last certificates, a sample of `entries_root`, and the last state root from its model. | Comparing the product's export with the product's audit, which would share their bugs. |
+| How do millions of receipts fit in memory? | An 8-byte hash of each receipt in an array indexed by position. The model forgets ids after two windows. | A dictionary by id, at an estimated 200 bytes an entry. The price: a mismatch shows the log's entry but not the receipt. |
+| Equal roots at each height on 35 nodes? | Every node's own log passes the audit and ends in the same block. Polled statuses and 100 random heights of each node are compared too. | Fetching every header from every node: 170,000 requests for one minute of load, for what the chain already implies. |
+| Partitions? | One TCP proxy for each pair of nodes, which holds bytes and keeps the link open. Each node gets its own `addresses.toml`. | One proxy for each node, finding the dialer through `/proc`. Built first: under load the lookup took longer than the 5 s handshake, and the cluster never formed. |
+
+The model, the hashes and the signatures matched the product on their first run, so `docs/formats.md` and
+`docs/ledger.md` are enough for an independent implementation.
+
+A checker that passes proves nothing until it has failed. `tests/test_promises_checker.py` applies 32 mutations to a valid
+record, and a further test fails if a check has no mutation.
+
+## Product bugs
+
+None lost a transfer or forked the log. Each has a regression test.
+
+1. **A gateway lookup stated a height below its own content.** With one committed and one pending id, it answered
+   "height 2000" with an outcome of height 2003. The gateway kept its starting height whenever a result was `pending`,
+   because `pending` holds only there. Stating the higher height would make `pending` wrong instead, and hiding the outcome
+   would make reads stale. It now asks again for the pending ids until one height fits every result. The race is a few
+   milliseconds wide under gateway load, and appeared in one of about 30 runs; without load through the gateway it
+   appears at once.
+2. **`export balances` failed now and then** with "height 16384 is above the final height 16383". A node publishes a block
+   just before its ledger finalizes it, and in between it answered a chunk query with `NotFound`. Clients believe that from
+   a third of the stake, and every node has the same lag. The manifest query already waited for the ledger; the chunk
+   query now does too, and a published height is never `NotFound`. Seen once, at a load average of 198.
+3. **A damaged snapshot stayed on disk.** Recovery skipped it and the node rejoined, but the file counted as one of the
+   two kept snapshots, and `audit --node` called the log invalid. Nothing read a snapshot before it was needed. The
+   scrubber now reads snapshots and removes damaged ones. Seen in two of three random runs.
+
+One guard had no test at all: a peer with the right cluster id and a key outside the genesis. From outside, a foreign node
+is always stopped earlier, by its cluster id, so that test is a unit test in `crates/network`.
+
+## Wrong guesses of the harness
+
+- It reported nodes for calling committed ids `pending`. The recorder had dropped the reply's `unavailable` list, with which
+  a node that is backfilling says that it lacks the range. With the list recorded, the same seed passed.
+- It audited a node right after flipping bits. Damage that no read touches waits for the scrubber, which starts after 60 s,
+  at a random height, at 1 MiB/s: 122 s in one small run, and 3 minutes with 7.5 million transfers. `collect` now waits for
+  the repair, for those nodes only.
+- It guessed when `bench` would have parsed the trace, and was 2.3 s early on a busy machine. It now watches the log.
+- The first outage of a total restart lasted until every node had rejoined, which would have excused any stall. It now ends
+  5 s after the last start.
+
+## Results
+
+One 32-core machine, shared with compilers and other clusters at a load average of 60 to 190, so latencies mean little and
+the gaps are pessimistic. Each row is one run with 31 verifiers of stakes 1 to 20, 4 sequencers, 1 million accounts and
+25,000 transfers/s from 16 submitters. Every check passed.
+
+| Scenario | Load | Longest gap in receipts |
+| --- | --- | --- |
+| The active sequencer killed, then two more | 60 s | 92 ms |
+| The same with `--block-interval 200ms` | 60 s | 511 ms |
+| SIGKILL for all 36 processes | 25 s | 1.4 s, restart included |
+| Three sequencers and just under a third of the stake, paused and later killed | 40 s | 292 ms |
+| That much stake and a sequencer on old, empty and damaged disks | 60 s | 231 ms |
+| A third of the stake paused for 20 s | 40 s | 206 ms outside the pause |
+| Rolling restart, with `--max-gap 1` | 75 s | 68 ms |
+
+With 5 verifiers behind the proxies at 1,000/s, 120 s of two-way and one-way partitions left a longest gap of 1.6 s
+outside the 15 s without a quorum.
