@@ -28,17 +28,26 @@ fn init_writes_a_complete_directory_once() {
     for node in &genesis.nodes {
         assert_eq!(directory.load_node_key(&node.name).unwrap().get_public_key(), node.public_key);
     }
-    let keys =
-        [directory.load_operator_key(), directory.load_gateway_key(), directory.load_submitter_key(511)];
-    assert_eq!(
-        keys.map(|key| genesis.find_signer(&key.unwrap().get_public_key())),
-        [Some(0), Some(1), Some(513)]
-    );
+    let keys = [directory.load_operator_key(), directory.load_gateway_key()];
+    let signer_keys: Vec<_> = genesis.signers.iter().map(|signer| signer.public_key).collect();
+    assert_eq!(signer_keys, keys.map(|key| key.unwrap().get_public_key()));
+    assert!(!directory.get_submitter_seed_path().exists());
     let addresses = directory.load_addresses().unwrap();
     assert_eq!(addresses.get("verifier-0").unwrap().peer, "localhost:7403");
     assert_eq!(addresses.get("verifier-1").unwrap().http, "127.0.0.2:7402");
 
     workspace.expect_error(&format!("{INIT} cluster"), "a genesis is never replaced");
+}
+
+#[test]
+fn init_adds_submitter_keys_on_request() {
+    let workspace = create_workspace(HOSTS);
+    workspace.expect_success(&format!("{INIT} cluster --submitters 3"));
+    let directory = workspace.open_directory("cluster");
+    let genesis = directory.load_genesis().unwrap();
+    let find_submitter =
+        |index| genesis.find_signer(&directory.load_submitter_key(index).unwrap().get_public_key());
+    assert_eq!([2, 3].map(find_submitter), [Some(4), None]);
 }
 
 #[test]

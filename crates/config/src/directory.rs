@@ -15,7 +15,7 @@ use crate::{
 
 /// The gateway's name wherever a node's name may appear.
 pub const GATEWAY_NAME: &str = "gateway";
-/// How many submitter keys a genesis holds by default.
+/// How many submitter keys the genesis of a test cluster holds.
 pub const SUBMITTER_COUNT: usize = 512;
 
 /// Returns submitter key `index` of the seed in `client/submitters.seed`.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig};
-use attestlog_config::{ClusterDirectory, SUBMITTER_COUNT};
+use attestlog_config::ClusterDirectory;
+use attestlog_types::{Genesis, SigningKey};
 use tokio::time::{Instant, timeout_at};
 
 use super::CONNECT_TIMEOUT;
@@ -36,9 +37,9 @@ impl DirectTarget {
             max_in_flight_operations: u32::MAX,
             timeout: Duration::from_millis(reader.get_genesis().id_window_after_ms.into()) + EXPIRY_MARGIN,
         };
+        let keys = load_signing_keys(directory, reader.get_genesis(), client_count)?;
         let mut submitters = Vec::with_capacity(client_count);
-        for client in 0..client_count {
-            let key = directory.load_submitter_key(client % SUBMITTER_COUNT)?;
+        for (client, key) in (0..client_count).zip(keys.into_iter().cycle()) {
             let submitter = Submitter::start(&reader, key, config).await;
             submitters.push(submitter.with_context(|| format!("cannot start client {client}"))?);
         }
@@ -90,4 +91,28 @@ fn convert_outcome(outcome: &Outcome) -> TransferResult {
     let (position, height) =
         outcome.get_receipt().map_or((0, 0), |receipt| (receipt.get_position(), receipt.get_height()));
     TransferResult { status, reason, position, height }
+}
+
+/// Returns up to `max_count` of the submitter keys in `genesis`, or the operator's key if there are none.
+fn load_signing_keys(
+    directory: &ClusterDirectory,
+    genesis: &Genesis,
+    max_count: usize,
+) -> Result<Vec<SigningKey>> {
+    let mut keys = Vec::new();
+    if directory.get_submitter_seed_path().try_exists()? {
+        for index in 0..max_count {
+            let key = directory.load_submitter_key(index)?;
+            if genesis.find_signer(&key.get_public_key()).is_none() {
+                break;
+            }
+            keys.push(key);
+        }
+    }
+    if keys.is_empty() {
+        keys.push(directory.load_operator_key().context(
+            "bench needs client/submitters.seed (from `init --submitters 512`) or client/operator.key",
+        )?);
+    }
+    Ok(keys)
 }

@@ -39,8 +39,8 @@ pub struct InitArguments {
     /// The public key of the signer with all permissions [default: create client/operator.key].
     #[arg(long, value_name = "HEX")]
     operator_public_key: Option<PublicKey>,
-    /// How many signer keys to derive for `bench`. They can move any funds: pass 0 in production
-    /// [default: 512, or 0 with --operator-public-key].
+    /// How many signer keys to derive for `bench`. They can move any funds, so a production cluster
+    /// must have none [default: 0, or 512 with --seed-file].
     #[arg(long, value_name = "COUNT")]
     submitters: Option<u16>,
     /// Derive every key and token from this secret file, so that each host of a test cluster can
@@ -94,8 +94,9 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let (mut nodes, mut gateway) = hosts::read_hosts_file(&arguments.hosts, arguments.base_port)?;
     nodes.iter_mut().for_each(|node| node.worker_threads = arguments.worker_threads);
     gateway.worker_threads = arguments.worker_threads;
-    // Whoever does not hold the operator's key must not get keys that move funds by default.
-    let default_submitter_count = if arguments.operator_public_key.is_some() { 0 } else { SUBMITTER_COUNT };
+    // Only a test cluster gets extra keys that move funds by default.
+    let is_test_cluster = arguments.seed_file.is_some() && arguments.operator_public_key.is_none();
+    let default_submitter_count = if is_test_cluster { SUBMITTER_COUNT } else { 0 };
     let plan = ClusterPlan {
         operator_public_key: arguments.operator_public_key,
         submitter_count: arguments.submitters.map_or(default_submitter_count, usize::from),
