@@ -70,9 +70,35 @@ fn commands_start_and_stop_only_what_they_name() {
 }
 
 #[test]
+fn restarted_gateway_answers_reads_as_soon_as_start_returns() {
+    let cluster = RunningCluster::start();
+    cluster.0.expect_success("cluster stop gateway --dir cluster");
+    cluster.0.expect_success("cluster start gateway --dir cluster");
+    let status = cluster.read_status();
+    let request = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build())
+        .get(format!("{}/v1/accounts/1", status["gateway_url"].as_str().unwrap()));
+    let response =
+        request.header("Authorization", format!("Bearer {}", status["token"].as_str().unwrap())).call();
+    assert_eq!(response.unwrap().status(), 200);
+}
+
+#[test]
 fn demo_survives_the_loss_of_a_sequencer() {
     let output = Workspace::new().expect_success("demo --rate 200 --duration 4s");
     assert!(output.contains("Killed the active sequencer") && output.contains("passed"), "{output}");
+}
+
+#[test]
+fn bench_signs_with_the_operator_key_without_submitter_keys() {
+    let cluster = RunningCluster::start();
+    let (workspace, bench) =
+        (&cluster.0, "bench --dir cluster --rate 50 --duration 200ms --clients 3 --json");
+    fs::remove_file(workspace.get_path("cluster/client/submitters.seed")).unwrap();
+    let report: Value = serde_json::from_str(&workspace.expect_success(bench)).unwrap();
+    assert!(report["unresolved_count"] == 0 && report["committed_count"] != 0, "{report}");
+
+    fs::remove_file(workspace.get_path("cluster/client/operator.key")).unwrap();
+    workspace.expect_error(bench, "init --submitters");
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub enum ClusterCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Start one process and wait until it listens.
+    /// Start one process and wait until it listens. The gateway also gets 6 s to become ready.
     Start {
         /// A node's name, or "gateway".
         name: String,
@@ -91,7 +91,7 @@ pub fn run_cluster_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Status { dir, json } => status::print_status(&open_cluster(dir)?, json),
         ClusterCommand::Start { name, options } => {
             let cluster = open_cluster(options.dir)?;
-            cluster.start_members(&[cluster.get_member(&name)?], Condition::Listening, options.timeout)
+            run_start(&cluster, &name, options.timeout)
         }
         ClusterCommand::Stop { name, options } => {
             let cluster = open_cluster(options.dir)?;
@@ -102,6 +102,22 @@ pub fn run_cluster_command(command: ClusterCommand) -> Result<()> {
             cluster.stop_members(&cluster.list_members(), options.grace_period)
         }
     }
+}
+
+/// A node may need its peers or a long download to become ready, so only the gateway is waited for. That too
+/// needs a live log, which is no condition for starting it.
+fn run_start(cluster: &LocalCluster, name: &str, timeout: Duration) -> Result<()> {
+    const GATEWAY_READY_TIMEOUT: Duration = Duration::from_secs(6);
+    let member = cluster.get_member(name)?;
+    cluster.start_members(&[member], Condition::Listening, timeout)?;
+    if member.role.is_none()
+        && let Err(error) =
+            cluster.start_members(&[member], Condition::Ready, GATEWAY_READY_TIMEOUT.min(timeout))
+    {
+        anyhow::ensure!(member.process.read_pid()?.is_some(), error);
+        tracing::warn!("the gateway is running, and answers reads once the nodes finalize a new block");
+    }
+    Ok(())
 }
 
 fn run_up(arguments: &UpArguments) -> Result<()> {
