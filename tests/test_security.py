@@ -143,7 +143,7 @@ def test_envelope_of_a_revoked_signer_never_enters_the_log(cluster, tmp_path):
     with expect_no_entries(cluster):
         transfers = create_transfers([(6, 7, 1)])
         status_code, reply = submit_envelope(transfers)
-        assert status_code == 403 or reply["results"][0]["status"] in ("pending", "expired"), reply
+        assert status_code == 403 and "revoked" in reply["detail"], reply
         gateway, path = cluster.create_client("gateway"), f"/v1/transfers/{transfers[0]['id']}"
         wait_until(lambda: gateway.send_request(path)[1].get("status") == "expired", "the id expires")
 

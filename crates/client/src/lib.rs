@@ -11,7 +11,7 @@
 //!
 //! let directory = ClusterDirectory::open("cluster")?;
 //! let reader = Reader::from_directory(&directory)?;
-//! let key = directory.load_submitter_key(0)?;
+//! let key = directory.load_operator_key()?;
 //! let submitter = Submitter::start(&reader, key, SubmitterConfig::default()).await?;
 //!
 //! let transfer = Operation::new_transfer(generate_id(), 1, 2, 250);

@@ -106,7 +106,7 @@ impl Outcome {
     }
 }
 
-/// The last thing that happened to a pending operation. It is a diagnosis, and proves nothing.
+/// The last thing that happened to a pending operation. It is a diagnosis, not an outcome.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PendingCause {
     #[error("no sequencer was accepting envelopes")]
@@ -115,6 +115,9 @@ pub enum PendingCause {
     NoReceipt,
     #[error("a sequencer refused the envelope: {0}")]
     Refused(Refusal),
+    /// Proven, unlike the other causes. An envelope of another signer can still give the id an outcome.
+    #[error("the envelope's signer is revoked, so only another signer can submit this id")]
+    RevokedSigner,
     #[error("the time of an id is in the future")]
     FutureId,
     #[error("a lookup found neither the first outcome nor proof that the id has expired")]
@@ -128,5 +131,8 @@ pub enum LookupResult {
     Found(Receipt),
     /// Verifiers with a third of the stake signed that the id has no outcome and never can.
     Expired,
+    /// Verifiers with a third of the stake say that the id has no outcome yet.
     Pending,
+    /// Too few of the verifiers that hold the id's part of the log answered. The id may have an outcome.
+    Unconfirmed,
 }

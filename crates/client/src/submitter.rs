@@ -4,6 +4,7 @@ mod connection;
 mod engine;
 mod recovery;
 mod router;
+mod signers;
 mod submission;
 
 use std::sync::Arc;
@@ -16,10 +17,8 @@ use tokio::time::Instant;
 
 use crate::{Outcome, Reader, SubmitError};
 use engine::Engine;
+use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
-
-/// How long a signer table that lacks a signer is believed before it is read again.
-const SIGNER_TABLE_MAX_AGE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
@@ -80,8 +79,7 @@ struct Shared {
     in_flight: Arc<Semaphore>,
     statistics: Arc<Mutex<SubmitterStatistics>>,
     is_accepting: watch::Receiver<bool>,
-    /// The verified signer table with the time of reading, once an envelope needed more than the genesis.
-    signer_table: tokio::sync::Mutex<Option<(Instant, Vec<Signer>)>>,
+    signers: Arc<SignerCache>,
 }
 
 impl Submitter {
@@ -102,7 +100,8 @@ impl Submitter {
             },
         };
         let (submissions, receiver) = mpsc::unbounded_channel();
-        let engine = Engine::new(reader.clone(), signer, key, config);
+        let signers = Arc::new(SignerCache::new(reader.clone()));
+        let engine = Engine::new(reader.clone(), signers.clone(), signer, key, config);
         let (statistics, is_accepting) = engine.subscribe_to_state();
         tokio::spawn(engine.run(receiver));
         let shared = Shared {
@@ -113,7 +112,7 @@ impl Submitter {
             in_flight: Arc::new(Semaphore::new(config.max_in_flight_operations as usize)),
             statistics,
             is_accepting,
-            signer_table: Default::default(),
+            signers,
         };
         Ok(Self { shared: Arc::new(shared) })
     }
@@ -203,19 +202,11 @@ impl Submitter {
     /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since
     /// that sequencer may lie and include the envelope.
     async fn resolve_signer(&self, index: SignerIndex) -> Result<Signer, SubmitError> {
-        if let Some(signer) = self.shared.reader.get_genesis().signers.get(usize::from(index)) {
-            return Ok(*signer);
-        }
-        let mut table = self.shared.signer_table.lock().await;
-        let is_usable = |(time, signers): &(Instant, Vec<Signer>)| {
-            usize::from(index) < signers.len() || time.elapsed() < SIGNER_TABLE_MAX_AGE
-        };
-        if !table.as_ref().is_some_and(is_usable) {
-            let signers = self.shared.reader.read_manifest(None).await?.manifest.signers;
-            *table = Some((Instant::now(), signers));
-        }
-        let signer = table.as_ref().and_then(|(_, signers)| signers.get(usize::from(index)));
-        signer.copied().ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
+        self.shared
+            .signers
+            .read_signer(index)
+            .await?
+            .ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
     }
 }
 

@@ -79,7 +79,10 @@ impl VerifiedReads {
             Query::Account { id, with_proof } => return self.read_account(id, with_proof).await,
             Query::Lookup { ids } => {
                 let (height, results) = self.read_id_results(&ids).await?;
-                return Ok(QueryReply { height, answer: Answer::Lookup(collect_receipts(&results)) });
+                return Ok(QueryReply {
+                    height,
+                    answer: Answer::Lookup(build_lookup_answer(&ids, &results)),
+                });
             }
             Query::Finality(selector) => Answer::Finality(Box::new(reader.read_finality(selector).await?)),
             Query::Blocks { from_height, max_bytes, wait_ms } => {
@@ -177,12 +180,16 @@ impl VerifiedReads {
     }
 }
 
-fn collect_receipts(results: &[LookupResult]) -> LookupAnswer {
-    let receipts = results.iter().filter_map(|result| match result {
-        LookupResult::Found(receipt) => Some(receipt.to_portable()),
-        LookupResult::Expired | LookupResult::Pending => None,
-    });
-    LookupAnswer { receipts: receipts.collect(), ..LookupAnswer::default() }
+fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAnswer {
+    let mut answer = LookupAnswer::default();
+    for (id, result) in ids.iter().zip(results) {
+        match result {
+            LookupResult::Found(receipt) => answer.receipts.push(receipt.to_portable()),
+            LookupResult::Unconfirmed => answer.unavailable.push(*id),
+            LookupResult::Expired | LookupResult::Pending => {}
+        }
+    }
+    answer
 }
 
 fn convert_lookup_result(result: LookupResult) -> IdState {
@@ -193,6 +200,7 @@ fn convert_lookup_result(result: LookupResult) -> IdState {
         }
         LookupResult::Expired => IdState::Expired,
         LookupResult::Pending => IdState::Pending,
+        LookupResult::Unconfirmed => IdState::Unavailable,
     }
 }
 

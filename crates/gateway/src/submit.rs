@@ -7,7 +7,7 @@ use attestlog_api::access::{RelayAccess, SubmitAccess};
 use attestlog_api::extract::{JsonBody, QueryParameters};
 use attestlog_api::json::{ResultBuilder, TransferResult, TransferStatus};
 use attestlog_api::{ApiState, Problem, render_large_reply};
-use attestlog_client::{Outcome, SubmitError, Submitter};
+use attestlog_client::{Outcome, PendingCause, SubmitError, Submitter};
 use attestlog_types::{Operation, TransferId};
 use axum::Json;
 use axum::extract::State;
@@ -92,7 +92,16 @@ async fn submit_envelope(
     let with_receipts = parameters.receipts.unwrap_or(true);
     let envelope = request.into_envelope()?;
     let ids = list_ids(envelope.get_operations());
-    state.run_submission(ids, with_receipts, state.submitter.submit_envelope(envelope)).await
+    let submission = async {
+        let signer = envelope.get_signer();
+        let outcomes = state.submitter.submit_envelope(envelope).await?;
+        // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
+        if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
+            return Err(SubmitError::RevokedSigner(signer.to_string()));
+        }
+        Ok(outcomes)
+    };
+    state.run_submission(ids, with_receipts, submission).await
 }
 
 fn list_ids(operations: &[Operation]) -> Vec<TransferId> {

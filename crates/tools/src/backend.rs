@@ -313,6 +313,9 @@ async fn print_lookup(id: TransferId, arguments: &ReadArgs) -> Result<()> {
         LookupResult::Found(receipt) => describe_receipt(&receipt, arguments.output),
         LookupResult::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
         LookupResult::Pending => TransferResult::without_outcome(id, TransferStatus::Pending),
+        LookupResult::Unconfirmed => {
+            bail!("too few verifiers that hold the log at the time of id {id} answered")
+        }
     };
     arguments.output.print_report(&result)
 }

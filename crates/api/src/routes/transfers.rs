@@ -40,7 +40,7 @@ pub(super) async fn get_transfer(
     let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
     let LookupResults { height, mut results, absence, unavailable } = LookupResults::new(&[id], reply, true);
     let mut result = results.pop().filter(|_| unavailable.is_empty()).ok_or_else(|| {
-        Problem::unavailable(format!("this node lacks the part of the log that could hold id {id}"))
+        Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
     })?;
     result.height.get_or_insert(height);
     Ok(Json(TransferLookup { result, read_height: height, absence }))
@@ -63,7 +63,7 @@ struct LookupResults {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     absence: Option<Hex>,
-    /// `pending` ids whose part of the log this node lacks. Another node may hold their outcomes.
+    /// `pending` ids whose part of the log this server could not search. They may have outcomes.
     #[schema(value_type = Vec<String>)]
     unavailable: Vec<TransferId>,
 }

@@ -29,6 +29,8 @@ struct Evidence {
     absent_stake: u64,
     /// The stake that says that the id has no outcome yet.
     pending_stake: u64,
+    /// Whether any node, with or without stake, searched its log and found no outcome.
+    is_reported_absent: bool,
 }
 
 impl Reader {
@@ -40,7 +42,13 @@ impl Reader {
             results.extend(ids.iter().map(|id| match &evidence[id] {
                 Evidence { receipt: Some(receipt), .. } => LookupResult::Found(receipt.clone()),
                 other if self.get_genesis().is_blocking(other.absent_stake) => LookupResult::Expired,
-                _ => LookupResult::Pending,
+                other
+                    if other.is_reported_absent
+                        && self.is_confirmed(other.absent_stake + other.pending_stake) =>
+                {
+                    LookupResult::Pending
+                }
+                _ => LookupResult::Unconfirmed,
             }));
         }
         Ok(results)
@@ -65,7 +73,7 @@ impl Reader {
             Ok(if is_complete { Verdict::Accept(()) } else { Verdict::AskVerifiers })
         };
         match self.query_nodes(self.get_min_height(), query, None, judge).await {
-            // What is unconfirmed stays pending; the rest is proven.
+            // One unconfirmed id does not fail the others.
             Ok(()) | Err(ReadError::Unconfirmed) => Ok(evidence),
             Err(error) => Err(error),
         }
@@ -100,6 +108,7 @@ impl Reader {
         let unavailable_ids: HashSet<_> = answer.unavailable.into_iter().collect();
         let stake = self.get_genesis().get_stake(node);
         for (id, evidence) in evidence {
+            evidence.is_reported_absent |= !unavailable_ids.contains(id);
             if absent_ids.contains(id) {
                 evidence.absent_stake += stake;
             } else if !unavailable_ids.contains(id) {

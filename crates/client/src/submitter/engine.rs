@@ -16,8 +16,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::connection::{Event, ReceiptClaim, SequencerConnection};
-use super::recovery::{Recovery, Timing, classify_timing};
+use super::recovery::{Lookup, Recovery, Timing, classify_timing};
 use super::router::{Release, RequestId, Router};
+use super::signers::SignerCache;
 use super::submission::{Content, Part, Submission, SubmissionTable};
 use super::{SubmitterConfig, SubmitterStatistics};
 use crate::{NodeError, Outcome, PendingCause, Reader, Receipt, get_unix_time_us};
@@ -67,10 +68,16 @@ pub(super) struct Engine {
 }
 
 impl Engine {
-    pub fn new(reader: Reader, signer: SignerIndex, key: SigningKey, config: SubmitterConfig) -> Self {
+    pub fn new(
+        reader: Reader,
+        signers: Arc<SignerCache>,
+        signer: SignerIndex,
+        key: SigningKey,
+        config: SubmitterConfig,
+    ) -> Self {
         let sequencer_count = reader.get_genesis().get_sequencers().len();
         Self {
-            recovery: Recovery::new(reader.clone()),
+            recovery: Recovery::new(reader.clone(), signers),
             reader,
             signer,
             key,
@@ -171,7 +178,7 @@ impl Engine {
                 (Timing::Past, _) => {
                     self.submissions
                         .set_cause(std::slice::from_ref(&unit), &PendingCause::LookupInconclusive);
-                    self.recovery.queue_lookup(vec![unit], None);
+                    self.recovery.queue_lookup(Lookup::from_part(unit));
                 }
                 (Timing::Future(delay), _) => {
                     self.recovery.hold_future_part(unit, delay, &mut self.submissions)
@@ -304,12 +311,17 @@ impl Engine {
         let was_held = self.router.handle_release(index, request_id, release, Instant::now());
         let Some(routed) = self.envelopes.get_mut(&request_id).filter(|_| was_held) else { return };
         self.statistics.lock().refused_count += routed.envelope.get_operations().len() as u64;
+        let suspected_signer = (refusal == Refusal::RevokedSigner).then(|| routed.envelope.get_signer());
         if release != Release::NotSequencer {
             self.submissions.set_cause(&routed.parts, &PendingCause::Refused(refusal));
         }
         // Whatever the reason, its ids may have earlier outcomes, and will expire otherwise.
         if release == Release::Declined && !mem::replace(&mut routed.is_being_looked_up, true) {
-            self.recovery.queue_lookup(routed.parts.clone(), Some(request_id));
+            self.recovery.queue_lookup(Lookup {
+                parts: routed.parts.clone(),
+                request_id: Some(request_id),
+                suspected_signer,
+            });
         }
     }
 
@@ -344,7 +356,7 @@ impl Engine {
                 submission.cause = PendingCause::LookupInconclusive;
                 let units = submission.content.split_units(part.range.clone());
                 for range in units.filter(|range| submission.has_unresolved(range.clone())) {
-                    self.recovery.queue_lookup(vec![Part { range, ..*part }], None);
+                    self.recovery.queue_lookup(Lookup::from_part(Part { range, ..*part }));
                 }
             }
         });

@@ -1,14 +1,16 @@
 //! The slow path, for operations that a receipt did not settle: repeated, old and future ids.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::wire::MAX_LOOKUP_IDS;
-use attestlog_types::{Genesis, Operation};
+use attestlog_types::{Genesis, Operation, SignerIndex};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::router::RequestId;
+use super::signers::SignerCache;
 use super::submission::{Part, SubmissionTable};
 use crate::{LookupResult, Outcome, PendingCause, Reader, get_unix_time_us};
 
@@ -49,6 +51,21 @@ pub(super) struct Lookup {
     pub parts: Vec<Part>,
     /// The envelope of `parts`, if it is still routed and therefore needs no resending here.
     pub request_id: Option<RequestId>,
+    /// The signer of that envelope, if a sequencer claims that it is revoked.
+    pub suspected_signer: Option<SignerIndex>,
+}
+
+impl Lookup {
+    pub fn from_part(part: Part) -> Self {
+        Self { parts: vec![part], request_id: None, suspected_signer: None }
+    }
+}
+
+/// The operation that an id was looked up for.
+struct Origin {
+    submission_id: u64,
+    index: usize,
+    suspected_signer: Option<SignerIndex>,
 }
 
 enum Step {
@@ -58,12 +75,14 @@ enum Step {
 
 pub(super) struct LookupBatch {
     lookups: Vec<Lookup>,
-    /// The submission id and index of each id that was asked for, with the result.
-    results: Vec<((u64, usize), LookupResult)>,
+    results: Vec<(Origin, LookupResult)>,
+    /// The suspected signers that were revoked at or below the height of `results`.
+    revoked_signers: BTreeSet<SignerIndex>,
 }
 
 pub(super) struct Recovery {
     reader: Reader,
+    signers: Arc<SignerCache>,
     queued: VecDeque<Lookup>,
     running: JoinSet<LookupBatch>,
     /// The second part of the key makes it unique.
@@ -72,9 +91,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(reader: Reader) -> Self {
+    pub fn new(reader: Reader, signers: Arc<SignerCache>) -> Self {
         Self {
             reader,
+            signers,
             queued: VecDeque::new(),
             running: JoinSet::new(),
             timers: BTreeMap::new(),
@@ -82,8 +102,8 @@ impl Recovery {
         }
     }
 
-    pub fn queue_lookup(&mut self, parts: Vec<Part>, request_id: Option<RequestId>) {
-        self.queued.push_back(Lookup { parts, request_id });
+    pub fn queue_lookup(&mut self, lookup: Lookup) {
+        self.queued.push_back(lookup);
     }
 
     /// Holds `part` for `delay`. If its submission times out before that, it is reported as pending now.
@@ -128,20 +148,33 @@ impl Recovery {
                     for (index, operation) in
                         submission.flat_map(|found| found.iter_unresolved(part.range.clone()))
                     {
-                        origins.push((part.submission_id, index));
+                        origins.push(Origin {
+                            submission_id: part.submission_id,
+                            index,
+                            suspected_signer: lookup.suspected_signer,
+                        });
                         ids.push(operation.id);
                     }
                 }
                 lookups.push(lookup);
             }
             id_count += ids.len();
-            let reader = self.reader.clone();
+            let (reader, signers) = (self.reader.clone(), self.signers.clone());
             self.running.spawn(async move {
+                // This comes first, because it raises the floor height of the lookup to that of the revocation.
+                let mut revoked_signers = BTreeSet::new();
+                for signer in BTreeSet::from_iter(lookups.iter().filter_map(|lookup| lookup.suspected_signer))
+                {
+                    if signers.is_revoked(signer).await {
+                        revoked_signers.insert(signer);
+                    }
+                }
                 let results = reader.lookup_ids(&ids).await;
                 let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}"));
                 LookupBatch {
                     lookups,
                     results: origins.into_iter().zip(results.unwrap_or_default()).collect(),
+                    revoked_signers,
                 }
             });
         }
@@ -155,14 +188,18 @@ impl Recovery {
 
     /// Reports what `batch` proves and schedules the rest. Returns the envelopes that are now resolved.
     pub fn apply_batch(&mut self, batch: LookupBatch, submissions: &mut SubmissionTable) -> Vec<RequestId> {
-        for ((submission_id, index), result) in batch.results {
+        for (Origin { submission_id, index, suspected_signer }, result) in batch.results {
+            let is_revoked = suspected_signer.is_some_and(|signer| batch.revoked_signers.contains(&signer));
             submissions.update(submission_id, |submission| match result {
                 LookupResult::Found(receipt) => {
                     let outcome = Outcome::from_receipt(&submission.content.get_operations()[index], receipt);
                     submission.resolve_operation(index, outcome);
                 }
                 LookupResult::Expired => submission.resolve_operation(index, Outcome::Expired),
-                LookupResult::Pending => {}
+                LookupResult::Pending if is_revoked => {
+                    submission.resolve_operation(index, Outcome::Pending(PendingCause::RevokedSigner))
+                }
+                LookupResult::Pending | LookupResult::Unconfirmed => {}
             });
         }
         let mut resolved_envelopes = Vec::new();
@@ -190,7 +227,7 @@ impl Recovery {
             let unresolved = submission.flat_map(|submission| submission.iter_unresolved(part.range.clone()));
             let operations = unresolved.map(|(_, operation)| operation);
             let step = match classify_timing(self.reader.get_genesis(), get_unix_time_us(), operations) {
-                Timing::Past => Step::LookUp(Lookup { parts: vec![part], request_id: None }),
+                Timing::Past => Step::LookUp(Lookup::from_part(part)),
                 Timing::Current | Timing::Future(_) => Step::Resend(part),
             };
             self.schedule_step(time, step);

@@ -212,3 +212,28 @@ async fn signer_added_after_genesis_can_submit_and_others_cannot() {
     cluster.commit_operations(vec![Operation::new_revoke_signer(generate_id(), 1)]);
     assert!(matches!(start_submitter().await, Err(SubmitError::RevokedSigner(_))));
 }
+
+#[tokio::test]
+async fn proven_revocation_ends_a_submission_and_keeps_earlier_outcomes() {
+    let cluster = MockCluster::start();
+    let (reader, key) = (cluster.create_reader(), derive_test_key("late"));
+    cluster.commit_operations(vec![Operation::new_add_signer(
+        generate_id(),
+        key.get_public_key(),
+        Permissions::TRANSFER,
+    )]);
+    let config = SubmitterConfig { timeout: LONG_TIMEOUT, ..SubmitterConfig::default() };
+    let submitter = Submitter::start(&reader, key, config).await.unwrap();
+    let earlier = create_transfer(5);
+    assert_eq!(describe_outcomes(&submitter.submit(vec![earlier]).await.unwrap()), ["committed"]);
+
+    cluster.commit_operations(vec![Operation::new_revoke_signer(generate_id(), 1)]);
+    cluster.set_submit_handler(FIRST_SEQUENCER, |_, request_id, _| {
+        vec![ServerMessage::Refused { request_id, refusal: Refusal::RevokedSigner }]
+    });
+    let outcomes = submitter.submit(vec![earlier, create_transfer(5)]).await.unwrap();
+    assert!(
+        matches!(outcomes[..], [Outcome::Committed(_), Outcome::Pending(PendingCause::RevokedSigner)]),
+        "{outcomes:?}"
+    );
+}

@@ -226,3 +226,14 @@ async fn wrong_token_is_named_in_the_error() {
     let message = reader.read_account(1).await.unwrap_err().to_string();
     assert!(message.contains("the token is unknown or revoked"), "{message}");
 }
+
+#[tokio::test]
+async fn minority_cannot_make_a_committed_id_pending() {
+    let cluster = MockCluster::start();
+    let transfer = create_transfer(5);
+    cluster.commit_operations(vec![transfer]);
+    cluster.tamper_with_replies(|_, _, reply| reply.answer = Answer::Lookup(Default::default()));
+    cluster.set_query_handler(MAJORITY, |_, _, _| Some(Err(QueryError::NotReady)));
+    let result = cluster.create_reader().lookup_id(transfer.id).await.unwrap();
+    assert!(matches!(result, LookupResult::Unconfirmed), "{result:?}");
+}
