@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::DeserializeOwned;
+use serde_path_to_error::Segment;
 
 use crate::{ApiState, Problem};
 
@@ -101,7 +102,7 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
         };
         // Tracking the path allocates for every key, so only a body that has failed is parsed with it.
         match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes)) {
-            Err(error) if error.path().iter().next().is_some() => {
+            Err(error) if error.path().iter().any(|segment| !matches!(segment, Segment::Unknown)) => {
                 problem.with_field(error.path().to_string())
             }
             _ => problem,
