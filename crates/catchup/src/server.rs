@@ -1,8 +1,8 @@
 //! Answers a peer's request. A node need not be ready for that, because the peer verifies everything.
 
-use attestlog_replica::Replica;
+use attestlog_replica::{Replica, Requester};
 use attestlog_types::wire::{Answer, BlockSelector, Query};
-use attestlog_types::{Certificate, Header};
+use attestlog_types::{Certificate, Header, NodeIndex};
 use bytes::Bytes;
 
 use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
@@ -14,7 +14,7 @@ const CERTIFICATE_INTERVAL_US: u64 = 250_000;
 const CERTIFICATE_INTERVAL_BLOCKS: u64 = 64;
 
 /// `now_us` is monotonic.
-pub fn answer_request(replica: &Replica, request: &SyncRequest, now_us: u64) -> SyncReply {
+pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest, now_us: u64) -> SyncReply {
     let query = match *request {
         SyncRequest::Head => Query::Finality(BlockSelector::Latest),
         SyncRequest::Manifest { height } => Query::StateManifest { height: Some(height) },
@@ -23,7 +23,7 @@ pub fn answer_request(replica: &Replica, request: &SyncRequest, now_us: u64) -> 
             return read_blocks(replica, first_height, last_height);
         }
     };
-    match replica.answer_query(&query, now_us).map(|reply| reply.answer) {
+    match replica.answer_query_from(Requester::Peer(peer), &query, now_us).map(|reply| reply.answer) {
         Ok(Answer::Finality(proof)) => {
             let header = Box::new(*proof.get_certified_header());
             let create_reply = |certificate| SyncReply::Head { header, certificate };

@@ -72,7 +72,7 @@ pub fn start_catch_up_server(shared: &Arc<Shared>, network: PeerNetwork) -> std:
             let start_us = shared.get_monotonic_us();
             let frame = match job {
                 ServerJob::Sync(request) => {
-                    SyncMessage::Reply(request, answer_request(replica, &request, start_us)).encode()
+                    SyncMessage::Reply(request, answer_request(replica, peer, &request, start_us)).encode()
                 }
                 ServerJob::Replay { from_height, max_blocks } => {
                     replica.serve_blocks(from_height, max_blocks).encode()

@@ -17,6 +17,7 @@ mod submissions;
 pub use chain::FinalChain;
 pub use executor::Executor;
 pub use pool::{ClientId, PooledEnvelope};
+pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
 pub use snapshots::{SnapshotStep, Snapshotter};

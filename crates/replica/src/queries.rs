@@ -6,21 +6,39 @@ use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
-use attestlog_types::{FinalityProof, Header};
+use attestlog_types::{FinalityProof, Header, NodeIndex};
 
 use crate::Replica;
 
 const MAX_BLOCKS_REPLY_BYTES: usize = 8 << 20;
 /// A state that nobody has read for this long is released.
 const SERVED_STATE_TIMEOUT_US: u64 = 15_000_000;
-const MAX_SERVED_STATES: usize = 16;
-/// Served states are released, oldest first, while the ledger retains more than this.
+const MAX_CLIENT_STATES: usize = 16;
+/// Served states are released while the ledger retains more than this: those of clients first, oldest first.
 const MAX_RETAINED_BYTES: usize = 512 << 20;
+
+/// Whom a state is retained for. Each peer has a slot of its own, so that no client or other peer can prevent
+/// its state sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Requester {
+    Client,
+    Peer(NodeIndex),
+}
 
 impl Replica {
     /// Answers at the current head, without waiting. The caller checks that the node is ready.
     /// `now_us` is monotonic. `Status`, `Reports` and `AccountHistory` are the driver's to answer.
     pub fn answer_query(&self, query: &Query, now_us: u64) -> Result<QueryReply, QueryError> {
+        self.answer_query_from(Requester::Client, query, now_us)
+    }
+
+    /// Like `answer_query`, for any `requester`.
+    pub fn answer_query_from(
+        &self,
+        requester: Requester,
+        query: &Query,
+        now_us: u64,
+    ) -> Result<QueryReply, QueryError> {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
             Query::Lookup { ids } => {
@@ -41,8 +59,12 @@ impl Replica {
             })?,
             Query::StateManifest { height } => {
                 let (head, (height, manifest)) = self.read_ledger(|ledger, _| {
-                    let height =
-                        self.retain_state(ledger, height.unwrap_or(ledger.get_final_height()), now_us)?;
+                    let height = self.retain_state(
+                        ledger,
+                        requester,
+                        height.unwrap_or(ledger.get_final_height()),
+                        now_us,
+                    )?;
                     Ok((height, ledger.read_manifest(height)?))
                 })?;
                 (
@@ -52,7 +74,7 @@ impl Replica {
             }
             Query::StateChunk { height, index } => {
                 let (head, chunk) = self.read_ledger(|ledger, _| {
-                    ledger.read_chunk(self.retain_state(ledger, *height, now_us)?, *index)
+                    ledger.read_chunk(self.retain_state(ledger, requester, *height, now_us)?, *index)
                 })?;
                 (head, Answer::StateChunk(chunk.encode()))
             }
@@ -163,15 +185,31 @@ impl Replica {
     }
 
     /// Keeps the state at `height` readable for a download, and returns `height`.
-    fn retain_state(&self, ledger: &Ledger, height: u64, now_us: u64) -> Result<u64, ReadError> {
+    fn retain_state(
+        &self,
+        ledger: &Ledger,
+        requester: Requester,
+        height: u64,
+        now_us: u64,
+    ) -> Result<u64, ReadError> {
         if height > ledger.get_final_height() {
             return Err(ReadError::NotFinal { height, final_height: ledger.get_final_height() });
         }
         let mut served_states = self.served_states.lock();
-        if let Some((_, last_use_us)) = served_states.get_mut(&height) {
+        if let Some((_, last_use_us)) = served_states.get_mut(&(requester, height)) {
             *last_use_us = now_us;
-        } else if served_states.len() < MAX_SERVED_STATES {
-            served_states.insert(height, (ledger.pin_height(height)?, now_us));
+            return Ok(height);
+        }
+        let mut own_states = served_states.range((requester, 0)..=(requester, u64::MAX)).map(|(key, _)| *key);
+        let replaced_key = match requester {
+            Requester::Client if own_states.clone().count() == MAX_CLIENT_STATES => return Ok(height),
+            Requester::Client => None,
+            Requester::Peer(_) => own_states.next(),
+        };
+        // A delayed request of a peer's earlier attempt must not release the state of its current one.
+        if replaced_key.is_none_or(|(_, replaced_height)| replaced_height < height) {
+            served_states.insert((requester, height), (ledger.pin_height(height)?, now_us));
+            served_states.retain(|key, _| Some(*key) != replaced_key);
         }
         Ok(height)
     }
@@ -184,8 +222,11 @@ impl Replica {
         let retained_bytes = self.ledger.read().as_ref().map_or(usize::MAX, Ledger::get_retained_bytes);
         let mut served_states = self.served_states.lock();
         served_states.retain(|_, (_, last_use_us)| now_us < *last_use_us + SERVED_STATE_TIMEOUT_US);
-        if retained_bytes > MAX_RETAINED_BYTES {
-            served_states.pop_first();
+        let get_rank = |&(requester, height): &(Requester, u64)| (requester != Requester::Client, height);
+        if retained_bytes > MAX_RETAINED_BYTES
+            && let Some(key) = served_states.keys().copied().min_by_key(get_rank)
+        {
+            served_states.remove(&key);
         }
     }
 }

@@ -11,7 +11,7 @@ use attestlog_types::record::RecoveredState;
 use attestlog_types::{Block, Certificate, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, NodeIndex, SigningKey};
 use parking_lot::{Mutex, RwLock};
 
-use crate::{FinalChain, Submissions};
+use crate::{FinalChain, Requester, Submissions};
 
 /// Two full blocks: enough to keep the pipeline busy, and little enough that overload is refused early.
 const POOL_CAPACITY: usize = 2 * MAX_BLOCK_ENTRIES;
@@ -25,8 +25,8 @@ pub struct Replica {
     pub ledger: RwLock<Option<Ledger>>,
     pub chain: FinalChain,
     pub submissions: Mutex<Submissions>,
-    /// States that are being downloaded, by height, with the monotonic time of their last use.
-    pub(crate) served_states: Mutex<BTreeMap<u64, (HeightPin, u64)>>,
+    /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
+    pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     pub(crate) is_state_damaged: AtomicBool,
 }
 

@@ -183,7 +183,7 @@ impl Cluster {
         match output {
             Output::Request { to, request } => {
                 self.sent_requests.push((to, request));
-                let reply = answer_request(&self.nodes[usize::from(to)].replica, &request, self.now_us);
+                let reply = answer_request(&self.nodes[usize::from(to)].replica, 0, &request, self.now_us);
                 let Some(reply) = (self.filter)(to, request, reply) else { return };
                 let Some(SyncMessage::Reply(request, reply)) =
                     SyncMessage::decode(&SyncMessage::Reply(request, reply).encode())

@@ -46,7 +46,7 @@ fn requests_out_of_range_are_refused() {
         request_blocks(0, u64::MAX),
     ] {
         assert_eq!(
-            answer_request(&cluster.nodes[1].replica, &request, 0),
+            answer_request(&cluster.nodes[1].replica, 0, &request, 0),
             SyncReply::Unavailable,
             "{request:?}"
         );
@@ -62,4 +62,43 @@ fn state_of_a_published_block_is_never_reported_as_not_final() {
         |height| cluster.nodes[0].replica.answer_query(&Query::StateChunk { height, index: 0 }, 0);
     assert!(matches!(read_chunk(1), Err(QueryError::Unavailable(_))));
     assert!(matches!(read_chunk(2), Err(QueryError::NotFound(_))));
+}
+
+#[test]
+fn saturating_peer_cannot_starve_a_lower_priority() {
+    for (priority, expected_bytes) in
+        [(Priority::Normal, 45_000_000..55_000_000), (Priority::Background, 9_000_000..13_000_000)]
+    {
+        let (mut queue, mut served_bytes) = (ServingQueue::new(10_000_000), [0; 2]);
+        for now_us in (0..10 * SECOND_US).step_by(1_000) {
+            while queue.push_request(0, Priority::Urgent, 2_000_000) {}
+            while queue.push_request(1, priority, 100_000) {}
+            while let Some((peer, reply_bytes)) = queue.pop_request(now_us) {
+                queue.record_reply(reply_bytes, now_us);
+                served_bytes[usize::from(peer)] += reply_bytes;
+            }
+        }
+        assert!(expected_bytes.contains(&served_bytes[1]), "{priority:?}: {served_bytes:?}");
+    }
+}
+
+#[test]
+fn each_peer_retains_one_state_whatever_others_request() {
+    let mut cluster = Cluster::new(0, 1);
+    let replica = cluster.nodes[1].replica.clone();
+    for height in 1..=40 {
+        replica.answer_query(&Query::StateManifest { height: Some(height) }, 0).unwrap();
+        answer_request(&replica, 2, &SyncRequest::Manifest { height }, 0);
+        cluster.produce_block();
+    }
+    answer_request(&replica, 0, &SyncRequest::Manifest { height: 41 }, 0);
+    let is_served = |peer, height| {
+        matches!(
+            answer_request(&replica, peer, &SyncRequest::Chunk { height, index: 0 }, 0),
+            SyncReply::Chunk(_)
+        )
+    };
+    assert!(is_served(0, 40), "a delayed request of an earlier attempt");
+    (0..20).for_each(|_| cluster.produce_block());
+    assert_eq!([is_served(0, 41), is_served(2, 40), is_served(2, 39)], [true, true, false]);
 }

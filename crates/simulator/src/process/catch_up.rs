@@ -19,7 +19,7 @@ impl Driver {
         let now_us = machine.read_clocks(world).monotonic_us;
         match message {
             SyncMessage::Request(request) => {
-                let reply = answer_request(&self.replica, &request, now_us);
+                let reply = answer_request(&self.replica, from, &request, now_us);
                 if machine.adversary.is_some() {
                     machine.run_adversary(world, |it, context| {
                         it.send_sync_reply(context, from, request, reply)
