@@ -17,7 +17,7 @@ pub(crate) struct BlockRequest {
 struct Selection {
     included: Vec<PooledEnvelope>,
     refused: Vec<(Hash, Refusal)>,
-    /// Envelopes whose ids are all in unfinalized ancestors, usually because of a carry-over.
+    /// Envelopes without a new id that repeat an id of an unfinalized ancestor, usually because of a carry-over.
     in_ancestors: Vec<Hash>,
 }
 
@@ -30,8 +30,7 @@ impl Executor {
         let (height, signers) = (ledger.get_tip().height + 1, ledger.get_signers());
         let candidates = replica.submissions.lock().take_block(request.max_operations);
         let published_end = replica.chain.get_head().get_end_position();
-        let mut selection =
-            select_envelopes(ledger, candidates, &request.quarantined_envelopes, published_end);
+        let mut selection = select_envelopes(ledger, candidates, request, published_end);
         drop(ledger_guard);
 
         // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
@@ -73,23 +72,27 @@ impl Executor {
 fn select_envelopes(
     ledger: &Ledger,
     candidates: Vec<PooledEnvelope>,
-    quarantined: &[Hash],
+    request: &BlockRequest,
     published_end: u64,
 ) -> Selection {
     let signers = ledger.get_signers();
+    let admitted_times = ledger.get_genesis().get_admitted_id_times(request.timestamp_us);
     let mut selection = Selection::default();
     for pooled in candidates {
-        let last_position = (pooled.envelope.get_operations().iter())
-            .try_fold(0, |last, operation| ledger.find_id(operation.id).map(|position| position.max(last)));
-        let refusal = match (signers.get_signer(pooled.envelope.get_signer()), last_position) {
-            (None, _) => Refusal::UnknownSigner,
-            (_, Some(position)) if position < published_end => Refusal::AlreadyLogged,
-            (_, Some(_)) => {
+        let ids = || pooled.envelope.get_operations().iter().map(|operation| operation.id);
+        // Anybody who reads the log can send its envelopes again. Including those would fill the disks.
+        let has_new_id =
+            ids().any(|id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(id).is_none());
+        let is_unpublished = |id| ledger.find_id(id).is_some_and(|position| position >= published_end);
+        let refusal = match signers.get_signer(pooled.envelope.get_signer()) {
+            None => Refusal::UnknownSigner,
+            Some(_) if !has_new_id && ids().any(is_unpublished) => {
                 selection.in_ancestors.push(pooled.hash);
                 continue;
             }
-            (Some(signer), None) if signer.revoked => Refusal::RevokedSigner,
-            _ if quarantined.contains(&pooled.hash) => Refusal::Quarantined,
+            Some(_) if !has_new_id => Refusal::AlreadyLogged,
+            Some(signer) if signer.revoked => Refusal::RevokedSigner,
+            _ if request.quarantined_envelopes.contains(&pooled.hash) => Refusal::Quarantined,
             _ => {
                 selection.included.push(pooled);
                 continue;
@@ -98,4 +101,46 @@ fn select_envelopes(
         selection.refused.push((pooled.hash, refusal));
     }
     selection
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_ledger::{ExecutionPath, LedgerConfig};
+    use attestlog_types::state::generate_accounts;
+    use attestlog_types::testing::TestCluster;
+    use attestlog_types::{Operation, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn envelope_enters_a_block_only_if_some_id_can_get_an_outcome() {
+        let keys = TestCluster::new(&[1], 1, 10);
+        let mut ledger =
+            Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), generate_accounts(10))
+                .unwrap();
+        let now_ms = keys.genesis.timestamp_us / 1000 + 1_000_000;
+        let [logged, new, past, future] = [now_ms, now_ms + 1, now_ms - 100_000, now_ms + 100_000]
+            .map(|time_ms| Operation::new_transfer(TransferId::new(time_ms, 0), 1, 2, 5));
+        let envelopes = [keys.sign_envelope(vec![logged])];
+        let parent = ledger
+            .build_block(ledger.get_tip_hash(), now_ms * 1000, &envelopes, ExecutionPath::Plain)
+            .unwrap();
+        let request = BlockRequest {
+            parent_hash: parent.get_hash(),
+            timestamp_us: now_ms * 1000 + 1,
+            max_operations: 100,
+            quarantined_envelopes: Vec::new(),
+        };
+        let count_verdicts = |operations: &[Operation], published_end| {
+            let envelope = keys.sign_envelope(operations.to_vec());
+            let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+            let selection = select_envelopes(&ledger, vec![pooled], &request, published_end);
+            (selection.included.len(), selection.in_ancestors.len(), selection.refused.len())
+        };
+        assert_eq!(count_verdicts(&[past, logged, future, new], 1), (1, 0, 0));
+        assert_eq!(count_verdicts(&[past, logged], 0), (0, 1, 0));
+        for operations in [&[past][..], &[future], &[logged], &[past, logged, future]] {
+            assert_eq!(count_verdicts(operations, 1), (0, 0, 1), "{operations:?}");
+        }
+    }
 }

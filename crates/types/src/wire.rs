@@ -77,7 +77,7 @@ pub enum Refusal {
     NotSequencer,
     #[error("the sequencer is overloaded; retry in {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u32 },
-    #[error("every id of the envelope is in the log already; look them up")]
+    #[error("every id of the envelope is in the log already or outside its window; look them up")]
     AlreadyLogged,
     #[error("the token does not have the relay scope")]
     Forbidden,
