@@ -10,10 +10,10 @@ use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, S
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
+use crate::client_budget::{ConnectionBudget, NodeBudget};
 use crate::service::NodeService;
 use crate::shared::{Event, Shared};
 
-const MAX_QUERIES_PER_CONNECTION: usize = 4096;
 /// Queries whose replies can take megabytes each.
 const MAX_LARGE_QUERIES_PER_CONNECTION: usize = 8;
 
@@ -36,11 +36,12 @@ struct Session {
     sink: Arc<ConnectionSink>,
     scopes: Scopes,
     client: ClientId,
-    query_slots: Arc<Semaphore>,
+    budget: Arc<ConnectionBudget>,
     large_query_slots: Arc<Semaphore>,
 }
 
 pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, service: Arc<NodeService>) {
+    let budget = NodeBudget::new();
     while let Some(ClientConnection { sender, mut reader, scopes, remote_address }) = listener.accept().await
     {
         let sink = Arc::new(ConnectionSink(sender));
@@ -50,22 +51,27 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
             service: service.clone(),
             sink,
             scopes,
-            query_slots: Arc::new(Semaphore::new(MAX_QUERIES_PER_CONNECTION)),
+            budget: Arc::new(budget.create_connection_budget()),
             large_query_slots: Arc::new(Semaphore::new(MAX_LARGE_QUERIES_PER_CONNECTION)),
         };
         tokio::spawn(async move {
             while let Ok(frame) = reader.read_frame().await {
-                match borsh::from_slice(&frame) {
-                    Ok(ClientRequest::Submit { request_id, envelope }) => {
-                        session.submit_envelope(request_id, envelope)
-                    }
-                    Ok(ClientRequest::Query { request_id, min_height, query }) => {
-                        session.start_query(request_id, min_height, query)
-                    }
+                let refusal = match borsh::from_slice(&frame) {
+                    Ok(ClientRequest::Submit { request_id, envelope }) => session
+                        .submit_envelope(request_id, envelope)
+                        .err()
+                        .map(|refusal| ServerMessage::Refused { request_id, refusal }),
+                    Ok(ClientRequest::Query { request_id, min_height, query }) => session
+                        .start_query(request_id, min_height, query, frame.len())
+                        .err()
+                        .map(|error| ServerMessage::Reply { request_id, reply: Err(error) }),
                     Err(error) => {
                         tracing::warn!(%remote_address, %error, "closing a client connection after a malformed request");
                         break;
                     }
+                };
+                if let Some(refusal) = refusal {
+                    session.sink.send_frame(session.budget.charge_refusal(encode_frame(&refusal)).await);
                 }
             }
             session.shared.replica.submissions.lock().remove_client(session.client);
@@ -74,47 +80,39 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
 }
 
 impl Session {
-    fn submit_envelope(&self, request_id: u64, envelope: Envelope) {
+    fn submit_envelope(&self, request_id: u64, envelope: Envelope) -> Result<(), Refusal> {
         #[cfg(feature = "fault-injection")]
         if crate::faults::is_censored(&envelope) {
-            return;
+            return Ok(());
         }
-        let admission = if self.scopes.relay {
-            let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
-            self.shared.replica.submissions.lock().submit_envelope(self.client, request_id, pooled)
-        } else {
-            Err(Refusal::Forbidden)
-        };
+        if !self.scopes.relay {
+            return Err(Refusal::Forbidden);
+        }
+        let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+        let admission =
+            self.shared.replica.submissions.lock().submit_envelope(self.client, request_id, pooled);
         match admission {
             Ok(true) => self.shared.send_event(Event::PoolGrew),
-            Ok(false) => {}
-            Err(refusal) => {
-                if matches!(refusal, Refusal::Overloaded { .. }) {
-                    self.shared.metrics.refusals.inc();
-                }
-                self.sink.send_frame(encode_frame(&ServerMessage::Refused { request_id, refusal }));
-            }
+            Err(Refusal::Overloaded { .. }) => drop(self.shared.metrics.refusals.inc()),
+            Ok(false) | Err(_) => {}
         }
+        admission.map(drop)
     }
 
-    fn start_query(&self, request_id: u64, min_height: u64, query: Query) {
-        let encode_reply = move |reply| encode_frame(&ServerMessage::Reply { request_id, reply });
+    /// `query_bytes` is the size of the request, which counts against the budget until the reply does.
+    fn start_query(
+        &self,
+        request_id: u64,
+        min_height: u64,
+        query: Query,
+        query_bytes: usize,
+    ) -> Result<(), QueryError> {
         if !self.scopes.allows_query(&query) {
-            return self.sink.send_frame(encode_reply(Err(QueryError::Forbidden)));
+            return Err(QueryError::Forbidden);
         }
-        let Ok(slot) = self.query_slots.clone().try_acquire_owned() else {
-            return self.sink.send_frame(encode_reply(Err(QueryError::Overloaded)));
-        };
-        let is_large = match &query {
-            Query::Blocks { .. }
-            | Query::StateChunk { .. }
-            | Query::StateManifest { .. }
-            | Query::AccountHistory { .. } => true,
-            Query::Lookup { ids } => ids.len() > 16,
-            _ => false,
-        };
-        let large_slots = is_large.then(|| self.large_query_slots.clone());
-        let (service, sink) = (self.service.clone(), self.sink.clone());
+        let reservation = self.budget.reserve_bytes(query_bytes).ok_or(QueryError::Overloaded)?;
+        let large_slots = is_large_query(&query).then(|| self.large_query_slots.clone());
+        let (service, sink, budget) = (self.service.clone(), self.sink.clone(), self.budget.clone());
         #[cfg(feature = "fault-injection")]
         let service = crate::faults::LyingService { service, replica: self.shared.replica.clone() };
         tokio::spawn(async move {
@@ -122,11 +120,31 @@ impl Session {
                 Some(slots) => slots.acquire_owned().await.ok(),
                 None => None,
             };
-            if !sink.0.is_closed() {
-                let reply = service.run_query(min_height, query).await.map(Box::new);
-                let _ = sink.0.send_when_ready(encode_reply(reply)).await;
+            if sink.0.is_closed() {
+                return;
             }
-            drop(slot);
+            let encode_reply = |reply| encode_frame(&ServerMessage::Reply { request_id, reply });
+            let frame = encode_reply(service.run_query(min_height, query).await.map(Box::new));
+            drop(reservation);
+            match budget
+                .charge_reply(frame)
+                .or_else(|| budget.charge_reply(encode_reply(Err(QueryError::Overloaded))))
+            {
+                Some(frame) => drop(sink.0.send_when_ready(frame).await),
+                None => sink.0.close(),
+            }
         });
+        Ok(())
+    }
+}
+
+fn is_large_query(query: &Query) -> bool {
+    match query {
+        Query::Blocks { .. }
+        | Query::StateChunk { .. }
+        | Query::StateManifest { .. }
+        | Query::AccountHistory { .. } => true,
+        Query::Lookup { ids } => ids.len() > 16,
+        _ => false,
     }
 }

@@ -17,8 +17,9 @@ use crate::peers::PeerSender;
 use crate::shared::{Event, Shared};
 use crate::work_queue::WorkQueue;
 
-/// Events handled before the connections on this thread get a turn.
 const MAX_BATCH_EVENTS: usize = 64;
+/// How long events are handled without a pause before the connections on this thread are polled.
+const MAX_BUSY_DURATION: Duration = Duration::from_millis(1);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
 /// A stopping sequencer stays this long after it last led, to finalize its blocks and send their receipts.
 const SHUTDOWN_DRAIN: Duration = Duration::from_millis(150);
@@ -65,6 +66,7 @@ impl Driver {
     pub async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) -> anyhow::Result<()> {
         let mut batch = Vec::with_capacity(MAX_BATCH_EVENTS);
         let mut next_housekeeping = Instant::now();
+        let mut yield_time = None;
         loop {
             let now = Instant::now();
             if self.shared.get_monotonic_us() >= self.core.get_next_deadline_us() {
@@ -89,10 +91,12 @@ impl Driver {
                 exit_time.into_iter().chain(self.peers.get_deadline()).fold(deadline, Instant::min);
             let _ = tokio::time::timeout_at(deadline.into(), events.recv_many(&mut batch, MAX_BATCH_EVENTS))
                 .await;
-            let is_full_batch = batch.len() == MAX_BATCH_EVENTS;
+            let busy_deadline = yield_time.take().unwrap_or_else(|| Instant::now() + MAX_BUSY_DURATION);
             batch.drain(..).try_for_each(|event| self.handle_event(event))?;
-            if is_full_batch {
-                tokio::task::yield_now().await;
+            match events.is_empty() {
+                true => {}
+                false if Instant::now() < busy_deadline => yield_time = Some(busy_deadline),
+                false => tokio::task::yield_now().await,
             }
         }
     }
@@ -106,7 +110,11 @@ impl Driver {
                     self.report_pool_size();
                 }
             }
-            Event::PeerInput(input, _permit) => self.handle_input(input),
+            Event::PeerInput(peer) => {
+                if let Some(input) = self.shared.take_peer_input(peer) {
+                    self.handle_input(input);
+                }
+            }
             Event::PoolGrew => self.report_pool_size(),
             Event::Shutdown => {
                 self.shutdown.get_or_insert((Instant::now(), Instant::now()));

@@ -14,10 +14,11 @@ use tokio::sync::Semaphore;
 use crate::catch_up::CatchUpEvent;
 use crate::catch_up_server::ServerJob;
 use crate::metrics::Stage;
-use crate::shared::{Event, Shared};
+use crate::shared::Shared;
 
-/// Frames beyond this many bytes for one lane are dropped while the core is busy.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// Frames beyond this many bytes from one peer on one lane are dropped while the core is busy. A limit shared
+/// by all peers would let a faulty one cause the loss of honest frames.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// What a small frame counts for.
 const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 /// A smaller block delays a vote by less than a second connection's wake-ups would.
@@ -27,19 +28,22 @@ const MAX_FINALITY_DELAY: Duration = Duration::from_millis(6);
 
 pub struct PeerReceiver {
     shared: Arc<Shared>,
-    queue_budgets: [Arc<Semaphore>; Lane::ALL.len()],
+    /// By node index and lane.
+    queue_budgets: Vec<[Arc<Semaphore>; Lane::ALL.len()]>,
 }
 
 impl PeerReceiver {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, queue_budgets: Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES))) }
+        let create_budgets = |_| Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES)));
+        Self { queue_budgets: shared.replica.genesis.get_nodes().map(create_budgets).collect(), shared }
     }
 }
 
 impl PeerHandler for PeerReceiver {
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
         let cost = frame.len().max(MIN_FRAME_COST_BYTES) as u32;
-        let Ok(permit) = self.queue_budgets[lane as usize].clone().try_acquire_many_owned(cost) else {
+        let budget = &self.queue_budgets[usize::from(from)][lane as usize];
+        let Ok(permit) = budget.clone().try_acquire_many_owned(cost) else {
             return;
         };
         // A frame that fails here is reported below, because it is no consensus message either.
@@ -64,7 +68,7 @@ impl PeerHandler for PeerReceiver {
                     self.shared.metrics.record_stage(Stage::Decode, start.elapsed());
                 }
                 self.shared.liveness.record_message(from, &message, self.shared.get_monotonic_us());
-                self.shared.send_event(Event::PeerInput(Input::Message { from, message }, permit));
+                self.shared.send_peer_input(from, Input::Message { from, message }, Some(permit));
             }
             Err(error) => {
                 tracing::warn!(peer = self.shared.replica.genesis.get_node(from).name, %error, "dropped a frame")
@@ -73,11 +77,11 @@ impl PeerHandler for PeerReceiver {
     }
 
     fn handle_connected(&self, peer: NodeIndex) {
-        self.shared.send_event(Event::Input(Input::PeerConnected(peer)));
+        self.shared.send_peer_input(peer, Input::PeerConnected(peer), None);
     }
 
     fn handle_disconnected(&self, peer: NodeIndex) {
-        self.shared.send_event(Event::Input(Input::PeerDisconnected(peer)));
+        self.shared.send_peer_input(peer, Input::PeerDisconnected(peer), None);
         self.shared.send_catch_up_event(CatchUpEvent::Disconnected(peer));
     }
 }

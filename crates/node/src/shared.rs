@@ -6,6 +6,7 @@ use std::time::{Instant, SystemTime};
 
 use attestlog_consensus::{Input, Time};
 use attestlog_replica::Replica;
+use attestlog_types::NodeIndex;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
@@ -13,13 +14,14 @@ use crate::catch_up::CatchUpEvent;
 use crate::catch_up_server::CatchUpServer;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
+use crate::peer_inbox::PeerInbox;
 use crate::reports::ReportLog;
 use crate::status::StatusBoard;
 
 pub enum Event {
     Input(Input),
-    /// A peer's message. The permit bounds the bytes that wait for the core.
-    PeerInput(Input, OwnedSemaphorePermit),
+    /// `Shared::peer_inbox` holds an input from this peer.
+    PeerInput(NodeIndex),
     /// The pool has grown enough to affect when a block is cut.
     PoolGrew,
     Shutdown,
@@ -37,6 +39,8 @@ pub struct Shared {
     /// The published height, or `None` while the node must not answer reads.
     pub readable_height: watch::Sender<Option<u64>>,
     pub events: mpsc::UnboundedSender<Event>,
+    /// A message's permit bounds the bytes that wait for the core.
+    pub peer_inbox: PeerInbox<(Input, Option<OwnedSemaphorePermit>)>,
     pub catch_up_events: std::sync::mpsc::Sender<CatchUpEvent>,
     pub catch_up_server: CatchUpServer,
     pub start: Instant,
@@ -46,6 +50,15 @@ impl Shared {
     pub fn send_event(&self, event: Event) {
         // The driver is gone only while the process exits.
         let _ = self.events.send(event);
+    }
+
+    pub fn send_peer_input(&self, peer: NodeIndex, input: Input, permit: Option<OwnedSemaphorePermit>) {
+        self.peer_inbox.push_item(peer, (input, permit), || self.send_event(Event::PeerInput(peer)));
+    }
+
+    /// Call it once for each `Event::PeerInput`.
+    pub fn take_peer_input(&self, peer: NodeIndex) -> Option<Input> {
+        self.peer_inbox.pop_item(peer, || self.send_event(Event::PeerInput(peer))).map(|(input, _)| input)
     }
 
     pub fn send_catch_up_event(&self, event: CatchUpEvent) {

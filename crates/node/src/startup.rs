@@ -28,6 +28,7 @@ use crate::history::start_history;
 use crate::journal::Journal;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
+use crate::peer_inbox::PeerInbox;
 use crate::peers::{PeerReceiver, PeerSender};
 use crate::reports::ReportLog;
 use crate::service::NodeService;
@@ -67,6 +68,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         events: event_sender,
+        peer_inbox: PeerInbox::new(genesis.nodes.len()),
         catch_up_events: catch_up_sender,
         catch_up_server: CatchUpServer::new(config.tuning.serve_bytes_per_second.map(Into::into)),
         start: Instant::now(),
