@@ -73,7 +73,7 @@ impl Driver {
                 self.handle_input(Input::Tick);
             }
             if self.peers.get_deadline().is_some_and(|deadline| now >= deadline) {
-                self.peers.flush_finality();
+                self.peers.flush_finality_if_due();
             }
             if now >= next_housekeeping {
                 self.run_housekeeping();

@@ -25,6 +25,9 @@ const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
 /// How long a finality certificate for verifiers waits for another broadcast to share a packet with.
 const MAX_FINALITY_DELAY: Duration = Duration::from_millis(6);
+/// A certificate's size and its recipients both grow with the verifiers: 4 MB in all for 301 of them.
+const FINALITY_SPACING_PER_VERIFIER: Duration = Duration::from_micros(300);
+const MAX_FINALITY_SPACING: Duration = Duration::from_millis(100);
 
 pub struct PeerReceiver {
     shared: Arc<Shared>,
@@ -91,11 +94,13 @@ pub struct PeerSender {
     network: PeerNetwork,
     /// A finality certificate that verifiers have yet to get, and when it is due at the latest.
     deferred_finality: Option<(Bytes, Instant)>,
+    /// The earliest time at which verifiers get another finality certificate.
+    next_finality_time: Instant,
 }
 
 impl PeerSender {
     pub fn new(shared: Arc<Shared>, network: PeerNetwork) -> Self {
-        Self { shared, network, deferred_finality: None }
+        Self { shared, network, deferred_finality: None, next_finality_time: Instant::now() }
     }
 
     pub fn get_network(&self) -> &PeerNetwork {
@@ -111,27 +116,32 @@ impl PeerSender {
             // No vote or receipt waits for a verifier to learn of finality, so the certificate shares the
             // packet of the next broadcast, and receipts do not queue behind it. It covers an earlier one.
             recipients.start = genesis.get_verifiers().end;
-            let deadline = self.get_deadline().unwrap_or_else(|| Instant::now() + MAX_FINALITY_DELAY);
+            let earliest = self.next_finality_time.max(Instant::now());
+            let deadline = self.get_deadline().unwrap_or(earliest + MAX_FINALITY_DELAY);
             self.deferred_finality = Some((frame.clone(), deadline));
         } else if matches!(to, Recipients::All | Recipients::Verifiers) {
-            self.flush_finality();
+            self.flush_finality_if_due();
         }
         self.send_frame(recipients, select_lane(message, &frame), &frame);
     }
 
     pub fn disseminate_message(&mut self, message: &Message) {
-        self.flush_finality();
+        self.flush_finality_if_due();
         self.network.disseminate(message.encode());
     }
 
-    /// Returns when `flush_finality` must be called.
+    /// Returns when `flush_finality_if_due` must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
         self.deferred_finality.as_ref().map(|(_, deadline)| *deadline)
     }
 
-    pub fn flush_finality(&mut self) {
-        if let Some((frame, _)) = self.deferred_finality.take() {
-            self.send_frame(self.shared.replica.genesis.get_verifiers(), Lane::Control, &frame);
+    pub fn flush_finality_if_due(&mut self) {
+        let now = Instant::now();
+        if let Some((frame, _)) = self.deferred_finality.take_if(|_| now >= self.next_finality_time) {
+            let verifiers = self.shared.replica.genesis.get_verifiers();
+            let spacing = FINALITY_SPACING_PER_VERIFIER * u32::from(verifiers.end);
+            self.next_finality_time = now + spacing.min(MAX_FINALITY_SPACING);
+            self.send_frame(verifiers, Lane::Control, &frame);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Opens the store, recovers the state and starts every thread.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use attestlog_api::{ApiState, HttpListener, create_router};
@@ -11,7 +11,9 @@ use attestlog_consensus::{Core, CoreConfig, Input, StateSyncThreshold};
 use attestlog_ledger::LedgerConfig;
 use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, Replica, recover_ledger};
-use attestlog_storage::{RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, open_store};
+use attestlog_storage::{
+    RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
+};
 use attestlog_types::Genesis;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,6 +39,7 @@ use crate::shared::{Event, Shared};
 /// More threads do not help at any measured load.
 const MAX_COMPUTE_THREADS: usize = 8;
 const MAX_IO_THREADS: usize = 4;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Larger blocks save little CPU, and each stage of the pipeline waits for a whole block.
 const MAX_PIPELINED_BLOCK_OPERATIONS: usize = 16_384;
 
@@ -53,7 +56,9 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let file_system = Arc::new(RealFileSystem);
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
-    let store = open_store(file_system, &data_directory, genesis.clone(), create_storage_config(&config))?;
+    let store = retry_while_locked(|| {
+        open_store(file_system.clone(), &data_directory, genesis.clone(), create_storage_config(&config))
+    })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
     let core_config = create_core_config(&config.tuning, &genesis);
@@ -145,6 +150,19 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     result
 }
 
+/// A killed node keeps its lock until the kernel has freed its memory, after it already appears to be gone.
+fn retry_while_locked(open: impl Fn() -> Result<Store, StorageError>) -> Result<Store, StorageError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match open() {
+            Err(StorageError::Locked { .. }) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_TIMEOUT / 100)
+            }
+            result => return result,
+        }
+    }
+}
+
 fn create_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread()
         .thread_name(name)
@@ -198,7 +216,7 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
     if genesis.block_interval_ms.is_none() {
         defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
     }
-    let to_us = |duration: std::time::Duration| duration.as_micros() as u64;
+    let to_us = |duration: Duration| duration.as_micros() as u64;
     CoreConfig {
         max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
         min_block_spacing_us: tuning.min_block_spacing.map_or(defaults.min_block_spacing_us, to_us),
