@@ -18,6 +18,7 @@ use crate::peer_inbox::PeerInbox;
 use crate::reports::ReportLog;
 use crate::status::StatusBoard;
 
+#[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every execution and sync")]
 pub enum Event {
     Input(Input),
     /// `Shared::peer_inbox` holds an input from this peer.
