@@ -133,7 +133,13 @@ impl Operation {
     /// Checks that the fields have a meaning for the operation's kind, and that unused ones are zero.
     #[inline]
     pub fn check_fields(&self) -> Result<(), DecodeError> {
-        if self.kind == OperationKind::Transfer || self.has_valid_administrative_fields() {
+        if self.kind == OperationKind::Transfer { Ok(()) } else { self.check_administrative_fields() }
+    }
+
+    /// Takes a copy, so that a caller can keep a transfer's fields in registers.
+    #[cold]
+    fn check_administrative_fields(self) -> Result<(), DecodeError> {
+        if self.has_valid_administrative_fields() {
             return Ok(());
         }
         Err(DecodeError::new(format!("{} operation {} has invalid fields", self.kind.get_name(), self.id)))
@@ -178,7 +184,8 @@ impl Operation {
     }
 
     /// Removes one operation from the front of `input`. Each operation has exactly one accepted encoding.
-    #[inline]
+    // Returning through the stack stalls on store forwarding, which was half of the time to decode a body.
+    #[inline(always)]
     pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
         let [tag, account_lengths, value_lengths] = take_array(input)?;
         let kind = OperationKind::try_read_from_bytes(&[tag & KIND_MASK])

@@ -49,14 +49,20 @@ pub(super) fn encode_bodies(blocks: &[Arc<Block>]) -> Vec<u8> {
 
 fn split_columns(blocks: &[Arc<Block>]) -> [Vec<u8>; ROW_BYTES] {
     let row_count: usize = blocks.iter().map(|block| block.get_results().len()).sum();
-    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count.next_multiple_of(TILE_ROWS)));
-    let mut entries = blocks.iter().flat_map(|block| block.iter_entries());
-    let mut tile = [[0; ROW_BYTES]; TILE_ROWS];
-    for _ in 0..row_count.div_ceil(TILE_ROWS) {
-        tile.iter_mut().zip(&mut entries).for_each(|(row, entry)| *row = entry.encode_leaf());
-        transpose_tile(&mut tile);
-        columns.iter_mut().zip(&tile).for_each(|(column, bytes)| column.extend_from_slice(bytes));
-    }
+    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count + TILE_ROWS));
+    let mut append_tile = |tile: &mut Tile| {
+        transpose_tile(tile);
+        columns.iter_mut().zip(tile).for_each(|(column, bytes)| column.extend_from_slice(bytes));
+    };
+    let (mut tile, mut row_index) = ([[0; ROW_BYTES]; TILE_ROWS], 0);
+    blocks.iter().flat_map(|block| block.iter_entries()).for_each(|entry| {
+        tile[row_index] = entry.encode_leaf();
+        row_index = (row_index + 1) % TILE_ROWS;
+        if row_index == 0 {
+            append_tile(&mut tile);
+        }
+    });
+    append_tile(&mut tile);
     columns.iter_mut().for_each(|column| column.truncate(row_count));
     columns
 }

@@ -38,24 +38,30 @@ struct Page {
 
 pub(super) struct IdIndexBuilder {
     key: IndexKey,
-    items: Vec<u64>,
+    /// The items by the highest byte of their hash, so that each sort fits the cache.
+    partitions: Vec<Vec<u64>>,
 }
 
 impl IdIndexBuilder {
     pub fn new(key: IndexKey) -> Self {
-        Self { key, items: Vec::new() }
+        Self { key, partitions: vec![Vec::new(); 256] }
     }
 
     /// `entry_offset` must be below [`MAX_ENTRY_COUNT`].
     pub fn add_id(&mut self, id: &[u8; 16], entry_offset: u64) {
-        self.items.push(u64::from(hash_id(self.key, id)) << OFFSET_BITS | entry_offset);
+        let hash = hash_id(self.key, id);
+        self.partitions[hash as usize >> 24].push(u64::from(hash) << OFFSET_BITS | entry_offset);
     }
 
-    pub fn write_pages(mut self, writer: &mut ContainerWriter) -> Result<IdIndex> {
-        radsort::sort_by_key(&mut self.items, |item| (item >> OFFSET_BITS) as u32);
+    pub fn write_pages(self, writer: &mut ContainerWriter) -> Result<IdIndex> {
+        let mut sorted_items = self.partitions.into_iter().flat_map(|mut items| {
+            radsort::sort_by_key(&mut items, |item| (item >> OFFSET_BITS) as u32);
+            items
+        });
+        let take_page = || Some(Vec::from_iter(sorted_items.by_ref().take(ITEMS_PER_PAGE)));
         let mut pages = Vec::new();
         let mut bytes = Vec::with_capacity(ITEMS_PER_PAGE * ITEM_BYTES);
-        for items in self.items.chunks(ITEMS_PER_PAGE) {
+        for items in std::iter::from_fn(take_page).take_while(|items| !items.is_empty()) {
             bytes.clear();
             items.iter().for_each(|item| bytes.extend_from_slice(&item.to_le_bytes()[..ITEM_BYTES]));
             pages.push(Page {
