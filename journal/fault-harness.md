@@ -31,7 +31,7 @@ None lost a transfer or forked the log. Each has a regression test.
    "height 2000" with an outcome of height 2003. The gateway kept its starting height whenever a result was `pending`,
    because `pending` holds only there. Stating the higher height would make `pending` wrong instead, and hiding the outcome
    would make reads stale. It now asks again for the pending ids until one height fits every result. The race is a few
-   milliseconds wide under gateway load, and appeared in one of about 30 runs; without load through the gateway it
+   milliseconds wide under gateway load, and appeared in two of about 30 runs; without load through the gateway it
    appears at once.
 2. **`export balances` failed now and then** with "height 16384 is above the final height 16383". A node publishes a block
    just before its ledger finalizes it, and in between it answered a chunk query with `NotFound`. Clients believe that from
@@ -59,7 +59,7 @@ is always stopped earlier, by its cluster id, so that test is a unit test in `cr
 
 One 32-core machine, shared with compilers and other clusters at a load average of 60 to 190, so latencies mean little and
 the gaps are pessimistic. Each row is one run with 31 verifiers of stakes 1 to 20, 4 sequencers, 1 million accounts and
-25,000 transfers/s from 16 submitters. Every check passed.
+25,000 transfers/s from 16 submitters. Every check passed. Only the last row ran with all three fixes.
 
 | Scenario | Load | Longest gap in receipts |
 | --- | --- | --- |
@@ -70,6 +70,21 @@ the gaps are pessimistic. Each row is one run with 31 verifiers of stakes 1 to 2
 | That much stake and a sequencer on old, empty and damaged disks | 60 s | 231 ms |
 | A third of the stake paused for 20 s | 40 s | 206 ms outside the pause |
 | Rolling restart, with `--max-gap 1` | 75 s | 68 ms |
+| Random faults, seed 1, with an observer, after the three fixes | 120 s | 348 ms outside the total restarts |
 
 With 5 verifiers behind the proxies at 1,000/s, 120 s of two-way and one-way partitions left a longest gap of 1.6 s
 outside the 15 s without a quorum.
+
+### Soak
+
+Five verifiers, 4 sequencers and an observer ran 300 s of random faults at 25,000/s (7.5 million transfers), before the fix
+of bug 1. `check` took 3.7 minutes, so a 20-minute record should take about 15. Two checks failed:
+
+- `lookups`, twice, with bug 1.
+- `resources`, for the observer: the upper decile of its memory rose from 502 to 781 MB. It had been wiped 57 s before the
+  end, and was backfilling and rebuilding its history index; the last samples were level, below the peak. That suggests
+  catch-up and not a leak, but the run ended too early to show it. **This is open.** Verifiers (542 to 584 MB), sequencers
+  (492 to 512 MB), the gateway and all descriptor counts stayed within the limit.
+
+`random` restarts most processes every minute or so, which hides a slow leak. To look for one, also run `--soak` with
+`--scenario none`.
