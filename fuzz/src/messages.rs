@@ -6,7 +6,7 @@ use attestlog_consensus::{
     Certificates, Core, CoreConfig, Dissent, Evidence, ExecutionTrace, HandoverCertificate, HandshakeReply,
     Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature,
 };
-use attestlog_network::fuzzing::{create_transmissions, receive_frames};
+use attestlog_network::fuzzing::{create_transmission, receive_frames};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
@@ -78,7 +78,7 @@ pub const STATE_SYNC: Target = Target {
 /// The input is a list of frames.
 pub const DISSEMINATION: Target = Target {
     name: "dissemination",
-    create_seeds: || create_transmissions(&CLUSTER).iter().map(encode_value).collect(),
+    create_seeds: || vec![encode_value(&create_transmission(&CLUSTER))],
     check_input: |input| {
         receive_frames(&CLUSTER, &borsh::from_slice::<Vec<Bytes>>(input).unwrap_or_default())
     },

@@ -61,7 +61,7 @@ struct Arguments {
     #[arg(long, default_value_t = 2)]
     warmup_seconds: u32,
     /// Run in this order. Repeat them for alternating runs.
-    #[arg(long, value_delimiter = ',', default_value = "direct,tree,stripes", value_parser = parse_method)]
+    #[arg(long, value_delimiter = ',', default_value = "direct,stripes", value_parser = parse_method)]
     methods: Vec<DisseminationMethod>,
     #[arg(long, default_value_t = DisseminationConfig::default().recovery_delay_us_per_megabyte)]
     recovery_delay_us_per_megabyte: u32,

@@ -227,8 +227,8 @@ async fn control_lane_does_not_depend_on_the_background_runtime() {
 
 #[tokio::test]
 async fn every_method_delivers_from_the_origin() {
-    use DisseminationMethod::{Automatic, Direct, Stripes, Tree};
-    for (method, is_relayed) in [(Automatic, false), (Direct, false), (Tree, true), (Stripes, true)] {
+    use DisseminationMethod::{Automatic, Direct, Stripes};
+    for (method, is_relayed) in [(Automatic, false), (Direct, false), (Stripes, true)] {
         let dissemination = DisseminationConfig { method, ..DisseminationConfig::default() };
         let nodes = start_nodes(&create_cluster(7), dissemination).await;
         let large: Bytes = (0..1_000_003u32).map(|index| (index % 251) as u8).collect();
@@ -244,9 +244,9 @@ async fn every_method_delivers_from_the_origin() {
 }
 
 #[tokio::test]
-async fn payload_is_repaired_when_relays_cannot_reach_the_leaves() {
+async fn payload_is_repaired_when_relays_cannot_reach_each_other() {
     let dissemination = DisseminationConfig {
-        method: DisseminationMethod::Tree,
+        method: DisseminationMethod::Stripes,
         max_direct_egress_bytes: 0,
         ..DisseminationConfig::default()
     };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::Action;
 use super::erasure::CompleteShards;
-use super::message::{Layout, Manifest, Message, MessageError, PayloadId, SessionId, SignedManifest};
+use super::message::{Manifest, Message, MessageError, PayloadId, SessionId, SignedManifest};
 
 /// Only the highest sequence numbers are tracked. Only the origin's signature can raise them, so a
 /// relay can neither evict a payload nor have one delivered twice.
@@ -52,20 +52,15 @@ impl Assembly {
         std::mem::take(&mut self.shards)
     }
 
+    /// An origin that encodes inconsistently gives different nodes different payloads, as it could by
+    /// sending them directly. Consensus tolerates that.
     fn complete(&mut self) -> Action {
         let shards = self.finish();
         let Manifest { origin, payload_bytes, .. } = self.manifest;
-        match &self.manifest.layout {
-            Layout::Tree { .. } => Action::Deliver { origin, payload: shards[&0].clone() },
-            // An origin that encodes inconsistently gives different nodes different payloads, as it
-            // could by sending them directly. Consensus tolerates that.
-            Layout::Stripes { shard_hashes, .. } => {
-                let (data_count, recovery_count) = (shards.len(), shard_hashes.len() - shards.len());
-                Action::Decode {
-                    origin,
-                    shards: CompleteShards { shards, payload_bytes, data_count, recovery_count },
-                }
-            }
+        let (data_count, recovery_count) = (shards.len(), self.manifest.shard_hashes.len() - shards.len());
+        Action::Decode {
+            origin,
+            shards: CompleteShards { shards, payload_bytes, data_count, recovery_count },
         }
     }
 }
@@ -144,7 +139,7 @@ impl AssemblyWindow {
         if is_new && let Progress::Waiting { repair_deadline } = &mut assembly.progress {
             *repair_deadline = extended_deadline.max(*repair_deadline);
         }
-        if assembly.shards.len() == assembly.manifest.get_data_shard_count() {
+        if assembly.shards.len() == usize::from(assembly.manifest.data_shard_count) {
             return Some(assembly.complete());
         }
         while self.get_buffered_bytes() > MAX_BUFFERED_BYTES

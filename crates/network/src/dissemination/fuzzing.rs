@@ -2,31 +2,28 @@
 
 use std::time::{Duration, Instant};
 
+use attestlog_types::Hash;
 use attestlog_types::testing::TestCluster;
 use bytes::Bytes;
 
-use super::message::{Layout, Message, hash_shard};
+use super::message::{Message, hash_shard};
 use super::{Action, Disseminator, SessionId};
 
 const SESSION: SessionId = SessionId(1);
 
-/// Returns the messages that the first sequencer sends for one payload, once for each relayed method.
-pub fn create_transmissions(cluster: &TestCluster) -> Vec<Vec<Bytes>> {
+/// Returns the messages that the first sequencer sends for one payload.
+pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
     let (origin, relays) =
         (cluster.genesis.get_sequencers().start, Vec::from_iter(cluster.genesis.get_verifiers()));
     let key = cluster.node_keys[usize::from(origin)].clone();
     let mut sender = Disseminator::new(cluster.genesis.clone(), origin, key, SESSION);
     let payload = Bytes::from_iter(0..=255);
-    let transmissions = [sender.send_tree(&payload, &relays), sender.send_stripes(&payload, &relays)];
-    let list_messages = |transmission: Option<super::Transmission>| {
-        let transmission = transmission.expect("the cluster has enough relays");
-        // Recovery shards come first, so that the receiver must decode.
-        let actions = transmission.recovery_actions.into_iter().chain(transmission.actions);
-        actions
-            .filter_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
-            .collect()
-    };
-    transmissions.map(list_messages).into()
+    let transmission = sender.send_stripes(&payload, &relays).expect("the cluster has enough relays");
+    // Recovery shards come first, so that the receiver must decode.
+    let actions = transmission.recovery_actions.into_iter().chain(transmission.actions);
+    actions
+        .filter_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
+        .collect()
 }
 
 /// Passes `frames` from the first sequencer to the first verifier. Returns whether a payload arrived.
@@ -36,8 +33,8 @@ pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
     receiver.set_session(origin, SESSION);
     let messages: Vec<_> = frames.iter().filter_map(|frame| Message::decode(frame).ok()).collect();
     for (mut message, data) in frames.iter().filter_map(|frame| Message::decode(frame).ok()) {
-        if let Message::Shard { signed, .. } | Message::Announcement(signed) = &mut message {
-            correct_hashes(&mut signed.manifest.layout, &messages);
+        if let Message::Shard { signed, .. } = &mut message {
+            correct_hashes(&mut signed.manifest.shard_hashes, &messages);
             *signed = signed.manifest.clone().sign(&cluster.genesis, &cluster.node_keys[usize::from(origin)]);
         }
         let _ = receiver.handle_message(origin, message.encode(&data), now, &mut actions);
@@ -50,11 +47,7 @@ pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
     actions.iter().filter(is_delivery).count() > 0
 }
 
-fn correct_hashes(layout: &mut Layout, messages: &[(Message, Bytes)]) {
-    let hashes = match layout {
-        Layout::Tree { payload_hash, .. } => std::slice::from_mut(payload_hash),
-        Layout::Stripes { shard_hashes, .. } => shard_hashes,
-    };
+fn correct_hashes(hashes: &mut [Hash], messages: &[(Message, Bytes)]) {
     for (message, shard) in messages {
         if let Message::Shard { index, .. } = message
             && let Some(hash) = hashes.get_mut(usize::from(*index))

@@ -28,19 +28,14 @@ pub(super) struct PayloadId {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Layout {
-    /// The whole payload is shard 0.
-    Tree { relays: Vec<NodeIndex>, payload_hash: Hash },
-    /// Any `data_shard_count` shards give the payload. A hash's position binds its shard to that index.
-    Stripes { data_shard_count: u8, shard_hashes: Vec<Hash> },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
     pub origin: NodeIndex,
     pub id: PayloadId,
     pub payload_bytes: usize,
-    pub layout: Layout,
+    /// Any `data_shard_count` shards give the payload.
+    pub data_shard_count: u8,
+    /// A hash's position binds its shard to that index.
+    pub shard_hashes: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -56,8 +51,6 @@ pub(super) enum Message {
         signed: SignedManifest,
         index: u8,
     },
-    /// From the origin to a tree's leaves, so that they notice a silent relay.
-    Announcement(SignedManifest),
     RepairRequest(PayloadId),
     /// From the origin, followed by the payload.
     Repair(PayloadId),
@@ -103,27 +96,10 @@ impl Manifest {
         SignedManifest { signature: genesis.sign_value(key, &MANIFEST_DOMAIN, &self), manifest: self }
     }
 
-    pub fn get_data_shard_count(&self) -> usize {
-        match self.layout {
-            Layout::Tree { .. } => 1,
-            Layout::Stripes { data_shard_count, .. } => data_shard_count.into(),
-        }
-    }
-
-    pub fn get_shard_hashes(&self) -> &[Hash] {
-        match &self.layout {
-            Layout::Tree { payload_hash, .. } => std::slice::from_ref(payload_hash),
-            Layout::Stripes { shard_hashes, .. } => shard_hashes,
-        }
-    }
-
     /// The manifest must have passed `SignedManifest::verify`.
     pub fn verify_shard(&self, index: u8, shard: &[u8]) -> Result<(), MessageError> {
-        let expected_bytes = match self.layout {
-            Layout::Tree { .. } => self.payload_bytes,
-            Layout::Stripes { .. } => get_shard_bytes(self.payload_bytes, self.get_data_shard_count()),
-        };
-        let expected_hash = self.get_shard_hashes().get(usize::from(index));
+        let expected_bytes = get_shard_bytes(self.payload_bytes, self.data_shard_count.into());
+        let expected_hash = self.shard_hashes.get(usize::from(index));
         if shard.len() != expected_bytes || expected_hash != Some(&hash_shard(shard)) {
             return Err(MessageError::InvalidShard { index });
         }
@@ -132,10 +108,10 @@ impl Manifest {
 
     /// The decoder's memory is a multiple of all shards' size, so at most half may be recovery shards.
     fn is_well_formed(&self) -> bool {
-        let shard_count = self.get_shard_hashes().len();
+        let shard_count = self.shard_hashes.len();
         self.payload_bytes <= MAX_PAYLOAD_BYTES
             && (1..=MAX_RELAY_COUNT).contains(&shard_count)
-            && (shard_count.div_ceil(2)..=shard_count).contains(&self.get_data_shard_count())
+            && (shard_count.div_ceil(2)..=shard_count).contains(&usize::from(self.data_shard_count))
     }
 }
 

@@ -12,7 +12,6 @@ mod message;
 mod origin;
 #[cfg(test)]
 mod tests;
-mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use assembly::AssemblyWindow;
 use erasure::CompleteShards;
-use message::{Layout, Message, MessageError, SignedManifest};
 pub(crate) use message::{MAX_PAYLOAD_BYTES, SessionId};
+use message::{Message, MessageError};
 use origin::Origin;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +35,11 @@ pub enum DisseminationMethod {
     Automatic,
     /// The origin sends the payload to every node.
     Direct,
-    /// The origin sends the payload to about `sqrt(nodes)` relays, which send it to the others.
-    Tree,
     /// The origin sends one Reed-Solomon shard to each relay, which sends it to every node.
     Stripes,
 }
 
-/// Only the origin's settings matter: every node receives and relays with every method.
+/// Only the origin's settings matter: every node receives and relays shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DisseminationConfig {
@@ -127,11 +124,6 @@ impl Disseminator {
         self.origin.send_stripes(payload, candidates)
     }
 
-    /// Picks relays from `candidates`. Returns `None` if they are too few.
-    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
-        self.origin.send_tree(payload, candidates)
-    }
-
     pub fn handle_message(
         &mut self,
         from: NodeIndex,
@@ -152,14 +144,10 @@ impl Disseminator {
                     assembly.is_relayed |= must_relay;
                     let delivery = window.add_shard(signed.manifest.id.sequence, index, data, now);
                     if must_relay {
-                        self.relay_shard(&signed, &encoded, actions);
+                        self.relay_shard(signed.manifest.origin, &encoded, actions);
                     }
                     actions.extend(delivery);
                 }
-            }
-            Message::Announcement(signed) => {
-                let window = get_window(&mut self.windows, signed.manifest.origin)?;
-                window.open_assembly(&signed, &self.genesis, now, actions)?;
             }
             Message::RepairRequest(id) => actions.extend(self.origin.serve_repair(from, id)),
             Message::Repair(id) => {
@@ -176,21 +164,11 @@ impl Disseminator {
         self.windows.values_mut().filter_map(|window| window.request_overdue_repairs(now, actions)).min()
     }
 
-    fn relay_shard(&self, signed: &SignedManifest, encoded: &Bytes, actions: &mut Vec<Action>) {
-        let origin = signed.manifest.origin;
+    fn relay_shard(&self, origin: NodeIndex, encoded: &Bytes, actions: &mut Vec<Action>) {
         let node_count = self.genesis.nodes.len() as NodeIndex;
-        let send = |to| Action::Send { to, message: encoded.clone() };
-        match &signed.manifest.layout {
-            Layout::Tree { relays, .. } => {
-                actions.extend(tree::list_children(node_count, origin, relays, self.node).map(send));
-            }
-            // Each relay starts after its own index, so that they do not all send to the same node first.
-            Layout::Stripes { .. } => {
-                actions.extend(
-                    (self.node + 1..node_count).chain(0..self.node).filter(|&to| to != origin).map(send),
-                );
-            }
-        }
+        // Each relay starts after its own index, so that they do not all send to the same node first.
+        let recipients = (self.node + 1..node_count).chain(0..self.node).filter(|&to| to != origin);
+        actions.extend(recipients.map(|to| Action::Send { to, message: encoded.clone() }));
     }
 }
 

@@ -7,16 +7,14 @@ use attestlog_types::{Genesis, NodeIndex, SigningKey};
 use bytes::Bytes;
 
 use super::erasure::encode_shards;
-use super::message::{
-    Layout, MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, SignedManifest, hash_shard,
-};
-use super::{Action, Transmission, tree};
+use super::message::{MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, hash_shard};
+use super::{Action, Transmission};
 
 /// With fewer relays, stripes would have no recovery shard to spare or save no egress.
 const MIN_CANDIDATE_COUNT: usize = 4;
 /// A small payload uses fewer relays, because each shard costs every node a message.
 const PAYLOAD_BYTES_PER_RELAY: usize = 4096;
-const MIN_STRIPE_RELAY_COUNT: usize = 12;
+const MIN_RELAY_COUNT: usize = 12;
 /// Bounds on the recent payloads that are kept for repairs.
 const MAX_RETAINED_COUNT: usize = 256;
 const MAX_RETAINED_BYTES: usize = 64 << 20;
@@ -46,36 +44,26 @@ impl Origin {
     }
 
     pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
-        let relay_count =
-            (payload.len() / PAYLOAD_BYTES_PER_RELAY).clamp(MIN_STRIPE_RELAY_COUNT, MAX_RELAY_COUNT);
+        let relay_count = (payload.len() / PAYLOAD_BYTES_PER_RELAY).clamp(MIN_RELAY_COUNT, MAX_RELAY_COUNT);
         let relays = self.choose_relays(candidates, relay_count)?;
         // Up to a third of the candidates are faulty, and a sample of them may hold a larger share.
         let recovery_count = (candidates.len() / 3).min(relays.len() / 2);
         let data_count = relays.len() - recovery_count;
         let shards = encode_shards(payload, data_count, recovery_count).ok()?;
-        let shard_hashes = shards.iter().map(|shard| hash_shard(shard)).collect();
-        let signed = self
-            .publish_manifest(payload, Layout::Stripes { data_shard_count: data_count as u8, shard_hashes });
+        let manifest = Manifest {
+            origin: self.node,
+            id: self.retain_payload(payload),
+            payload_bytes: payload.len(),
+            data_shard_count: data_count as u8,
+            shard_hashes: shards.iter().map(|shard| hash_shard(shard)).collect(),
+        };
+        let signed = manifest.sign(&self.genesis, &self.key);
         let actions = std::iter::zip(relays, shards).zip(0..).map(|((to, shard), index)| Action::Send {
             to,
             message: Message::Shard { signed: signed.clone(), index }.encode(&shard),
         });
         let mut actions: Vec<Action> = actions.collect();
         Some(Transmission { recovery_actions: actions.split_off(data_count), actions })
-    }
-
-    pub fn send_tree(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
-        let node_count = self.genesis.nodes.len();
-        let relays =
-            self.choose_relays(candidates, tree::choose_relay_count(node_count - 1).min(MAX_RELAY_COUNT))?;
-        let layout = Layout::Tree { relays: relays.clone(), payload_hash: hash_shard(payload) };
-        let signed = self.publish_manifest(payload, layout);
-        let announcement = Message::Announcement(signed.clone()).encode(&[]);
-        let shard = Message::Shard { signed, index: 0 }.encode(payload);
-        let to_relays = relays.iter().map(|&to| Action::Send { to, message: shard.clone() });
-        let to_leaves = tree::list_leaves(node_count as NodeIndex, self.node, &relays)
-            .map(|to| Action::Send { to, message: announcement.clone() });
-        Some(Transmission { actions: to_relays.chain(to_leaves).collect(), recovery_actions: Vec::new() })
     }
 
     pub fn serve_repair(&mut self, to: NodeIndex, id: PayloadId) -> Option<Action> {
@@ -101,8 +89,8 @@ impl Origin {
         Some((0..relay_count).map(pick).collect())
     }
 
-    /// Assigns the next id to `payload`, retains it for repairs, and signs its manifest.
-    fn publish_manifest(&mut self, payload: &Bytes, layout: Layout) -> SignedManifest {
+    /// Assigns the next id to `payload`, and retains it for repairs.
+    fn retain_payload(&mut self, payload: &Bytes) -> PayloadId {
         let id = self.next_id;
         self.next_id.sequence += 1;
         self.retained_bytes += payload.len();
@@ -117,7 +105,6 @@ impl Origin {
             repair_message: None,
             served_nodes: BTreeSet::new(),
         });
-        Manifest { origin: self.node, id, payload_bytes: payload.len(), layout }
-            .sign(&self.genesis, &self.key)
+        id
     }
 }

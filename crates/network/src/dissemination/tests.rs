@@ -13,7 +13,6 @@ use super::*;
 
 const SESSION: SessionId = SessionId(1);
 
-type SendMethod = fn(&mut Disseminator, &Bytes, &[NodeIndex]) -> Option<Transmission>;
 /// Maps a message that a faulty relay should send to the one that it does send.
 type Fault = fn(Bytes, &mut StdRng) -> Option<Bytes>;
 
@@ -84,12 +83,12 @@ impl Simulation {
     }
 
     /// Queues the origin's messages for a random payload, and returns the payload.
-    fn send_payload(&mut self, method: SendMethod, length: usize) -> Bytes {
+    fn send_payload(&mut self, length: usize) -> Bytes {
         let mut payload = vec![0; length];
         self.random.fill_bytes(&mut payload);
         let (payload, candidates) = (Bytes::from(payload), Vec::from_iter(0..self.origin));
         let Transmission { actions, recovery_actions } =
-            method(&mut self.nodes[usize::from(self.origin)], &payload, &candidates).unwrap();
+            self.nodes[usize::from(self.origin)].send_stripes(&payload, &candidates).unwrap();
         self.apply_actions(self.origin, actions);
         self.apply_actions(self.origin, recovery_actions);
         payload
@@ -165,7 +164,8 @@ impl Simulation {
             origin: self.origin,
             id: PayloadId { session: SESSION, sequence },
             payload_bytes: shard.len() * usize::from(data_shard_count),
-            layout: Layout::Stripes { data_shard_count, shard_hashes: vec![hash_shard(shard); 2] },
+            data_shard_count,
+            shard_hashes: vec![hash_shard(shard); 2],
         };
         let signed = manifest.sign(&self.cluster.genesis, &self.cluster.node_keys[usize::from(signer)]);
         Message::Shard { signed, index: 0 }.encode(shard)
@@ -174,14 +174,12 @@ impl Simulation {
 
 #[test]
 fn payloads_of_any_length_arrive_without_repair() {
-    for method in [Disseminator::send_stripes, Disseminator::send_tree] {
-        for verifier_count in [4, 13] {
-            let mut simulation = Simulation::new(verifier_count, 1);
-            for length in [0, 1, 63, 64, 65, 192, 4097, 200_001] {
-                let payload = simulation.send_payload(method, length);
-                simulation.deliver_in_flight();
-                simulation.assert_delivered_once(&payload);
-            }
+    for verifier_count in [4, 13] {
+        let mut simulation = Simulation::new(verifier_count, 1);
+        for length in [0, 1, 63, 64, 65, 192, 4097, 200_001] {
+            let payload = simulation.send_payload(length);
+            simulation.deliver_in_flight();
+            simulation.assert_delivered_once(&payload);
         }
     }
 }
@@ -192,7 +190,7 @@ fn stripes_need_no_repair_with_a_third_of_31_relays_faulty() {
         let mut simulation = Simulation::new(31, seed);
         simulation.make_third_faulty(fault);
         for length in [50_000, 300_000] {
-            let payload = simulation.send_payload(Disseminator::send_stripes, length);
+            let payload = simulation.send_payload(length);
             simulation.deliver_in_flight();
             if length < 31 * 4096 {
                 // A small payload uses a sample of the relays, more than half of which may be faulty.
@@ -204,16 +202,14 @@ fn stripes_need_no_repair_with_a_third_of_31_relays_faulty() {
 }
 
 #[test]
-fn both_methods_deliver_with_a_third_of_the_verifiers_faulty() {
-    for method in [Disseminator::send_stripes, Disseminator::send_tree] {
-        for (fault, verifier_count) in FAULTS.into_iter().zip([301, 100, 31, 7]) {
-            let mut simulation = Simulation::new(verifier_count, verifier_count.into());
-            simulation.make_third_faulty(fault);
-            let payload = simulation.send_payload(method, 60_000);
-            simulation.deliver_in_flight();
-            simulation.run_repairs();
-            simulation.assert_delivered_once(&payload);
-        }
+fn payloads_arrive_with_a_third_of_the_verifiers_faulty() {
+    for (fault, verifier_count) in FAULTS.into_iter().zip([301, 100, 31, 7]) {
+        let mut simulation = Simulation::new(verifier_count, verifier_count.into());
+        simulation.make_third_faulty(fault);
+        let payload = simulation.send_payload(60_000);
+        simulation.deliver_in_flight();
+        simulation.run_repairs();
+        simulation.assert_delivered_once(&payload);
     }
 }
 
@@ -221,7 +217,7 @@ fn both_methods_deliver_with_a_third_of_the_verifiers_faulty() {
 fn stripes_are_repaired_when_one_relay_alone_is_honest() {
     let mut simulation = Simulation::new(7, 1);
     simulation.faulty = (1..7).collect();
-    let payload = simulation.send_payload(Disseminator::send_stripes, 10_000);
+    let payload = simulation.send_payload(10_000);
     simulation.deliver_in_flight();
     assert!(simulation.delivered.iter().all(Vec::is_empty));
     simulation.run_repairs();
@@ -231,7 +227,7 @@ fn stripes_are_repaired_when_one_relay_alone_is_honest() {
 #[test]
 fn only_a_new_shard_postpones_the_repair() {
     let mut simulation = Simulation::new(7, 1);
-    simulation.send_payload(Disseminator::send_stripes, 10_000);
+    simulation.send_payload(10_000);
     let shards = std::mem::take(&mut simulation.in_flight);
     let deadlines = [0, 0, 1].map(|index| {
         simulation.now += Duration::from_millis(10);
@@ -244,15 +240,11 @@ fn only_a_new_shard_postpones_the_repair() {
 
 #[test]
 fn origin_egress_is_a_small_multiple_of_the_payload() {
-    for (method, max_bytes) in
-        [(Disseminator::send_stripes as SendMethod, 1_550_000), (Disseminator::send_tree, 6_010_000)]
-    {
-        let mut simulation = Simulation::new(31, 1);
-        simulation.send_payload(method, 1_000_000);
-        simulation.deliver_in_flight();
-        simulation.run_repairs();
-        assert!(simulation.origin_sent_bytes <= max_bytes, "{} bytes", simulation.origin_sent_bytes);
-    }
+    let mut simulation = Simulation::new(31, 1);
+    simulation.send_payload(1_000_000);
+    simulation.deliver_in_flight();
+    simulation.run_repairs();
+    assert!(simulation.origin_sent_bytes <= 1_550_000, "{} bytes", simulation.origin_sent_bytes);
 }
 
 #[test]
@@ -261,13 +253,13 @@ fn relays_rotate_over_the_candidates_only() {
     let candidates: Vec<NodeIndex> = (5..25).collect();
     let mut relays = BTreeSet::new();
     for _ in 0..4 {
-        for action in simulation.nodes[31].send_tree(&vec![0; 5000].into(), &candidates).unwrap().actions {
-            if let Action::Send { to, message } = action
-                && message.len() > 5000
-            {
-                relays.insert(to);
-            }
-        }
+        let transmission = simulation.nodes[31].send_stripes(&vec![0; 5000].into(), &candidates).unwrap();
+        let actions = transmission.actions.iter().chain(&transmission.recovery_actions);
+        let recipients = Vec::from_iter(
+            actions.filter_map(|action| if let Action::Send { to, .. } = action { Some(*to) } else { None }),
+        );
+        assert!(recipients.len() < candidates.len(), "one payload uses every candidate: {recipients:?}");
+        relays.extend(recipients);
     }
     assert_eq!(Vec::from_iter(relays), candidates);
     assert!(simulation.nodes[31].send_stripes(&Bytes::new(), &[1, 2, 3]).is_none());
@@ -276,7 +268,7 @@ fn relays_rotate_over_the_candidates_only() {
 #[test]
 fn shard_under_another_index_does_not_displace_the_right_one() {
     let mut simulation = Simulation::new(4, 1);
-    let payload = simulation.send_payload(Disseminator::send_stripes, 10_000);
+    let payload = simulation.send_payload(10_000);
     let (Message::Shard { signed, .. }, shard) = Message::decode(&simulation.in_flight[0].2).unwrap() else {
         panic!("expected a shard");
     };
@@ -292,7 +284,7 @@ fn shard_under_another_index_does_not_displace_the_right_one() {
 #[test]
 fn replayed_messages_cause_no_delivery_relay_or_second_repair() {
     let mut simulation = Simulation::new(7, 1);
-    let payload = simulation.send_payload(Disseminator::send_tree, 1000);
+    let payload = simulation.send_payload(1000);
     let (origin, relay, shard) = simulation.in_flight[0].clone();
     simulation.deliver_in_flight();
     simulation.assert_delivered_once(&payload);

@@ -43,7 +43,7 @@ impl Broadcaster {
                 !config.peer_addresses.iter().all(|address| is_loopback(address))
             }
             DisseminationMethod::Direct => false,
-            DisseminationMethod::Tree | DisseminationMethod::Stripes => true,
+            DisseminationMethod::Stripes => true,
         };
         let disseminator =
             Disseminator::new(config.genesis.clone(), config.node, config.key.clone(), session);
@@ -102,16 +102,13 @@ fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
     let Broadcaster { config, disseminator, .. } = &mesh.broadcaster;
     let candidates: Vec<NodeIndex> =
         mesh.genesis.get_verifiers().filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk)).collect();
-    let transmission = match config.method {
-        DisseminationMethod::Tree => disseminator.lock().send_tree(payload, &candidates),
-        _ => disseminator.lock().send_stripes(payload, &candidates),
-    };
+    let transmission = disseminator.lock().send_stripes(payload, &candidates);
     let Some(Transmission { actions, recovery_actions }) = transmission else {
         return send_directly(mesh, Lane::Bulk, payload);
     };
     apply_actions(mesh, actions);
     let delay = config.get_recovery_delay(payload.len());
-    if delay.is_zero() || recovery_actions.is_empty() {
+    if delay.is_zero() {
         return apply_actions(mesh, recovery_actions);
     }
     let mesh = mesh.clone();
