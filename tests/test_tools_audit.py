@@ -62,7 +62,7 @@ def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster)
     result_offset = amount_offset + 1 + SIGNATURE_BYTES
     assert [path.read_bytes()[offset] for offset in (amount_offset, result_offset)] == [250, 0]
     for offset in (header_offset + 200, amount_offset, result_offset):
-        assert height in audit_changed_byte(cluster, path, offset)
+        assert list(audit_changed_byte(cluster, path, offset)) == [height]
 
     # A verifier need not store a certificate for each block. One starts with its phase, view, height and block hash.
     def find_certificate(height):
@@ -71,7 +71,8 @@ def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster)
         return re.search(pattern, path.read_bytes(), re.DOTALL)
 
     certified_height = next(candidate for candidate in itertools.count(height) if find_certificate(candidate))
-    assert certified_height in audit_changed_byte(cluster, path, find_certificate(certified_height).end() + 20)
+    signature_offset = find_certificate(certified_height).end() + 20
+    assert list(audit_changed_byte(cluster, path, signature_offset)) == [certified_height]
 
 
 def test_changed_or_removed_segment(start_local_cluster):

@@ -30,13 +30,14 @@ pub fn open_archive_on(
     genesis: Arc<Genesis>,
 ) -> Result<LogReader> {
     let directory = Directory::new(file_system, path);
+    let journal_directory = directory.join(JOURNAL_DIRECTORY);
     let mut previous_failure = None;
     let mut attempt_count = 0;
     loop {
-        let manifest = Manifest::read(&directory, genesis.get_cluster_id())?;
+        let manifest = Manifest::read(&directory, genesis.get_cluster_id())
+            .map_err(|error| attribute_manifest_damage(&directory, error))?;
         let manifest = manifest.ok_or_else(|| StorageError::NoLog { path: path.to_owned() })?;
-        let replay =
-            replay_journal(&directory.join(JOURNAL_DIRECTORY), &genesis, &manifest, ScanMode::Shared)?;
+        let replay = replay_journal(&journal_directory, &genesis, &manifest, ScanMode::Shared)?;
         let Some(damage) = replay.new_damage.or(replay.unused_space_damage) else {
             let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
             let state = LogState::new(replay.chain, &segments, &manifest);
@@ -46,8 +47,15 @@ pub fn open_archive_on(
         attempt_count += 1;
         let failure = Some((manifest, damage.clone()));
         if failure == previous_failure || attempt_count == MAX_SCAN_ATTEMPTS {
-            return Err(damage.into());
+            return Err(damage.narrow_heights(&journal_directory).into());
         }
         previous_failure = failure;
     }
+}
+
+/// The manifest holds the header and the certificate of the last sealed height.
+fn attribute_manifest_damage(directory: &Directory, error: StorageError) -> StorageError {
+    let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY)).unwrap_or_default();
+    let height = segments.last().map_or(1, |range| range.last_height);
+    error.with_heights(height, height)
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use attestlog_types::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::changed_byte::restore_changed_byte;
 use crate::error::{Result, StorageError};
 use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SequentialWriter};
 
@@ -24,6 +25,14 @@ pub(crate) struct Section {
     pub offset: u64,
     pub length: u32,
     checksum: u32,
+}
+
+impl Section {
+    /// Returns the original content, if `bytes` differs from it in one byte.
+    pub fn restore_content(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let mut restored = bytes.to_vec();
+        restore_changed_byte(&mut restored, self.checksum ^ crc32fast::hash(bytes)).map(|_| restored)
+    }
 }
 
 /// Followed by the checksum of the footer and the trailer.
@@ -123,6 +132,11 @@ impl ContainerReader {
             return Err(self.create_damage_error(reason));
         }
         Ok(bytes)
+    }
+
+    /// Returns the bytes without verifying their checksum. Only for diagnosing damage.
+    pub fn read_unverified_section(&self, section: Section) -> Result<Vec<u8>> {
+        self.read_exact(section.offset, section.length as usize)
     }
 
     fn read_exact(&self, offset: u64, length: usize) -> Result<Vec<u8>> {

@@ -9,6 +9,7 @@ mod backup;
 mod cache;
 mod catalog;
 mod chain;
+mod changed_byte;
 mod config;
 mod container;
 mod error;

@@ -191,6 +191,17 @@ impl LogReader {
         tasks
     }
 
+    /// A read reports every height of a damaged frame, because all of them need repair. For an audit, this
+    /// narrows such an error to the first changed height, where that can be told. Other errors pass through.
+    pub fn narrow_damage(&self, error: StorageError) -> StorageError {
+        let StorageError::Damaged { height, last_height, path, reason } = error else { return error };
+        let segment = self.log.state.read().catalog.find_segment(height);
+        let file = segment.and_then(|segment| self.log.open_segment(segment).ok());
+        let changed_height = file.and_then(|file| file.find_changed_height(height..=last_height));
+        let (height, last_height) = changed_height.map_or((height, last_height), |height| (height, height));
+        StorageError::Damaged { height, last_height, path, reason }
+    }
+
     /// Verifies each segment that overlaps `heights`, and copies it to `copy_directory` if there is one.
     pub(crate) fn verify_segments(
         &self,

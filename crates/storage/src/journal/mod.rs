@@ -1,5 +1,6 @@
 //! The journal: recent blocks, votes and certificates, in recycled files.
 
+mod diagnosis;
 mod files;
 mod location;
 mod record;

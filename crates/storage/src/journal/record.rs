@@ -67,6 +67,17 @@ pub(super) enum StoredRecord {
     Checkpoint(CertifiedHeader),
 }
 
+impl StoredRecord {
+    pub fn get_height(&self) -> Option<u64> {
+        match self {
+            Self::Block { header, .. } => Some(header.height),
+            Self::Finality(certificate) => Some(certificate.vote.height),
+            Self::Checkpoint(checkpoint) => Some(checkpoint.header.height),
+            Self::FileStart(_) | Self::Safety { .. } => None,
+        }
+    }
+}
+
 /// A payload under construction. It refers to the blocks' bytes instead of copying them.
 #[derive(Default)]
 pub(super) struct Payload {
@@ -120,26 +131,31 @@ pub(super) fn decode_payload(payload: &[u8]) -> io::Result<Vec<StoredRecord>> {
     let mut records = Vec::new();
     let mut input = payload;
     while !input.is_empty() {
-        let (tag, length) = <(u8, u32)>::deserialize(&mut input)?;
-        let offset = payload.len() - input.len();
-        let mut content = input.split_off(..length as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
-        records.push(match tag {
-            FILE_START_TAG => StoredRecord::FileStart(borsh::from_slice(content)?),
-            BLOCK_TAG => StoredRecord::Block {
-                content: offset..offset + content.len(),
-                header: Header::deserialize(&mut content)?,
-            },
-            SAFETY_TAG => {
-                let (key, value) = borsh::from_slice(content)?;
-                StoredRecord::Safety { key, value }
-            }
-            FINALITY_TAG => StoredRecord::Finality(borsh::from_slice(content)?),
-            CHECKPOINT_TAG => match borsh::from_slice::<CertifiedHeader>(content)? {
-                checkpoint if checkpoint.is_well_formed() => StoredRecord::Checkpoint(checkpoint),
-                _ => return Err(io::Error::other("a checkpoint's height is out of range")),
-            },
-            _ => return Err(io::Error::other(format!("record tag {tag} is unknown"))),
-        });
+        records.push(decode_record(payload, &mut input)?);
     }
     Ok(records)
+}
+
+/// Takes one record from `input`, which is a suffix of `payload`.
+pub(super) fn decode_record(payload: &[u8], input: &mut &[u8]) -> io::Result<StoredRecord> {
+    let (tag, length) = <(u8, u32)>::deserialize(input)?;
+    let offset = payload.len() - input.len();
+    let mut content = input.split_off(..length as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(match tag {
+        FILE_START_TAG => StoredRecord::FileStart(borsh::from_slice(content)?),
+        BLOCK_TAG => StoredRecord::Block {
+            content: offset..offset + content.len(),
+            header: Header::deserialize(&mut content)?,
+        },
+        SAFETY_TAG => {
+            let (key, value) = borsh::from_slice(content)?;
+            StoredRecord::Safety { key, value }
+        }
+        FINALITY_TAG => StoredRecord::Finality(borsh::from_slice(content)?),
+        CHECKPOINT_TAG => match borsh::from_slice::<CertifiedHeader>(content)? {
+            checkpoint if checkpoint.is_well_formed() => StoredRecord::Checkpoint(checkpoint),
+            _ => return Err(io::Error::other("a checkpoint's height is out of range")),
+        },
+        _ => return Err(io::Error::other(format!("record tag {tag} is unknown"))),
+    })
 }

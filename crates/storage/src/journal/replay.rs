@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use attestlog_types::Genesis;
 
+use super::diagnosis::find_changed_heights;
 use super::files::{JOURNAL_SUFFIX, JournalFile, LiveFile};
 use super::record::{CarriedState, FileEnd, StoredRecord};
 use super::scan::{FileScan, ScanMode, ScannedBatch, Scanner};
@@ -22,10 +23,30 @@ pub(crate) struct Damage {
     last_height: u64,
     path: PathBuf,
     reason: String,
+    /// The file's name and the first sector of the damage that fails its checksum.
+    corrupt_sector: Option<(String, u32)>,
+}
+
+impl Damage {
+    /// Replaces the heights that the damage loses with those whose bytes changed, where they can be told.
+    pub fn narrow_heights(mut self, directory: &Directory) -> Self {
+        if let Some((name, sector_index)) = &self.corrupt_sector
+            && let Ok(file) = directory.open_file(name, OpenMode::Read)
+            && let Some(heights) = find_changed_heights(&file, *sector_index)
+        {
+            (self.height, self.last_height) = heights.into_inner();
+        }
+        self
+    }
+
+    fn with_corrupt_sector(self, scan: &FileScan, first_sector: u32) -> Self {
+        let sector_index = scan.corrupt_sectors.iter().find(|index| **index >= first_sector);
+        Self { corrupt_sector: sector_index.map(|index| (scan.name.clone(), *index)), ..self }
+    }
 }
 
 impl From<Damage> for StorageError {
-    fn from(Damage { height, last_height, path, reason }: Damage) -> Self {
+    fn from(Damage { height, last_height, path, reason, .. }: Damage) -> Self {
         Self::Damaged { height, last_height, path, reason }
     }
 }
@@ -117,7 +138,7 @@ impl Replay {
         if let Some(sector) = scan.corrupt_sectors.first() {
             let damage =
                 self.create_damage(scan.file.path.to_path_buf(), format!("sector {sector} is corrupt"));
-            self.unused_space_damage.get_or_insert(damage);
+            self.unused_space_damage.get_or_insert(damage.with_corrupt_sector(&scan, 0));
         }
         let file = JournalFile { name: scan.name.clone(), file: scan.file.clone(), length: scan.length };
         let is_live = scan.sequence >= first_live_sequence;
@@ -159,7 +180,8 @@ impl Replay {
         let height_before = self.apply_batches(scan, before_damage);
         if scan.first_damaged_sector.is_some() {
             let reason = format!("the batch at sector {damaged_sector} is corrupt or missing");
-            self.report_damage(end.sequence, end.batch_count, path, reason);
+            let damage = self.create_damage(path, reason).with_corrupt_sector(scan, damaged_sector);
+            self.file_damage.entry(end.sequence).or_insert((end.batch_count, damage));
         }
         self.last_file = Some(end);
         height_before.max(self.apply_batches(scan, after_damage))
@@ -203,7 +225,13 @@ impl Replay {
     fn create_damage(&self, path: PathBuf, reason: String) -> Damage {
         let height = self.chain.get_tip().header.height + 1;
         let unfinalized_heights = self.chain.list_unfinalized().into_iter().map(|entry| entry.header.height);
-        Damage { height, last_height: unfinalized_heights.fold(height, u64::max), path, reason }
+        Damage {
+            height,
+            last_height: unfinalized_heights.fold(height, u64::max),
+            path,
+            reason,
+            corrupt_sector: None,
+        }
     }
 
     fn report_damage(&mut self, sequence: u32, intact_batch_count: u32, path: PathBuf, reason: String) {

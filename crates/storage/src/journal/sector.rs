@@ -3,6 +3,7 @@
 //! A disk writes a sector atomically, so after a crash each one is either old or new, and valid in
 //! both cases. A failed checksum is therefore always damage, never a torn write.
 
+use crate::changed_byte::restore_changed_byte;
 use crate::file_system::{AlignedBuffer, PAGE_BYTES, SECTOR_BYTES};
 
 const HEADER_BYTES: usize = 16;
@@ -83,10 +84,24 @@ pub(super) fn decode_sector(sector_index: u32, sector: &[u8]) -> Sector<'_> {
     if sector.len() != SECTOR_BYTES || sector[..4] != compute_checksum(sector_index, sector) {
         return Sector::Corrupt;
     }
-    let field = |index: usize| u32::from_le_bytes(sector.as_chunks().0[index]);
-    let batch = BatchId { sequence: field(1), first_sector: field(2), payload_length: field(3) };
-    if batch.sequence > MAX_SEQUENCE {
-        return Sector::Corrupt;
+    match split_sector(sector) {
+        (batch, payload) if batch.sequence <= MAX_SEQUENCE => Sector::Valid { batch, payload },
+        _ => Sector::Corrupt,
     }
-    Sector::Valid { batch, payload: &sector[HEADER_BYTES..] }
+}
+
+/// Returns the batch id and the payload of a whole sector, without verifying its checksum.
+pub(super) fn split_sector(sector: &[u8]) -> (BatchId, &[u8]) {
+    let field = |index: usize| u32::from_le_bytes(sector.as_chunks().0[index]);
+    (
+        BatchId { sequence: field(1), first_sector: field(2), payload_length: field(3) },
+        &sector[HEADER_BYTES..],
+    )
+}
+
+/// Undoes the change of a single byte. Returns its offset in the sector's payload, if it lies there.
+pub(super) fn restore_sector(sector_index: u32, sector: &mut [u8; SECTOR_BYTES]) -> Option<usize> {
+    let checksums = [sector.as_chunks().0[0], compute_checksum(sector_index, sector)];
+    let [stored, computed] = checksums.map(u32::from_le_bytes);
+    (restore_changed_byte(&mut sector[4..], stored ^ computed)? + 4).checked_sub(HEADER_BYTES)
 }

@@ -87,6 +87,11 @@ fn transpose_tile(tile: &mut Tile) {
 
 /// Returns the bytes of each block.
 pub(super) fn decode_bodies(section: &[u8], headers: &[Header]) -> io::Result<Vec<Bytes>> {
+    decode_each_body(section, headers)?.into_iter().collect()
+}
+
+/// Like [`decode_bodies`], with a separate result for each block once the section is decompressed.
+pub(super) fn decode_each_body(section: &[u8], headers: &[Header]) -> io::Result<Vec<io::Result<Bytes>>> {
     let bodies: Bodies = borsh::from_slice(section)?;
     let rows = join_columns(&bodies.columns, headers.iter().map(|header| header.entry_count as usize).sum())?;
     let envelope_lengths = decompress_bytes(&bodies.envelope_lengths, rows.len() * size_of::<u16>())?;
@@ -98,7 +103,7 @@ pub(super) fn decode_bodies(section: &[u8], headers: &[Header]) -> io::Result<Ve
             remaining_rows.split_off(..header.entry_count as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
         encode_block(header, rows, &mut envelopes)
     };
-    headers.iter().map(take_block).collect()
+    Ok(headers.iter().map(take_block).collect())
 }
 
 fn join_columns(compressed_columns: &[Vec<u8>; ROW_BYTES], row_count: usize) -> io::Result<Vec<Row>> {

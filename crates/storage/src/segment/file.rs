@@ -1,11 +1,13 @@
 //! Reads a segment file. Every error about damage names the heights that it affects.
 
+use std::ops::RangeInclusive;
+
 use attestlog_types::{Block, Hash, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::FrameHeaders;
-use super::bodies::decode_bodies;
+use super::bodies::{decode_bodies, decode_each_body};
 use super::id_index::IdIndex;
 use crate::catalog::{HeldRange, coalesce_ranges};
 use crate::container::{ContainerReader, ContainerWriter, Footer, Section};
@@ -96,6 +98,22 @@ impl SegmentFile {
             .map_err(name_heights(self.range))?
             .into_iter()
             .map(|offset| self.range.first_position + offset))
+    }
+
+    /// Returns the first height whose block or certificate is changed in the frame of exactly `heights`.
+    /// Returns `None` if there is no such frame, or if it no longer decompresses.
+    pub fn find_changed_height(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        let frame_index = self.footer.frames.iter().position(|frame| frame.range.get_heights() == heights)?;
+        let frame = &self.footer.frames[frame_index];
+        let Ok(FrameHeaders { headers, .. }) = self.read_headers(frame_index) else {
+            let changed = self.reader.read_unverified_section(frame.headers).ok()?;
+            let original = FrameHeaders::decode(&frame.headers.restore_content(&changed)?).ok()?;
+            return original.find_difference(&FrameHeaders::decode(&changed).ok()?);
+        };
+        let bodies = self.reader.read_unverified_section(frame.bodies).ok()?;
+        let mut blocks = decode_each_body(&bodies, &headers).ok()?.into_iter();
+        let index = blocks.position(|bytes| !bytes.is_ok_and(|bytes| Block::decode(bytes).is_ok()))?;
+        Some(headers[index].height)
     }
 
     fn decode_section<T>(

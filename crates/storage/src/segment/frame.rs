@@ -128,6 +128,15 @@ impl FrameHeaders {
         self.certificates.iter().find(|certificate| certificate.vote.height == height)
     }
 
+    /// Returns the height of the first header, or else the first certificate, that differs in `other`.
+    pub(super) fn find_difference(&self, other: &Self) -> Option<u64> {
+        fn find_first<'a, T: PartialEq>(items: &'a [T], others: &[T]) -> Option<&'a T> {
+            items.get(std::iter::zip(items, others).take_while(|(item, other)| item == other).count())
+        }
+        let header_height = find_first(&self.headers, &other.headers).map(|header| header.height);
+        header_height.or_else(|| Some(find_first(&self.certificates, &other.certificates)?.vote.height))
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
         let signatures =
             self.certificates.iter().map(|certificate| size_of_val(certificate.get_signatures()));

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod diagnosis;
 mod fixture;
 mod formats;
 mod history;

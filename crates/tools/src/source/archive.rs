@@ -68,6 +68,10 @@ impl ArchiveAccess {
         Ok(batch)
     }
 
+    fn convert_read_error(&self, error: StorageError) -> anyhow::Error {
+        convert_error(self.reader.narrow_damage(error))
+    }
+
     fn find_height(&self, selector: BlockSelector) -> Result<u64> {
         let final_height = self.get_final_height();
         let height = match selector {
@@ -87,14 +91,16 @@ impl ArchiveAccess {
 
 impl LogAccess for ArchiveAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
-        self.reader.read_finality_proof(self.find_height(selector)?).map_err(convert_error)
+        self.reader
+            .read_finality_proof(self.find_height(selector)?)
+            .map_err(|error| self.convert_read_error(error))
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
         let spans = self.plan_spans(parent, last_height);
         let mut batch = EncodedBatch::default();
         for span in spans.into_par_iter().map(|heights| self.read_span(heights)).collect::<Vec<_>>() {
-            let span = span.map_err(convert_error)?;
+            let span = span.map_err(|error| self.convert_read_error(error))?;
             batch.blocks.extend(span.blocks);
             batch.certificates.extend(span.certificates);
         }
@@ -103,7 +109,7 @@ impl LogAccess for ArchiveAccess {
 
     fn verify_checksums(&self) -> Result<()> {
         let first_error = self.reader.list_checksum_tasks().par_iter().find_map_first(|task| task().err());
-        first_error.map(convert_error).map_or(Ok(()), Err)
+        first_error.map_or(Ok(()), |error| Err(self.convert_read_error(error)))
     }
 }
 
