@@ -6,6 +6,7 @@ import subprocess
 import time
 import tomllib
 from collections.abc import Callable
+from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
@@ -55,15 +56,36 @@ class HttpClient:
 
 
 class Cluster:
-    def __init__(self, directory: Path, binary: Path) -> None:
+    """Reads each file of `directory` at its first use. Commands run in `working_directory`."""
+
+    def __init__(self, directory: Path, binary: Path, working_directory: Path | None = None) -> None:
         self.directory = directory
         self.binary = binary
-        self.genesis = load_genesis(directory)
-        self.token = (directory / "client" / "token").read_text().strip()
-        self.addresses = tomllib.loads((directory / "addresses.toml").read_text())
-        self.stakes: dict[str, int] = {node["name"]: node["stake"] for node in self.genesis["nodes"]}
-        self.node_names = list(self.stakes)
-        self.server_names = [*self.node_names, GATEWAY]
+        self.working_directory = working_directory
+
+    @cached_property
+    def genesis(self) -> Json:
+        return load_genesis(self.directory)
+
+    @cached_property
+    def token(self) -> str:
+        return (self.directory / "client" / "token").read_text().strip()
+
+    @cached_property
+    def addresses(self) -> Json:
+        return tomllib.loads((self.directory / "addresses.toml").read_text())
+
+    @cached_property
+    def stakes(self) -> dict[str, int]:
+        return {node["name"]: node["stake"] for node in self.genesis["nodes"]}
+
+    @cached_property
+    def node_names(self) -> list[str]:
+        return list(self.stakes)
+
+    @cached_property
+    def server_names(self) -> list[str]:
+        return [*self.node_names, GATEWAY]
 
     def list_names(self, role: str) -> list[str]:
         return [node["name"] for node in self.genesis["nodes"] if node["role"] == role]
@@ -85,7 +107,9 @@ class Cluster:
         return [str(self.binary), *map(str, arguments), "--dir", str(self.directory)]
 
     def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(self.build_command(*arguments), capture_output=True, text=True)
+        return subprocess.run(
+            self.build_command(*arguments), cwd=self.working_directory, capture_output=True, text=True
+        )
 
     def run_command(self, *arguments: object) -> str:
         result = self.try_command(*arguments)

@@ -2,6 +2,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from environment import reserve_ports
 from faulty_cluster import FaultyCluster
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
@@ -17,8 +18,8 @@ def start_local_cluster(tmp_path):
 @pytest.fixture
 def postgres_server():
     # Another user runs the server, and cannot enter pytest's temporary directories.
-    with tempfile.TemporaryDirectory() as directory:
-        server = PostgresServer(Path(directory))
+    with tempfile.TemporaryDirectory() as directory, reserve_ports() as port:
+        server = PostgresServer(Path(directory), port)
         server.start_server()
         yield server
         server.crash_server()

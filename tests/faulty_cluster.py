@@ -5,11 +5,12 @@ import os
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
-from http_cluster import HttpCluster, make_transfer
-from local_cluster import wait_until
+from environment import get_binary_path
+from local_cluster import LocalCluster, make_transfer
+
+from harness.cluster import wait_until
 
 # Runs every case, at the production load, and checks the 5 s limit. It needs about 16 idle cores.
 IS_FULL_SCALE = bool(os.environ.get("ATTESTLOG_FULL_SCALE"))
@@ -31,27 +32,16 @@ def check_gap(description, seconds):
     assert not IS_FULL_SCALE or seconds <= MAX_GAP_SECONDS
 
 
-class FaultyCluster(HttpCluster):
-    def build_command(self, arguments):
-        return [Path(os.environ["ATTESTLOG_FAULT_BIN"]).resolve(), *super().build_command(arguments)[1:]]
+class FaultyCluster(LocalCluster):
+    def __init__(self, working_directory):
+        super().__init__(working_directory, get_binary_path("ATTESTLOG_FAULT_BIN"))
+        self.outcomes = []
 
     def start_cluster(self, *options, stakes=STAKES):
         rows = [f"{account},XTS,1000000000,wallet" for account in range(1, WALLET_COUNT + 1)]
         rows += [f"{PAYER},XTS,0,issuer", f"{PAYEE},XTS,0,wallet"]
         (self.working_directory / "accounts.csv").write_text("\n".join(["id,currency,balance,kind", *rows]))
-        self.start_nodes(f"--stakes={','.join(map(str, stakes))}", "--accounts-file=accounts.csv", *options)
-        status = self.run_json("cluster", "status")
-        self.token = status["token"]
-        self.stakes = {node["name"]: node["stake"] for node in status["nodes"]}
-        self.urls = {node["name"]: node["url"] for node in status["nodes"]} | {"gateway": status["gateway_url"]}
-        self.outcomes = []
-        return self
-
-    def get_node_path(self, name, file_name):
-        return self.directory / "nodes" / name / file_name
-
-    def read_output(self, name):
-        return self.get_node_path(name, "output.log").read_text()
+        return self.start_nodes(f"--stakes={','.join(map(str, stakes))}", "--accounts-file=accounts.csv", *options)
 
     def list_running_nodes(self):
         return [name for name, node in self.get_nodes().items() if node["pid"]]
@@ -69,20 +59,8 @@ class FaultyCluster(HttpCluster):
 
         wait_until(lambda: all(map(has_loaded, names)), f"{names} have loaded {text}")
 
-    def get_status(self, name):
-        return self.fetch_json("/v1/status", server=name)
-
     def get_height(self):
-        return self.get_status("gateway")["height"]
-
-    def read_block(self, height, name="gateway"):
-        path = f"/v1/blocks/{height}?min_height={height}"
-
-        def try_read():
-            status_code, reply = self.send_request(path, server=name)
-            return status_code == 200 and reply
-
-        return wait_until(try_read, f"{name} serves block {height}")
+        return self.fetch_status("gateway")["height"]
 
     def list_reports(self, names, kind="divergence"):
         reports = (report for name in names for report in self.fetch_json("/v1/reports", server=name)["reports"])
@@ -128,10 +106,10 @@ class FaultyCluster(HttpCluster):
 
     def start_load(self, seconds, *options, rate=25_000 if IS_FULL_SCALE else 1_000):
         """Starts `bench`, and returns a function that waits for its report once its transfers reach the log."""
-        position = self.get_status("gateway")["next_position"]
+        position = self.fetch_status("gateway")["next_position"]
         arguments = ["bench", f"--rate={rate}", f"--duration={seconds}s", "--threads=1", "--json", *options]
         process = self.start_command(*arguments, stdout=subprocess.PIPE)
-        wait_until(lambda: self.get_status("gateway")["next_position"] > position + rate // 2, "the load has started")
+        wait_until(lambda: self.fetch_status("gateway")["next_position"] > position + rate // 2, "the load has started")
         return lambda: json.loads(process.communicate()[0])
 
     def check_recovery(self):
@@ -144,7 +122,7 @@ class FaultyCluster(HttpCluster):
         assert len({self.read_block(height, name)["hash"] for name in names}) == 1
         for name in names:
             if self.stakes[name]:
-                wait_until(lambda name=name: self.get_status(name)["voting"], f"{name} votes")
+                wait_until(lambda name=name: self.fetch_status(name)["voting"], f"{name} votes")
         self.check_outcomes()
         audit = self.run_json("audit", "--replay")
         assert audit["valid"] and audit["height"] >= height

@@ -1,16 +1,12 @@
-"""Small clusters for the tests that use the fault harness."""
+"""Steps shared by the tests that use the fault harness or its encoders."""
 
-import http.client
-import json
 import socket
 import subprocess
 import sys
-from contextlib import closing, contextmanager, suppress
-from pathlib import Path
+from contextlib import contextmanager
 
-from local_cluster import LocalCluster, get_binary_path
+from environment import REPOSITORY
 
-from harness.cluster import Cluster
 from harness.formats import compute_cluster_id, encode_envelope
 from harness.workload import create_transfers
 
@@ -25,30 +21,10 @@ ACCOUNT_ROWS = [
 ]
 
 
-@contextmanager
-def start_cluster(working_directory, *options):
-    with LocalCluster(working_directory) as local_cluster:
-        local_cluster.start_nodes(*options)
-        yield Cluster(local_cluster.directory, get_binary_path())
-
-
 def write_accounts_file(directory):
     path = directory / "accounts.csv"
     path.write_text("\n".join(ACCOUNT_ROWS))
     return path
-
-
-def send_raw_request(cluster, server, path, body=None, token=None):
-    """Returns the status code, the headers and the body. `token` defaults to the cluster's, and "" sends none."""
-    token = cluster.token if token is None else token
-    with closing(http.client.HTTPConnection(cluster.get_http_address(server), timeout=60)) as connection:
-        data = json.dumps(body).encode() if isinstance(body, dict) else body
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        # A server may refuse a request and close the connection before it has read the body.
-        with suppress(BrokenPipeError, ConnectionResetError):
-            connection.request("GET" if body is None else "POST", path, data, headers)
-        response = connection.getresponse()
-        return response.status, response.headers, response.read()
 
 
 def open_socket(address):
@@ -71,7 +47,7 @@ def expect_no_entries(cluster):
     position = submit_marker(cluster)
     yield
     assert submit_marker(cluster) == position + 1
-    assert all(cluster.get_status(name).get("ready") for name in cluster.server_names)
+    assert all(cluster.fetch_status(name)["ready"] for name in cluster.server_names)
 
 
 def sign_envelope(cluster, transfers, signer_index=0, key_path=None, cluster_id=None):
@@ -84,5 +60,5 @@ def run_harness(cluster, record_directory, *options):
     """Records, injects, collects and checks. A failure leaves the record and the nodes' logs in pytest's directory."""
     paths = ["--dir", cluster.directory, "--binary", cluster.binary, "--record", record_directory]
     command = [sys.executable, "-m", "harness", "run", *map(str, [*paths, *options])]
-    result = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+    result = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True)
     assert result.returncode == 0, f"{record_directory}\n{result.stdout}\n{result.stderr}"

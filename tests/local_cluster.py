@@ -1,63 +1,61 @@
-"""A small cluster of real processes, driven through the `attestlog` binary in ATTESTLOG_BIN."""
+"""A small cluster of real processes that one test, or one module of tests, owns."""
 
+import http.client
 import json
 import os
 import signal
 import subprocess
-import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
 
+from environment import get_binary_path, reserve_ports
 
-def get_binary_path():
-    return Path(os.environ["ATTESTLOG_BIN"]).resolve()
+from harness.cluster import GATEWAY, Cluster, wait_until
+from harness.workload import generate_id
 
-
-def wait_until(condition, description, timeout=120):
-    """Returns the first true value of `condition`."""
-    deadline = time.monotonic() + timeout
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
-        time.sleep(0.05)
-    return value
+SMALL_CLUSTER_OPTIONS = ["--sequencers=2", "--verifiers=4", "--stakes=3,2,2,2", "--observers=1", "--accounts=100"]
 
 
-class LocalCluster(ExitStack):
-    """Commands run in `working_directory`, whose subdirectory `cluster` is the cluster directory."""
+def make_transfer(debit, credit, amount, **fields):
+    return {"id": generate_id(), "debit": str(debit), "credit": str(credit), "amount": str(amount), **fields}
 
-    def __init__(self, working_directory):
-        super().__init__()
-        self.working_directory = working_directory
-        self.directory = working_directory / "cluster"
+
+@contextmanager
+def start_cluster(working_directory, *options):
+    with LocalCluster(working_directory) as cluster:
+        yield cluster.start_nodes(*options)
+
+
+class LocalCluster(Cluster, ExitStack):
+    """Commands run in `working_directory`, whose subdirectory `cluster` is the cluster directory.
+
+    Leaving the context stops every process that was started through it.
+    """
+
+    def __init__(self, working_directory, binary=None):
+        Cluster.__init__(self, working_directory / "cluster", binary or get_binary_path(), working_directory)
+        ExitStack.__init__(self)
+        self.base_port = self.enter_context(reserve_ports())
+
+    @cached_property
+    def urls(self):
+        return {server: f"http://{self.get_http_address(server)}" for server in self.server_names}
 
     def start_nodes(self, *options):
-        """Leaving the context stops the nodes. ATTESTLOG_TEST_BASE_PORT fixes their ports."""
-        base_port = os.environ.get("ATTESTLOG_TEST_BASE_PORT")
-        self.callback(self.run_command, "cluster", "down", check=False)
-        self.run_command("cluster", "up", *options, *(["--base-port", base_port] if base_port else []))
+        self.callback(self.try_command, "cluster", "down")
+        self.run_command("cluster", "up", *options, "--base-port", self.base_port)
         return self
-
-    def build_command(self, arguments):
-        return [get_binary_path(), *map(str, arguments), "--dir", self.directory]
-
-    def run_command(self, *arguments, check=True):
-        command = self.build_command(arguments)
-        result = subprocess.run(command, cwd=self.working_directory, capture_output=True, text=True)
-        assert not check or result.returncode == 0, f"{arguments} failed: {result.stderr}"
-        return result
-
-    def run_json(self, *arguments):
-        return json.loads(self.run_command(*arguments, "--json").stdout)
 
     def run_failing_command(self, *arguments):
         """Returns the error message."""
-        result = self.run_command(*arguments, check=False)
+        result = self.try_command(*arguments)
         assert result.returncode == 1, f"{arguments} exited with {result.returncode}: {result.stdout} {result.stderr}"
         return result.stderr
 
     def start_command(self, *arguments, **options):
-        """Runs a command in the background. Leaving the context kills it."""
-        process = subprocess.Popen(self.build_command(arguments), cwd=self.working_directory, **options)
+        """Runs a command in the background."""
+        process = subprocess.Popen(self.build_command(*arguments), cwd=self.working_directory, **options)
         self.callback(process.wait)
         self.callback(process.kill)
         return process
@@ -65,8 +63,55 @@ class LocalCluster(ExitStack):
     def get_nodes(self):
         return {node["name"]: node for node in self.run_json("cluster", "status")["nodes"]}
 
+    def get_data_directory(self, name):
+        return Path(self.get_nodes()[name]["data_directory"])
+
+    def get_node_path(self, name, file_name):
+        return self.directory / "nodes" / name / file_name
+
+    def read_output(self, name):
+        return self.get_node_path(name, "output.log").read_text()
+
     def kill_nodes(self, *names):
-        nodes = self.get_nodes()
+        pids = self.get_pids()
         for name in names:
-            os.kill(nodes[name]["pid"], signal.SIGKILL)
-        wait_until(lambda: not any(self.get_nodes()[name]["pid"] for name in names), f"{names} have exited")
+            os.kill(pids[name], signal.SIGKILL)
+        wait_until(lambda: not self.get_pids().keys() & names, f"{names} have exited")
+
+    def send_raw_request(self, server, path, body=None, token=None):
+        """Returns the status code, the headers and the body. `token` defaults to the cluster's, and "" sends none."""
+        token = self.token if token is None else token
+        with closing(http.client.HTTPConnection(self.get_http_address(server), timeout=60)) as connection:
+            data = json.dumps(body).encode() if isinstance(body, dict) else body
+            headers = {"Authorization": f"Bearer {token}"} if token else {}
+            # A server may refuse a request and close the connection before it has read the body.
+            with suppress(BrokenPipeError, ConnectionResetError):
+                connection.request("GET" if body is None else "POST", path, data, headers)
+            response = connection.getresponse()
+            return response.status, response.headers, response.read()
+
+    def send_request(self, path, body=None, server=GATEWAY):
+        """Returns the status code and the JSON reply. A `body` makes it a POST."""
+        status_code, _, reply = self.send_raw_request(server, path, body)
+        return status_code, json.loads(reply)
+
+    def fetch_json(self, path, body=None, server=GATEWAY):
+        status_code, reply = self.send_request(path, body, server)
+        assert status_code == 200, reply
+        return reply
+
+    def fetch_status(self, server):
+        """Unlike `get_status`, fails if `server` does not answer."""
+        return self.fetch_json("/v1/status", server=server)
+
+    def read_block(self, height, server=GATEWAY):
+        """Waits until `server` holds the block."""
+
+        def try_read():
+            status_code, reply = self.send_request(f"/v1/blocks/{height}?min_height={height}", server=server)
+            return status_code == 200 and reply
+
+        return wait_until(try_read, f"{server} serves block {height}")
+
+    def submit_transfers(self, *transfers, query=""):
+        return self.fetch_json(f"/v1/transfers{query}", {"transfers": transfers})["results"]

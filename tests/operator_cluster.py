@@ -12,14 +12,12 @@ import subprocess
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
-from pathlib import Path
 
-from local_cluster import get_binary_path
+from environment import REPOSITORY, get_binary_path, require_program
 
-REPOSITORY = Path(__file__).parent.parent
 GUIDE = (REPOSITORY / "docs" / "operations.md").read_text()
 GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL))
-PORT = int(os.environ.get("ATTESTLOG_TEST_BASE_PORT", 7400))
+PORT = 7400
 ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,wallet\n3,KES,0,wallet\n"
 NEW_KEY_OPTIONS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
 
@@ -66,6 +64,8 @@ class OperatorCluster(ExitStack):
         )
 
     def set_up_machines(self):
+        for name in ["curl", "jq", "openssl"]:
+            require_program(name, name)
         (self.directory / "bin").mkdir()
         (self.directory / "bin" / "attestlog").symlink_to(get_binary_path())
         (self.directory / "deploy").symlink_to(REPOSITORY / "deploy")
@@ -114,11 +114,11 @@ class OperatorCluster(ExitStack):
         assert self.processes[name].wait() == 0
 
     def start_prometheus(self):
-        directory = self.directory / "prometheus"
+        program, directory = require_program("prometheus", "prometheus"), self.directory / "prometheus"
         directory.mkdir()
         self.run_step("Configure Prometheus", PROMETHEUS=str(directory), PROMETHEUS_USER=getpass.getuser())
         address = f"{self.hosts['prometheus']}:{PORT}"
-        command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+        command = [program, "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
         self.start_process("prometheus", [*command, f"--web.listen-address={address}"], cwd=directory)
 
     def send_request(self, name, path, token_file=None, body=None):

@@ -2,29 +2,23 @@
 
 import os
 import shutil
-import socket
 import subprocess
 from pathlib import Path
+
+from environment import require_program
 
 
 def find_program(name):
     """Debian keeps the server programs out of PATH."""
-    path = shutil.which(name) or max(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"), default=None)
-    assert path, f"{name} was not found; install the postgresql package"
-    return path
-
-
-def find_free_port():
-    if base_port := os.environ.get("ATTESTLOG_TEST_BASE_PORT"):
-        return int(base_port) + 199
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    return require_program(name, "postgresql", sorted(Path("/usr/lib/postgresql").glob("*/bin"), reverse=True))
 
 
 class PostgresServer:
-    def __init__(self, directory):
+    def __init__(self, directory, port):
+        # Only the server's package creates the user `postgres`.
+        find_program("initdb")
         self.directory = directory
-        self.port = find_free_port()
+        self.port = port
         self.url = f"postgresql://postgres@127.0.0.1:{self.port}/postgres"
         # The server refuses to run as root.
         self.user = "postgres" if os.geteuid() == 0 else None

@@ -7,7 +7,8 @@ import uuid
 from contextlib import suppress
 
 import pytest
-from harness_cluster import expect_no_entries, open_socket, send_raw_request, sign_envelope, start_cluster
+from harness_cluster import expect_no_entries, open_socket, sign_envelope
+from local_cluster import start_cluster
 
 from harness.workload import create_transfers, generate_id
 
@@ -20,7 +21,7 @@ def cluster(tmp_path_factory):
 
 def expect_problem(cluster, path, body=None, status_codes=(400, 422), server="gateway"):
     """Returns the RFC 9457 problem."""
-    status_code, headers, reply = send_raw_request(cluster, server, path, body)
+    status_code, headers, reply = cluster.send_raw_request(server, path, body)
     assert status_code in status_codes, (path, body, reply)
     assert headers["Content-Type"] == "application/problem+json"
     problem = json.loads(reply)
@@ -101,7 +102,7 @@ def test_malformed_read_is_refused(cluster, server):
 
 def test_envelope_signed_as_documented_is_committed(cluster):
     envelope = sign_envelope(cluster, create_transfers([(1, 2, 250), (1, 3, 5)]))
-    _, _, reply = send_raw_request(cluster, "gateway", "/v1/envelopes", {"envelope": envelope.hex()})
+    _, _, reply = cluster.send_raw_request("gateway", "/v1/envelopes", {"envelope": envelope.hex()})
     assert [result["status"] for result in json.loads(reply)["results"]] == ["committed"] * 2
 
 

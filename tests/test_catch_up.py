@@ -1,14 +1,13 @@
 """Catch-up, repair, retention, backup and recovery on real processes."""
 
-import json
 import shutil
 import subprocess
-import urllib.request
 from datetime import datetime, timedelta
-from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster
+
+from harness.cluster import wait_until
 
 NODE = "verifier-3"
 VERIFIERS = [f"verifier-{index}" for index in range(4)]
@@ -20,41 +19,18 @@ class CatchUpCluster(LocalCluster):
 
     def start_cluster(self):
         options = ["--accounts=200000", "--id-window-after=3s", "--id-window-before=1s"]
-        self.start_nodes("--sequencers=2", "--verifiers=4", *options)
-        status = self.run_json("cluster", "status")
-        self.token = status["token"]
-        self.nodes = {node["name"]: node for node in status["nodes"]}
-        return self
+        return self.start_nodes("--sequencers=2", "--verifiers=4", *options)
 
     def start_load(self):
         arguments = ["bench", f"--rate={LOAD_RATE}", "--duration=10m", "--threads=1", "--clients=1"]
         self.start_command(*arguments, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-
-    def fetch_json(self, name, path):
-        """Returns an empty object while the node cannot answer."""
-        headers = {"Authorization": f"Bearer {self.token}"}
-        try:
-            request = urllib.request.Request(self.nodes[name]["url"] + path, headers=headers)
-            with urllib.request.urlopen(request, timeout=10) as response:
-                return json.load(response)
-        except OSError:
-            return {}
-
-    def get_status(self, name):
-        return self.fetch_json(name, "/v1/status")
-
-    def get_data_directory(self, name):
-        return Path(self.nodes[name]["data_directory"])
-
-    def read_output(self, name):
-        return (self.directory / "nodes" / name / "output.log").read_text()
 
     def stop_node(self, name, *, wipe=False, settings=None):
         self.run_command("cluster", "stop", name)
         if wipe:
             shutil.rmtree(self.get_data_directory(name))
         if settings is not None:
-            (self.directory / "nodes" / name / "node.toml").write_text(f"worker_threads = 2\n{settings}\n")
+            self.get_node_path(name, "node.toml").write_text(f"worker_threads = 2\n{settings}\n")
 
     def start_node(self, name):
         self.run_command("cluster", "start", name)
@@ -82,8 +58,7 @@ class CatchUpCluster(LocalCluster):
     def wait_until_voting(self, name):
         """Also checks that the node agrees with verifier-0."""
         status = self.wait_for_status(name, lambda status: status["voting"], "votes")
-        path = f"/v1/blocks/{status['height']}?min_height={status['height']}"
-        block = wait_until(lambda: self.fetch_json("verifier-0", path), "verifier-0 has the block")
+        block = self.read_block(status["height"], "verifier-0")
         assert (block["hash"], block["state_root"]) == (status["chain_head"], status["state_root"])
 
     def check_rejoined(self, name):
@@ -166,14 +141,14 @@ def test_flipped_bit_in_an_old_segment_is_repaired(cluster):
 
 def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(cluster):
     archive = cluster.working_directory / "archive"
-    for name in cluster.nodes:
+    for name in cluster.node_names:
         archive_setting = f'archive_directory = "{archive}"' if name == "verifier-0" else ""
         cluster.stop_node(
             name, settings=f'retention = "1s"\n{archive_setting}\n[tuning]\nsnapshot_interval_entries = 2000'
         )
         cluster.start_node(name)
         cluster.wait_until_ready(name)
-    for name in cluster.nodes:
+    for name in cluster.node_names:
         cluster.wait_for_status(name, lambda status: status["history_start_height"] > 1, "has pruned")
     cluster.stop_node(NODE, wipe=True, settings="")
     cluster.start_node(NODE)
@@ -212,7 +187,7 @@ def test_recover_resumes_the_log_after_half_of_the_stake_lost_its_disks(cluster)
     for name in names:
         cluster.stop_node(name, wipe=True)
     cluster.run_command("restore", "verifier-2", "--input", backup)
-    before = cluster.get_status("verifier-0")
+    before = cluster.fetch_status("verifier-0")
     for name in names:
         cluster.start_node(name)
     for name in names:
@@ -230,5 +205,5 @@ def test_recover_resumes_the_log_after_half_of_the_stake_lost_its_disks(cluster)
     # One recovered verifier completes a quorum, and the other rejoins by the normal rule.
     cluster.wait_until_voting("verifier-2")
     cluster.check_rejoined("verifier-3")
-    assert cluster.get_status("verifier-2")["view"] > last_view
-    assert cluster.fetch_json("verifier-3", f"/v1/blocks/{before['height']}")["hash"] == before["chain_head"]
+    assert cluster.fetch_status("verifier-2")["view"] > last_view
+    assert cluster.fetch_json(f"/v1/blocks/{before['height']}", server="verifier-3")["hash"] == before["chain_head"]

@@ -7,9 +7,11 @@ import subprocess
 import urllib.parse
 
 import pytest
-from http_cluster import make_transfer
-from local_cluster import get_binary_path, wait_until
-from operator_cluster import GUIDE, REPOSITORY, OperatorCluster
+from environment import REPOSITORY, get_binary_path, require_program
+from local_cluster import make_transfer
+from operator_cluster import GUIDE, OperatorCluster
+
+from harness.cluster import wait_until
 
 VERIFIERS = [f"verifier-{index}" for index in range(4)]
 NODES = [*VERIFIERS, "sequencer-0", "sequencer-1", "observer-0"]
@@ -46,17 +48,19 @@ def query_prometheus(cluster, expression):
 
 
 def test_alert_rules_pass_their_tests():
-    subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=DEPLOY / "prometheus", check=True)
+    promtool = require_program("promtool", "prometheus")
+    subprocess.run([promtool, "test", "rules", "alerts.test.yml"], cwd=DEPLOY / "prometheus", check=True)
     rule_tests = (DEPLOY / "prometheus" / "alerts.test.yml").read_text()
     for name in re.findall(r"alert: Attestlog(\w+)", ALERT_RULES):
         assert f'"Attestlog{name}"' in rule_tests and f"`{name}`" in GUIDE, name
 
 
 def test_systemd_accepts_the_units(tmp_path):
+    systemd_analyze = require_program("systemd-analyze", "systemd")
     for unit in (DEPLOY / "systemd").iterdir():
         text = unit.read_text().replace("/usr/local/bin/attestlog", str(get_binary_path()))
         (tmp_path / unit.name).write_text(text)
-    result = subprocess.run(["systemd-analyze", "verify", *tmp_path.iterdir()], capture_output=True, text=True)
+    result = subprocess.run([systemd_analyze, "verify", *tmp_path.iterdir()], capture_output=True, text=True)
     # An unknown setting is only a warning, which names the unit.
     assert result.returncode == 0 and "attestlog" not in result.stderr, result.stderr
 

@@ -1,16 +1,18 @@
 """The gateway in front of a real cluster. Input errors are tested in crates/gateway/tests."""
 
 import pytest
-from http_cluster import HttpCluster, generate_id, make_transfer
-from local_cluster import wait_until
+from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
+
+from harness.cluster import wait_until
+from harness.workload import generate_id
 
 HEADER_BYTES = 230
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with HttpCluster(tmp_path_factory.mktemp("gateway")) as cluster:
-        yield cluster.start_small_cluster()
+    with start_cluster(tmp_path_factory.mktemp("gateway"), *SMALL_CLUSTER_OPTIONS) as cluster:
+        yield cluster
 
 
 def list_statuses(results):
@@ -57,14 +59,14 @@ def test_repeated_id_returns_the_first_outcome_or_a_conflict(cluster):
 
 
 def test_only_the_gateway_reports_expired(cluster):
-    old_transfer = make_transfer(5, 6, 1, id=generate_id(age_seconds=3600))
+    old_transfer = make_transfer(5, 6, 1, id=generate_id(offset_seconds=-3600))
     assert list_statuses(cluster.submit_transfers(old_transfer)) == ["expired"]
     assert cluster.fetch_json(f"/v1/transfers/{old_transfer['id']}")["status"] == "expired"
     node_result = cluster.fetch_json(f"/v1/transfers/{old_transfer['id']}", server="verifier-0")
     assert node_result["status"] == "pending"
     assert node_result["absence"]
     assert cluster.fetch_json(f"/v1/transfers/{generate_id()}")["status"] == "pending"
-    assert list_statuses(cluster.submit_transfers(make_transfer(5, 6, 1, id=generate_id(-3600)))) == ["pending"]
+    assert list_statuses(cluster.submit_transfers(make_transfer(5, 6, 1, id=generate_id(3600)))) == ["pending"]
 
 
 def test_relayed_envelope_is_checked_and_applied_once(cluster):

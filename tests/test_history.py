@@ -3,9 +3,8 @@
 import json
 import re
 import shutil
-from pathlib import Path
 
-from local_cluster import wait_until
+from harness.cluster import wait_until
 
 
 def read_history(cluster, account, *options):
@@ -18,7 +17,7 @@ def read_history(cluster, account, *options):
 
 
 def read_log(cluster):
-    return [json.loads(line) for line in cluster.run_command("feed", "--once").stdout.splitlines()]
+    return [json.loads(line) for line in cluster.run_command("feed", "--once").splitlines()]
 
 
 def select_entries(log, account):
@@ -27,7 +26,7 @@ def select_entries(log, account):
 
 def restart_observer(cluster, settings):
     cluster.run_command("cluster", "stop", "observer-0")
-    (cluster.directory / "nodes" / "observer-0" / "node.toml").write_text(settings)
+    cluster.get_node_path("observer-0", "node.toml").write_text(settings)
     cluster.run_command("cluster", "up")
 
 
@@ -52,9 +51,9 @@ def test_history_equals_the_feed(start_local_cluster):
     ]
 
     cluster.kill_nodes("observer-0")
-    shutil.rmtree(Path(cluster.get_nodes()["observer-0"]["data_directory"]) / "history")
+    shutil.rmtree(cluster.get_data_directory("observer-0") / "history")
     cluster.run_command("cluster", "up")
-    wait_until(lambda: cluster.run_command("history", 1, check=False).returncode == 0, "the index is rebuilt")
+    wait_until(lambda: cluster.try_command("history", 1).returncode == 0, "the index is rebuilt")
     assert read_history(cluster, 1, "--limit=10000") == select_entries(log, 1)
 
 
@@ -70,7 +69,7 @@ def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
     assert read_history(cluster, 1, "--from-time", log[-1]["timestamp"]) == log[-1:]
     assert re.search("not indexed yet|cannot read the log", cluster.run_failing_command("history", 77, "--limit=10000"))
     restart_observer(cluster, "")
-    wait_until(lambda: cluster.run_command("history", 77, check=False).returncode == 0, "the gap is backfilled")
+    wait_until(lambda: cluster.try_command("history", 77).returncode == 0, "the gap is backfilled")
     assert read_history(cluster, 77, "--limit=10000") == select_entries(log, 77)
 
 
@@ -79,7 +78,7 @@ def test_history_names_the_time_from_which_retention_has_kept_it(start_local_clu
     restart_observer(cluster, 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n')
     load = cluster.start_command("bench", "--rate=200", "--duration=120s")
     pattern = re.compile(r"retention has removed .* history after \d{4}-")
-    wait_until(lambda: pattern.search(cluster.run_command("history", 1, check=False).stderr), "pruning begins")
+    wait_until(lambda: pattern.search(cluster.try_command("history", 1).stderr), "pruning begins")
     load.kill()
 
     freeze_id = cluster.run_json("freeze", 1)["id"]

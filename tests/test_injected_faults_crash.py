@@ -5,7 +5,8 @@ import re
 
 import pytest
 from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, check_gap
-from local_cluster import wait_until
+
+from harness.cluster import wait_until
 
 STAGES = ["proposal", "lock_certificate", "finality_certificate"]
 # One verifier; the most that are not a blocking set; a blocking set; a quorum.

@@ -5,8 +5,9 @@ import time
 
 import pytest
 from faulty_cluster import PAYEE, PAYER, SEQUENCERS, VERIFIERS, check_gap, full_scale_only
-from http_cluster import make_transfer
-from local_cluster import wait_until
+from local_cluster import make_transfer
+
+from harness.cluster import wait_until
 
 MARKED_CODE = 77
 LOAD_SECONDS = 6
@@ -32,7 +33,7 @@ def cluster(faulty_cluster):
 
 
 def wait_for_first_sequencer(cluster):
-    wait_until(lambda: cluster.get_status("gateway")["sequencer"] == SEQUENCERS[0], f"{SEQUENCERS[0]} leads")
+    wait_until(lambda: cluster.fetch_status("gateway")["sequencer"] == SEQUENCERS[0], f"{SEQUENCERS[0]} leads")
 
 
 def start_load(cluster, scope):
@@ -134,7 +135,7 @@ def test_log_stops_safely_when_blocking_set_differs_on_every_transfer(cluster, s
     assert 3 * sum(result["stake"] for result in report["results"][1:]) >= report["total_stake"]
 
     def has_diagnosis():
-        return any("execution diverges" in (cluster.get_status(name).get("problem") or "") for name in SEQUENCERS)
+        return any("execution diverges" in (cluster.fetch_status(name).get("problem") or "") for name in SEQUENCERS)
 
     wait_until(has_diagnosis, "a status names the divergence")
     transfer = make_transfer(PAYER, PAYEE, 5)
@@ -163,7 +164,7 @@ def test_verifier_with_damaged_state_repairs_itself_and_votes(cluster, trigger):
 
     assert wait_until(read_balance, f"{damaged} answers") == ("1" if trigger == "transfer" else "0")
     assert "the local state diverged" in cluster.read_output(damaged)
-    wait_until(lambda: cluster.get_status(damaged)["voting"], f"{damaged} votes")
+    wait_until(lambda: cluster.fetch_status(damaged)["voting"], f"{damaged} votes")
     check_gap("repair", time.monotonic() - start)
     check_load(wait_for_report)
 

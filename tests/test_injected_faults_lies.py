@@ -2,21 +2,23 @@
 
 import pytest
 from faulty_cluster import GATEWAY_SIGNER, PAYEE, PAYER, SEQUENCERS, VERIFIERS, WALLET_COUNT, check_gap
-from http_cluster import generate_id, make_transfer
-from local_cluster import wait_until
+from local_cluster import make_transfer
+
+from harness.cluster import wait_until
+from harness.workload import generate_id
 
 LYING_VERIFIERS = VERIFIERS[:2]
 
 
 def wait_for_views(cluster, view_count):
-    view = cluster.get_status("gateway")["view"] + view_count
-    wait_until(lambda: cluster.get_status("gateway")["view"] >= view, f"view {view} has begun")
+    view = cluster.fetch_status("gateway")["view"] + view_count
+    wait_until(lambda: cluster.fetch_status("gateway")["view"] >= view, f"view {view} has begun")
 
 
 def test_log_continues_with_three_dead_sequencers_and_lying_verifiers(faulty_cluster):
     cluster = faulty_cluster.start_cluster()
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(8)
-    active_sequencer = cluster.get_status("gateway")["sequencer"]
+    active_sequencer = cluster.fetch_status("gateway")["sequencer"]
     last_sequencer = SEQUENCERS[SEQUENCERS.index(active_sequencer) - 1]
     cluster.set_faults(LYING_VERIFIERS, votes="silent")
     cluster.kill_nodes(*set(SEQUENCERS) - {last_sequencer})

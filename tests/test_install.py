@@ -2,9 +2,8 @@
 
 import os
 import subprocess
-from pathlib import Path
 
-REPOSITORY = Path(__file__).parent.parent
+from environment import REPOSITORY, reserve_ports
 
 
 def run_command(*command, directory):
@@ -21,7 +20,7 @@ def test_release_archive_runs_the_demo(tmp_path):
         assert (tmp_path / path).is_file(), path
     assert os.access(tmp_path / "deploy/prometheus/list_targets.py", os.X_OK)
     assert "fault-injection" not in run_command("./attestlog", "--version", directory=tmp_path)
-    base_port = os.environ.get("ATTESTLOG_TEST_BASE_PORT")
-    port_options = ["--base-port", base_port] if base_port else []
-    output = run_command("./attestlog", "demo", "--rate=500", "--duration=4s", *port_options, directory=tmp_path)
+    with reserve_ports() as base_port:
+        options = ["--rate=500", "--duration=4s", f"--base-port={base_port}"]
+        output = run_command("./attestlog", "demo", *options, directory=tmp_path)
     assert "Audit passed" in " ".join(output.split())

@@ -3,7 +3,8 @@
 from collections import Counter
 
 import pytest
-from harness_cluster import run_harness, start_cluster, write_accounts_file
+from harness_cluster import run_harness, write_accounts_file
+from local_cluster import start_cluster
 
 from harness.record import Record, read_events
 from harness.workload import generate_id

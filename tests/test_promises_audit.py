@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness_cluster import start_cluster
+from local_cluster import start_cluster
 
 from harness.formats import HEADER
 from harness.processes import flip_bit

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import pytest
-from harness_cluster import run_harness, start_cluster, write_accounts_file
+from harness_cluster import run_harness, write_accounts_file
+from local_cluster import start_cluster
 
 from harness import checker, crypto
 from harness.checker import CheckOptions, check_record

@@ -11,14 +11,8 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from harness_cluster import (
-    expect_no_entries,
-    open_socket,
-    send_raw_request,
-    sign_envelope,
-    start_cluster,
-    submit_marker,
-)
+from harness_cluster import expect_no_entries, open_socket, sign_envelope, submit_marker
+from local_cluster import start_cluster
 
 from harness.cluster import Cluster, wait_until
 from harness.workload import create_transfers, generate_id
@@ -46,7 +40,7 @@ def cluster(tmp_path_factory):
 def create_token(cluster, name, scopes):
     token = cluster.run_json("token", "create", name, "--scopes", scopes)["token"]
     for server in cluster.server_names:
-        wait_until(lambda server=server: send_raw_request(cluster, server, "/metrics", token=token)[0] != 401, server)
+        wait_until(lambda server=server: cluster.send_raw_request(server, "/metrics", token=token)[0] != 401, server)
     return token
 
 
@@ -56,7 +50,7 @@ def list_requests(cluster):
         "/v1/transfers": {"transfers": create_transfers([(1, 2, 1)])},
         "/v1/envelopes": {"envelope": sign_envelope(cluster, create_transfers([(1, 2, 1)])).hex()},
     }
-    paths = json.loads(send_raw_request(cluster, "gateway", "/openapi.json", token="")[2])["paths"]
+    paths = json.loads(cluster.send_raw_request("gateway", "/openapi.json", token="")[2])["paths"]
     requests = [
         (re.sub(r"{\w+}", "1", path), bodies.get(path, {}) if "post" in methods else None)
         for path, methods in paths.items()
@@ -82,7 +76,7 @@ def test_every_operation_needs_a_valid_token(cluster, server):
         for token in ["", "wrong", cluster.token[:-1], cluster.token + "0", stored_hash]:
             for path, body in list_requests(cluster):
                 is_served = server == "gateway" or path not in SUBMIT_PATHS
-                status_code = send_raw_request(cluster, server, path, body, token)[0]
+                status_code = cluster.send_raw_request(server, path, body, token)[0]
                 assert status_code in ([401] if is_served else [401, 404, 405]), (path, token)
 
 
@@ -97,9 +91,9 @@ def test_token_allows_only_its_scope(cluster, scope):
                 "submit": path in SUBMIT_PATHS,
             }[scope]
             if not is_allowed:
-                assert send_raw_request(cluster, "gateway", path, body, token)[0] == 403, path
+                assert cluster.send_raw_request("gateway", path, body, token)[0] == 403, path
     if scope == "read":
-        assert send_raw_request(cluster, "gateway", "/v1/accounts/1", token=token)[0] == 200
+        assert cluster.send_raw_request("gateway", "/v1/accounts/1", token=token)[0] == 200
 
 
 def test_client_port_refuses_a_submission_with_a_read_only_token(cluster, tmp_path):
@@ -122,7 +116,7 @@ def test_revoked_token_is_refused_on_both_ports(cluster, tmp_path):
     assert open_connection.send_request("/v1/accounts/1")[0] == 200
     cluster.run_command("token", "revoke", "revoked")
     for server in cluster.server_names:
-        wait_until(lambda server=server: send_raw_request(cluster, server, "/metrics", token=token)[0] == 401, server)
+        wait_until(lambda server=server: cluster.send_raw_request(server, "/metrics", token=token)[0] == 401, server)
     assert open_connection.send_request("/v1/accounts/1")[0] == 401
     result = client.try_command("balance", 1)
     assert result.returncode != 0 and "unknown or revoked" in result.stderr, result
@@ -164,8 +158,9 @@ def test_peer_outside_the_genesis_is_rejected(cluster, tmp_path):
         outsider = subprocess.Popen([cluster.binary, "node", *directory, "--name", "sequencer-0"], stderr=log)
         cleanup.callback(outsider.wait)
         cleanup.callback(outsider.kill)
-        verifier_log_path = cluster.directory / "nodes" / "verifier-0" / "output.log"
-        wait_until(lambda: "on the peer port: connection refused" in verifier_log_path.read_text(), "it is rejected")
+        wait_until(
+            lambda: "on the peer port: connection refused" in cluster.read_output("verifier-0"), "it is rejected"
+        )
         wait_until(lambda: "connection refused: the listener belongs to" in log_path.read_text(), "it learns why")
 
 
@@ -204,16 +199,16 @@ def create_single_transfers(count):
 )
 def test_count_limit_is_exact(cluster, path, limit, create_body):
     with expect_no_entries(cluster):
-        status_code, _, reply = send_raw_request(cluster, "gateway", path, create_body(limit + 1))
+        status_code, _, reply = cluster.send_raw_request("gateway", path, create_body(limit + 1))
         assert status_code == 413 and str(limit) in reply.decode().replace(",", ""), reply
-    status_code, _, reply = send_raw_request(cluster, "gateway", path, create_body(limit))
+    status_code, _, reply = cluster.send_raw_request("gateway", path, create_body(limit))
     assert status_code == 200 and len(json.loads(reply)["results"]) == limit
 
 
 @pytest.mark.parametrize("server", ["gateway", "verifier-0"])
 def test_page_size_and_wait_are_lowered(cluster, server):
     for _ in range(2):
-        send_raw_request(cluster, "gateway", "/v1/transfers", {"transfers": create_single_transfers(6000)})
+        cluster.send_raw_request("gateway", "/v1/transfers", {"transfers": create_single_transfers(6000)})
     end_position = submit_marker(cluster) + 1
     client = cluster.create_client(server)
     assert 0 < len(client.send_request(f"/v1/log?from=0&limit={2**31}")[1]["entries"]) <= 10_000
@@ -257,7 +252,7 @@ def test_unfinished_bodies_cannot_exhaust_memory(cluster, server):
         # Together they hold 1.2 GiB.
         connections = [cleanup.enter_context(open_socket(cluster.get_http_address(server))) for _ in range(300)]
         list(pool.map(send_most_of_a_body, connections))
-        assert cluster.get_status(server)["ready"]
+        assert cluster.fetch_status(server)["ready"]
 
 
 @pytest.mark.parametrize("port", ["peer", "client"])

@@ -5,9 +5,8 @@ import json
 import re
 import shutil
 import uuid
-from pathlib import Path
 
-from local_cluster import wait_until
+from harness.cluster import wait_until
 
 NODE = "verifier-0"
 HEADER_BYTES = 230
@@ -18,7 +17,7 @@ def audit_changed_byte(cluster, path, offset):
     """Inverts a bit of the file during one audit, and returns the heights that the audit names."""
     original = path.read_bytes()
     path.write_bytes(original[:offset] + bytes([original[offset] ^ 1]) + original[offset + 1 :])
-    result = cluster.run_command("audit", "--node", NODE, "--json", check=False)
+    result = cluster.try_command("audit", "--node", NODE, "--json")
     path.write_bytes(original)
     assert result.returncode == 1 and result.stdout, f"{path.name}, offset {offset}: {result.stdout} {result.stderr}"
     report = json.loads(result.stdout)
@@ -50,7 +49,7 @@ def get_heights(segment_name):
 
 def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster):
     cluster = start_local_cluster("--accounts=10")
-    data_directory = Path(cluster.get_nodes()[NODE]["data_directory"])
+    data_directory = cluster.get_data_directory(NODE)
     transfer = wait_until(lambda: record_unsealed_transfer(cluster, data_directory), "a transfer stays unsealed")
     receipt, height = bytes.fromhex(transfer["receipt"]), transfer["height"]
     assert cluster.run_json("audit", "--node", NODE, "--replay")["height"] > height
@@ -77,7 +76,7 @@ def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster)
 
 def test_changed_or_removed_segment(start_local_cluster):
     cluster = start_local_cluster("--accounts=100")
-    segment_directory = Path(cluster.get_nodes()[NODE]["data_directory"]) / "segments"
+    segment_directory = cluster.get_data_directory(NODE) / "segments"
     load = cluster.start_command("bench", "--rate=500", "--duration=10m")
     wait_until(lambda: any(segment_directory.glob("*.segment")), "a segment is sealed")
     load.kill()

@@ -4,7 +4,7 @@ import csv
 import json
 import signal
 
-from local_cluster import wait_until
+from harness.cluster import wait_until
 
 COLUMNS = "position,height,id,debit,credit,amount,status,reason,kind,code,reference,signer"
 
@@ -18,7 +18,7 @@ def stop_load_and_export(cluster, load):
     load.kill()
     load.wait()
     # A zero amount guarantees a rejection.
-    cluster.run_command("transfer", "--debit=1", "--credit=2", "--amount=0", check=False)
+    cluster.try_command("transfer", "--debit=1", "--credit=2", "--amount=0")
     cluster.run_command("export", "transfers", "--output", "log.csv")
     with (cluster.working_directory / "log.csv").open() as file:
         rows = list(csv.DictReader(file))
@@ -70,7 +70,7 @@ def test_feed_file_survives_kills_of_the_feed_and_its_sources(start_local_cluste
     assert feed.poll() is None
     entries = [json.loads(line) for line in path.read_text().splitlines()[: len(expected)]]
     assert [{name: format_json_value(value) for name, value in entry.items()} for entry in entries] == expected
-    resumed = cluster.run_command("feed", "--once", "--from", len(expected) // 2).stdout.splitlines()
+    resumed = cluster.run_command("feed", "--once", "--from", len(expected) // 2).splitlines()
     assert [json.loads(line) for line in resumed[:100]] == entries[len(expected) // 2 :][:100]
 
 

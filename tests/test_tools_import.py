@@ -3,7 +3,7 @@
 import csv
 import uuid
 
-from local_cluster import wait_until
+from harness.cluster import wait_until
 
 
 def read_rows(path):

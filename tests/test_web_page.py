@@ -1,10 +1,10 @@
 """The status page of a real cluster in headless Chromium."""
 
 import re
-import shutil
 
 import pytest
-from http_cluster import HttpCluster, make_transfer
+from environment import require_program
+from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=30_000)
@@ -12,14 +12,13 @@ expect.set_options(timeout=30_000)
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with HttpCluster(tmp_path_factory.mktemp("web")) as cluster:
-        yield cluster.start_small_cluster()
+    with start_cluster(tmp_path_factory.mktemp("web"), *SMALL_CLUSTER_OPTIONS) as cluster:
+        yield cluster
 
 
 @pytest.fixture
 def page():
-    chromium_path = shutil.which("chromium")
-    assert chromium_path, "chromium is not on PATH"
+    chromium_path = require_program("chromium", "chromium")
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium_path, args=["--disable-quic"])
         page = browser.new_page()

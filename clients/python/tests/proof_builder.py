@@ -2,16 +2,15 @@
 
 import json
 import struct
-from pathlib import Path
 
 from attestlog import Genesis, Result
 from attestlog._encoding import compute_digest, compute_hash, encode_list
 from attestlog._merkle import compute_entries_root
 from attestlog.blocks import ENTRY_LAYOUT, HEADER_LAYOUT
 from attestlog.operations import encode_compact
+from environment import REPOSITORY
 from nacl.signing import SigningKey
 
-REPOSITORY = Path(__file__).parents[3]
 VECTORS = json.loads((REPOSITORY / "docs/test-vectors.json").read_text())
 GENESIS = Genesis.parse_document(VECTORS["genesis"])
 

@@ -11,26 +11,29 @@ from uuid import UUID
 import attestlog
 import pytest
 from attestlog import Client, Genesis, Permissions, RequestError, Signer, Status, create_transfer
-from http_cluster import HttpCluster, generate_id
-from local_cluster import wait_until
+from environment import REPOSITORY
+from local_cluster import SMALL_CLUSTER_OPTIONS, start_cluster
 from nacl.signing import SigningKey
-from proof_builder import REPOSITORY
+
+from harness.cluster import wait_until
+from harness.workload import generate_id
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with HttpCluster(tmp_path_factory.mktemp("python-client")) as cluster:
-        cluster.start_small_cluster()
-        cluster.genesis = Genesis.load_file(cluster.directory / "genesis.json")
-        cluster.operator = Signer.load_file(cluster.genesis, cluster.directory / "client/operator.key")
-        cluster.read_token = cluster.run_command("token", "create", "reader", "--scopes=read").stdout.strip()
+    with start_cluster(tmp_path_factory.mktemp("python-client"), *SMALL_CLUSTER_OPTIONS) as cluster:
+        cluster.client_genesis = Genesis.load_file(cluster.directory / "genesis.json")
+        cluster.operator = Signer.load_file(cluster.client_genesis, cluster.directory / "client/operator.key")
+        cluster.read_token = cluster.run_command("token", "create", "reader", "--scopes=read").strip()
         yield cluster
 
 
 def create_client(cluster, **options):
     node_urls = [url for name, url in cluster.urls.items() if name != "gateway"]
     defaults = {"gateway_urls": [cluster.urls["gateway"]], "node_urls": node_urls, "timeout": 120}
-    return Client(cluster.genesis, gateway_token=cluster.token, node_token=cluster.read_token, **defaults | options)
+    return Client(
+        cluster.client_genesis, gateway_token=cluster.token, node_token=cluster.read_token, **defaults | options
+    )
 
 
 def get_statuses(outcomes):
@@ -75,7 +78,7 @@ def test_every_kind_of_operation(cluster):
     issuer = client.read_account(issuer_id)
     assert (issuer.balance, issuer.currency, issuer.is_issuer, issuer.is_frozen) == (1 - 2**64, "KES", True, True)
 
-    signer = Signer(cluster.genesis, bytes(key), index=len(cluster.genesis.signer_keys))
+    signer = Signer(cluster.client_genesis, bytes(key), index=len(cluster.client_genesis.signer_keys))
     operations = [create_transfer(13, 14, 1), attestlog.create_freeze(13)]
     outcomes = create_client(cluster, signer=signer).submit_operations(operations)
     assert get_statuses(outcomes) == ["committed", "unauthorized"]
@@ -83,10 +86,10 @@ def test_every_kind_of_operation(cluster):
 
 
 def test_expired_requires_statements_from_verifiers(cluster):
-    transfer = create_transfer(1, 2, 1)._replace(id=UUID(generate_id(age_seconds=3600)))
+    transfer = create_transfer(1, 2, 1)._replace(id=UUID(generate_id(offset_seconds=-3600)))
     outcome = create_client(cluster).submit_operation(transfer)
     assert outcome.status is Status.EXPIRED
-    assert attestlog.ProofVerifier(cluster.genesis).is_expired(transfer.id, outcome.absence)
+    assert attestlog.ProofVerifier(cluster.client_genesis).is_expired(transfer.id, outcome.absence)
     unproven = create_client(cluster, node_urls=[]).submit_operation(transfer, timeout=5)
     assert unproven.status is Status.PENDING
     assert "node_urls" in unproven.detail
@@ -95,7 +98,7 @@ def test_expired_requires_statements_from_verifiers(cluster):
 def test_refusals_name_their_cause(cluster):
     with pytest.raises(RequestError, match="account 999 does not exist"):
         create_client(cluster).read_account(999)
-    unknown_signer = Signer(cluster.genesis, bytes(32), index=60000)
+    unknown_signer = Signer(cluster.client_genesis, bytes(32), index=60000)
     with pytest.raises(RequestError, match="403"):
         create_client(cluster, signer=unknown_signer).submit_operation(create_transfer(1, 2, 1))
 

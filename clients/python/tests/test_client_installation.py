@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from proof_builder import REPOSITORY
+from environment import REPOSITORY
 
 CHECK_SCRIPT = """
 import importlib.resources, json, sys, attestlog

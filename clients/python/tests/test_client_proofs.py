@@ -10,7 +10,7 @@ from attestlog import Genesis, ProofVerifier, Result, Signer, VerificationError,
 from attestlog._ed25519 import FIELD_PRIME, GROUP_ORDER, verify_signature, verify_zip215
 from attestlog._encoding import compute_digest
 from attestlog.blocks import HEADER_LAYOUT
-from local_cluster import get_binary_path
+from environment import get_binary_path
 from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
