@@ -3,18 +3,44 @@
 mod common;
 
 use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
 
 use common::Workspace;
+use rand::seq::SliceRandom;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+const PORT_BLOCK_SIZE: u16 = 128;
+
+/// Consecutive free ports, reserved as in `tests/environment.py`.
+struct PortBlock {
+    base_port: u16,
+    /// Keeps concurrent tests out of the block, also while its nodes are down.
+    _listener: TcpListener,
+}
+
+impl PortBlock {
+    fn reserve() -> Self {
+        let try_listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let try_reserve = |start| {
+            let block = Self { base_port: start + 1, _listener: try_listen(start)? };
+            (start + 1..start + PORT_BLOCK_SIZE).all(|port| try_listen(port).is_some()).then_some(block)
+        };
+        let mut starts: Vec<u16> = (20_000..32_000).step_by(PORT_BLOCK_SIZE.into()).collect();
+        starts.shuffle(&mut rand::rng());
+        starts.into_iter().find_map(try_reserve).expect("no block of ports is free")
+    }
+}
+
 /// Stops the processes even if an assertion fails.
-struct RunningCluster(Workspace);
+struct RunningCluster(Workspace, PortBlock);
 
 impl RunningCluster {
     fn start() -> Self {
-        let cluster = Self(Workspace::new());
-        cluster.0.expect_success("cluster up --dir cluster --sequencers 2 --stakes 2,2,2,1 --accounts 100");
+        let cluster = Self(Workspace::new(), PortBlock::reserve());
+        let options =
+            format!("--sequencers 2 --stakes 2,2,2,1 --accounts 100 --base-port {}", cluster.1.base_port);
+        cluster.0.expect_success(&format!("cluster up --dir cluster {options}"));
         cluster
     }
 
