@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use attestlog_types::MAX_ENVELOPE_OPERATIONS;
-use clap::{Args, Parser, Subcommand, value_parser};
+use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
 
 /// The longest schedule. It bounds the per-millisecond record of gaps.
@@ -38,7 +38,7 @@ pub enum BenchCommand {
 }
 
 /// What load to send. Set either `rate` or `trace`.
-#[derive(Clone, Debug, Parser)]
+#[derive(Clone, Debug, Args)]
 pub struct LoadOptions {
     /// Generate this many transfers per second.
     #[arg(long, required_unless_present = "trace", value_parser = value_parser!(u64).range(1..=100_000_000))]
@@ -118,13 +118,6 @@ pub struct LoadOptions {
     /// Write the counts and HDR histograms to this file, for `attestlog bench merge`.
     #[arg(long, help_heading = "Output")]
     pub histogram: Option<PathBuf>,
-}
-
-impl LoadOptions {
-    /// Returns the options of `--rate rate --duration duration`.
-    pub fn with_rate(rate: u64, duration: Duration) -> Self {
-        Self { rate: Some(rate), duration, ..Self::parse_from(["bench", "--rate", "1"]) }
-    }
 }
 
 fn parse_number<const MAX: u32>(text: &str) -> Result<f64> {

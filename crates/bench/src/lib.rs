@@ -20,4 +20,4 @@ pub use accounts_file::{GenerateAccountsArgs, GenerateCommand, run_generate};
 pub use arguments::{BenchArgs, BenchCommand, LoadOptions};
 pub use measurement::Counts;
 pub use report::{BenchReport, ReadReport, SecondReport};
-pub use run::{measure_load, run_bench};
+pub use run::run_bench;

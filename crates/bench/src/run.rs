@@ -58,7 +58,7 @@ fn merge_files(files: &[PathBuf]) -> Result<BenchReport> {
 
 /// Sends the load and blocks until it has finished. It starts its own runtime, so it must not be called
 /// from an asynchronous task.
-pub fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<BenchReport> {
+fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<BenchReport> {
     let mut schedule = Schedule::load(directory, options)?;
     let (warmup_us, schedule_end_us) =
         (options.warmup.as_micros() as u64, schedule.transfers.get_duration_us());

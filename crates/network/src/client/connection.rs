@@ -104,10 +104,6 @@ impl FrameSender {
         self.queue.is_closed()
     }
 
-    pub async fn wait_until_closed(&self) {
-        self.closed.cancelled().await;
-    }
-
     pub fn get_queued_bytes(&self) -> usize {
         self.queue.get_queued_bytes()
     }
