@@ -61,9 +61,7 @@ async fn configured_certificate_enables_tls() {
 
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
-    #[expect(deprecated, reason = "the server uses the same provider")]
     let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
-    // In a workspace build rustls has two providers, and no default.
     let builder =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
     let client_config = builder.with_root_certificates(roots).with_no_client_auth();

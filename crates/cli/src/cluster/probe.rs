@@ -1,8 +1,10 @@
 //! Asks a process on this machine for its status over HTTP.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustls::crypto::ring;
 use serde::Deserialize;
 use ureq::Agent;
 use ureq::tls::TlsConfig;
@@ -26,7 +28,10 @@ pub struct StatusProbe {
 impl StatusProbe {
     pub fn new(token: &str) -> Self {
         // Requests go to this machine's own listen addresses, which a certificate does not name.
-        let tls_config = TlsConfig::builder().disable_verification(true).build();
+        let tls_config = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(Arc::new(ring::default_provider()))
+            .disable_verification(true)
+            .build();
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
