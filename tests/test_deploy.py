@@ -79,6 +79,21 @@ def test_only_the_backend_token_makes_the_gateway_sign(cluster):
     assert read_balance(cluster) == "11"
 
 
+def test_commands_reach_a_node_over_https(cluster):
+    commit_transfer(cluster)
+    audit = cluster.run_script(
+        'attestlog audit --dir "$D" --url "https://$NODE_HOST:$HTTP_PORT" --ca-file ca.pem --json',
+        NODE_HOST=cluster.hosts["verifier-0"],
+    )
+    assert json.loads(audit)["valid"]
+
+    # `cluster start` returns once the node answers its probe.
+    cluster.stop_service("observer-0")
+    cluster.callback(cluster.run_script, 'attestlog cluster stop "$NAME" --dir "$D"', "observer-0")
+    cluster.run_script('install -D -m 600 monitoring.token "$D/client/token"', "observer-0")
+    cluster.run_script('attestlog cluster start "$NAME" --dir "$D"', "observer-0")
+
+
 def test_prometheus_answers_the_dashboard_and_sees_stake_fall(cluster):
     def wait_for_sample(expression):
         return wait_until(lambda: query_prometheus(cluster, expression), f"{expression} has a sample")

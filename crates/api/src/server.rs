@@ -97,9 +97,7 @@ fn load_tls_acceptor(certificate_path: &Path, private_key_path: &Path) -> Result
         .map_err(|cause| BindError::Pem { path: certificate_path.to_owned(), cause })?;
     let private_key = PrivateKeyDer::from_pem_file(private_key_path)
         .map_err(|cause| BindError::Pem { path: private_key_path.to_owned(), cause })?;
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but it builds without CMake")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = ServerConfig::builder_with_provider(provider)
+    let config = ServerConfig::builder_with_provider(attestlog_network::create_tls_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, private_key))
         .map_err(BindError::Tls)?;

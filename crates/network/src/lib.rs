@@ -22,3 +22,4 @@ pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
 pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Runtimes};
+pub use tls::create_tls_provider;

@@ -32,7 +32,7 @@ pub(crate) enum DialerKey {
 }
 
 pub(crate) fn create_acceptor(key: &SigningKey, dialer_key: DialerKey) -> Result<TlsAcceptor, Error> {
-    let provider = create_provider();
+    let provider = create_node_provider();
     let resolver = AlwaysResolvesServerRawPublicKeys::new(convert_key(key, &provider)?);
     let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
     let builder = ServerConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
@@ -47,7 +47,7 @@ pub(crate) fn create_acceptor(key: &SigningKey, dialer_key: DialerKey) -> Result
 
 /// `key` is the dialer's own node key; clients have none.
 pub(crate) fn create_connector(key: Option<&SigningKey>) -> Result<TlsConnector, Error> {
-    let provider = create_provider();
+    let provider = create_node_provider();
     let key = key.map(|key| convert_key(key, &provider)).transpose()?;
     let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
     let builder = ClientConfig::builder_with_provider(provider)
@@ -68,11 +68,16 @@ pub(crate) fn get_remote_key(connection: &CommonState) -> Option<PublicKey> {
     parse_public_key(connection.peer_certificates()?.first()?).ok()
 }
 
+/// Returns the provider for TLS with other programs, such as HTTPS. The binary links no other.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but it builds without CMake")]
-fn create_provider() -> Arc<CryptoProvider> {
+pub fn create_tls_provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn create_node_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let kx_groups = vec![ring::kx_group::X25519];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..Arc::unwrap_or_clone(create_tls_provider()) })
 }
 
 fn convert_key(key: &SigningKey, provider: &CryptoProvider) -> Result<Arc<CertifiedKey>, Error> {

@@ -61,7 +61,7 @@ async fn configured_certificate_enables_tls() {
 
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
-    let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
+    let provider = attestlog_network::create_tls_provider();
     let builder =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
     let client_config = builder.with_root_certificates(roots).with_no_client_auth();

@@ -1,10 +1,9 @@
 //! Asks a process on this machine for its status over HTTP.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use rustls::crypto::ring;
+use attestlog_network::create_tls_provider;
 use serde::Deserialize;
 use ureq::Agent;
 use ureq::tls::TlsConfig;
@@ -29,7 +28,7 @@ impl StatusProbe {
     pub fn new(token: &str) -> Self {
         // Requests go to this machine's own listen addresses, which a certificate does not name.
         let tls_config = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(ring::default_provider()))
+            .unversioned_rustls_crypto_provider(create_tls_provider())
             .disable_verification(true)
             .build();
         let config = Agent::config_builder()

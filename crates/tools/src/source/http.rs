@@ -1,16 +1,15 @@
 //! Reads one node, or the gateway, through `POST /v1/query`.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_network::create_tls_provider;
 use attestlog_types::state::StateChunk;
 use attestlog_types::wire::{
     Answer, BlockSelector, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
 };
 use attestlog_types::{FinalityProof, Header};
-use rustls::crypto::ring;
 use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -27,8 +26,7 @@ pub struct HttpAccess {
 impl HttpAccess {
     /// `ca_path` names a PEM certificate to trust instead of the public authorities.
     pub fn new(url: &str, token: &str, ca_path: Option<&Path>) -> Result<Self> {
-        let mut tls_config =
-            TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(ring::default_provider()));
+        let mut tls_config = TlsConfig::builder().unversioned_rustls_crypto_provider(create_tls_provider());
         if let Some(path) = ca_path {
             let certificate = Certificate::from_pem(attestlog_config::files::read_text(path)?.as_bytes())
                 .with_context(|| format!("{} holds no PEM certificate", path.display()))?;
