@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-REPOSITORY = Path(__file__).parents[1]
+REPOSITORY = Path(__file__).resolve().parents[1]
 LOOPBACK = "127.0.0.1"
 # Above the ports that `cluster up` chooses by itself, and below the ephemeral ones.
 # crates/cli/tests/cluster.rs follows the same scheme.
