@@ -169,7 +169,7 @@ impl HistoryDownload {
         }
         blocks.reverse();
         let certificates = std::mem::take(&mut self.certificates);
-        resources.maintenance.import_history_in_parallel(&blocks, &certificates, self.get_pool(resources))
+        resources.maintenance.import_history(&blocks, &certificates, self.get_pool(resources))
     }
 
     /// A backfill leaves the pool to execution, which a vote waits for.

@@ -14,7 +14,7 @@ use attestlog_replica::{Executor, Replica, recover_ledger};
 use attestlog_storage::{
     RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
-use attestlog_types::Genesis;
+use attestlog_types::{Genesis, SigningKey};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -97,20 +97,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let bulk_runtime = create_runtime("bulk", thread_count)?;
     let runtimes =
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
-    let addresses = directory.load_addresses()?;
-    let peer_config = PeerConfig {
-        genesis: genesis.clone(),
-        node,
-        key: key.clone(),
-        listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
-        peer_addresses: addresses.list_nodes(&genesis)?.iter().map(|node| node.peer.clone()).collect(),
-        dissemination: config.tuning.dissemination,
-    };
-    let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
-    let watched_network = network.clone();
-    directory.watch_addresses(addresses, move |node, addresses| {
-        watched_network.set_peer_address(node, addresses.peer.clone());
-    })?;
+    let network = start_peer_network(&shared, directory, name, key.clone(), &config.tuning, runtimes)?;
     start_catch_up_server(&shared, network.clone())?;
     if probes_peers {
         let threshold = create_sync_threshold(&config.tuning, genesis.account_count);
@@ -148,6 +135,33 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         runtime.shutdown_background();
     }
     result
+}
+
+/// Connects to the other nodes, and follows changes of their addresses.
+fn start_peer_network(
+    shared: &Arc<Shared>,
+    directory: &ClusterDirectory,
+    name: &str,
+    key: SigningKey,
+    tuning: &TuningConfig,
+    runtimes: Runtimes,
+) -> Result<PeerNetwork> {
+    let genesis = &shared.replica.genesis;
+    let addresses = directory.load_addresses()?;
+    let peer_config = PeerConfig {
+        genesis: genesis.clone(),
+        node: shared.replica.node,
+        key,
+        listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
+        peer_addresses: addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()).collect(),
+        dissemination: tuning.dissemination,
+    };
+    let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
+    let watched_network = network.clone();
+    directory.watch_addresses(addresses, move |node, addresses| {
+        watched_network.set_peer_address(node, addresses.peer.clone());
+    })?;
+    Ok(network)
 }
 
 /// A killed node keeps its lock until the kernel has freed its memory, after it already appears to be gone.

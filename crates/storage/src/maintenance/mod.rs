@@ -174,13 +174,9 @@ impl Maintenance {
     /// `blocks` are consecutive and ascending. The last one needs a certificate in `certificates`, or
     /// a header at its height or the next in the log. Every link and every kept signature is checked.
     /// Ranges may come in any order, also above the final height ahead of a checkpoint. Each call
-    /// writes a file, so pass megabytes rather than single blocks.
-    pub fn import_history(&self, blocks: &[Arc<Block>], certificates: &[Certificate]) -> Result<()> {
-        self.import_history_in_parallel(blocks, certificates, None)
-    }
-
-    /// Like [`Self::import_history`]. With a `pool`, it compresses and writes several files at once.
-    pub fn import_history_in_parallel(
+    /// writes a file, so pass megabytes rather than single blocks. With a `pool`, it compresses and
+    /// writes several files at once.
+    pub fn import_history(
         &self,
         blocks: &[Arc<Block>],
         certificates: &[Certificate],

@@ -112,7 +112,7 @@ fn import_needs_no_certificate_below_a_known_header() {
     let mut store = Disk::new_initialized(1).open_store().unwrap();
     store.writer.append(&[create_checkpoint(20)]).unwrap();
     for heights in [11..=20, 1..=10] {
-        store.maintenance.import_history(&heights.map(get_block).collect::<Vec<_>>(), &[]).unwrap();
+        store.maintenance.import_history(&heights.map(get_block).collect::<Vec<_>>(), &[], None).unwrap();
     }
     assert_holds_blocks(&store.reader, 1..=20);
 }
@@ -133,7 +133,7 @@ fn import_refuses_blocks_that_are_not_proven_final() {
         (vec![rival], vec![forged]),
     ];
     for (blocks, certificates) in cases {
-        let result = store.maintenance.import_history(&blocks, &certificates);
+        let result = store.maintenance.import_history(&blocks, &certificates, None);
         assert!(matches!(result, Err(StorageError::InvalidArgument(_))), "{blocks:?}");
     }
     assert_eq!(store.reader.get_ranges(), []);
