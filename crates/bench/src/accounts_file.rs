@@ -15,12 +15,12 @@ const SUBSCRIBER_NUMBER_COUNT: u64 = 1_000_000_000;
 #[derive(Debug, Subcommand)]
 pub enum GenerateCommand {
     /// Write an accounts CSV file with sparse, phone-number ids
-    Accounts(GenerateAccountsArgs),
+    Accounts(GenerateAccountsArguments),
 }
 
 /// Arguments of `attestlog generate accounts`.
 #[derive(Debug, Args)]
-pub struct GenerateAccountsArgs {
+pub struct GenerateAccountsArguments {
     /// Number of wallets
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=SUBSCRIBER_NUMBER_COUNT))]
     pub count: u64,
@@ -34,10 +34,12 @@ pub struct GenerateAccountsArgs {
 
 /// Runs `attestlog generate`.
 pub fn run_generate(command: GenerateCommand) -> Result<()> {
-    let GenerateCommand::Accounts(args) = command;
-    File::create_new(&args.output)
-        .and_then(|file| write_accounts(BufWriter::with_capacity(1 << 20, file), args.count, args.balance))
-        .with_context(|| format!("cannot write the accounts file {}", args.output.display()))
+    let GenerateCommand::Accounts(arguments) = command;
+    File::create_new(&arguments.output)
+        .and_then(|file| {
+            write_accounts(BufWriter::with_capacity(1 << 20, file), arguments.count, arguments.balance)
+        })
+        .with_context(|| format!("cannot write the accounts file {}", arguments.output.display()))
 }
 
 fn write_accounts(mut writer: impl Write, count: u64, balance: u64) -> io::Result<()> {
@@ -88,8 +90,8 @@ mod tests {
     #[test]
     fn existing_file_is_not_overwritten() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let args = GenerateAccountsArgs { count: 1, output: file.path().into(), balance: 1 };
-        assert!(run_generate(GenerateCommand::Accounts(args)).is_err());
+        let arguments = GenerateAccountsArguments { count: 1, output: file.path().into(), balance: 1 };
+        assert!(run_generate(GenerateCommand::Accounts(arguments)).is_err());
         assert_eq!(std::fs::read(file.path()).unwrap(), b"");
     }
 }

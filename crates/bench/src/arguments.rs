@@ -14,7 +14,7 @@ pub(crate) const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Debug, Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-pub struct BenchArgs {
+pub struct BenchArguments {
     #[command(subcommand)]
     pub command: Option<BenchCommand>,
     /// The cluster directory. Only genesis.json, addresses.toml and client/ are needed, and for --rate

@@ -16,8 +16,8 @@ mod run;
 mod target;
 mod workload;
 
-pub use accounts_file::{GenerateAccountsArgs, GenerateCommand, run_generate};
-pub use arguments::{BenchArgs, BenchCommand, LoadOptions};
+pub use accounts_file::{GenerateAccountsArguments, GenerateCommand, run_generate};
+pub use arguments::{BenchArguments, BenchCommand, LoadOptions};
 pub use measurement::Counts;
 pub use report::{BenchReport, ReadReport, SecondReport};
 pub use run::run_bench;

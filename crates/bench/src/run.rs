@@ -25,7 +25,7 @@ use crate::workload::{
     Batch, IdSource, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload, generate_reads,
     load_reads,
 };
-use crate::{BenchArgs, BenchCommand, BenchReport, LoadOptions};
+use crate::{BenchArguments, BenchCommand, BenchReport, LoadOptions};
 
 const DEFAULT_CLIENT_COUNT: u32 = 8;
 const DEFAULT_MAX_THREADS: usize = 4;
@@ -33,15 +33,15 @@ const COLLECTION_INTERVAL: Duration = Duration::from_millis(10);
 const HISTORY_ERROR: &str = "cannot write the --history file";
 
 /// Runs `attestlog bench`.
-pub fn run_bench(args: &BenchArgs) -> Result<()> {
-    let report = match &args.command {
+pub fn run_bench(arguments: &BenchArguments) -> Result<()> {
+    let report = match &arguments.command {
         Some(BenchCommand::Merge { files }) => merge_files(files)?,
         None => {
-            let directory = ClusterDirectory::open(args.dir.as_ref().context("--dir is required")?)?;
-            measure_load(&directory, &args.options)?
+            let directory = ClusterDirectory::open(arguments.dir.as_ref().context("--dir is required")?)?;
+            measure_load(&directory, &arguments.options)?
         }
     };
-    let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
+    let text = if arguments.json { serde_json::to_string(&report)? } else { report.to_string() };
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 

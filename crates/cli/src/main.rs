@@ -53,7 +53,7 @@ enum Command {
     /// Run one sequencer, verifier or observer in the foreground.
     Node(node::NodeArguments),
     /// Send open-loop load, verify every receipt and report rates and latencies.
-    Bench(Box<attestlog_bench::BenchArgs>),
+    Bench(Box<attestlog_bench::BenchArguments>),
     /// Write synthetic input files.
     #[command(subcommand)]
     Generate(attestlog_bench::GenerateCommand),

@@ -12,9 +12,9 @@ use attestlog_types::{
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
 
-use crate::connection::{ClusterArgs, SubmitArgs};
+use crate::connection::{ClusterArguments, SubmitArguments};
 use crate::cutoff::parse_time_us;
-use crate::output::OutputArgs;
+use crate::output::OutputArguments;
 
 #[derive(Debug, Subcommand)]
 pub enum BackendCommand {
@@ -28,7 +28,7 @@ pub enum BackendCommand {
         #[arg(long)]
         issuer: bool,
         #[command(flatten)]
-        common: OperationArgs,
+        common: OperationArguments,
     },
     /// Submit one transfer and verify its receipt.
     Transfer {
@@ -40,14 +40,14 @@ pub enum BackendCommand {
         #[arg(long)]
         amount: u64,
         #[command(flatten)]
-        labels: LabelArgs,
+        labels: LabelArguments,
         #[command(flatten)]
-        common: OperationArgs,
+        common: OperationArguments,
     },
     /// Block all debits and credits of an account.
-    Freeze(FreezeArgs),
+    Freeze(FreezeArguments),
     /// Lift a freeze.
-    Unfreeze(FreezeArgs),
+    Unfreeze(FreezeArguments),
     /// Add or revoke a key that may sign operations.
     #[command(subcommand)]
     Signer(SignerCommand),
@@ -55,16 +55,16 @@ pub enum BackendCommand {
     Lookup {
         id: TransferId,
         #[command(flatten)]
-        common: ReadArgs,
+        common: ReadArguments,
     },
     /// Print a verified balance. With --json it includes the proof.
     Balance {
         account: u64,
         #[command(flatten)]
-        common: ReadArgs,
+        common: ReadArguments,
     },
     /// Print one page of an account's entries. It needs an observer.
-    History(HistoryArgs),
+    History(HistoryArguments),
 }
 
 #[derive(Debug, Subcommand)]
@@ -76,14 +76,14 @@ pub enum SignerCommand {
         #[arg(long, required = true, value_delimiter = ',')]
         permissions: Vec<Permission>,
         #[command(flatten)]
-        common: OperationArgs,
+        common: OperationArguments,
     },
     /// Revoke a key for good.
     Revoke {
         /// The public key, or the index that log entries show.
         signer: String,
         #[command(flatten)]
-        common: OperationArgs,
+        common: OperationArguments,
     },
 }
 
@@ -96,18 +96,18 @@ pub enum Permission {
 }
 
 #[derive(Args, Debug)]
-pub struct OperationArgs {
+pub struct OperationArguments {
     /// The UUIDv7 of an earlier attempt, to get its outcome instead of acting twice [default: a new one].
     #[arg(long)]
     id: Option<TransferId>,
     #[command(flatten)]
-    submit: SubmitArgs,
+    submit: SubmitArguments,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
 }
 
 #[derive(Args, Debug)]
-pub struct LabelArgs {
+pub struct LabelArguments {
     /// A type or reason code, which the log keeps.
     #[arg(long, default_value_t = 0)]
     code: u16,
@@ -117,24 +117,24 @@ pub struct LabelArgs {
 }
 
 #[derive(Args, Debug)]
-pub struct FreezeArgs {
+pub struct FreezeArguments {
     account: u64,
     #[command(flatten)]
-    labels: LabelArgs,
+    labels: LabelArguments,
     #[command(flatten)]
-    common: OperationArgs,
+    common: OperationArguments,
 }
 
 #[derive(Args, Debug)]
-pub struct ReadArgs {
+pub struct ReadArguments {
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: ClusterArguments,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
 }
 
 #[derive(Args, Debug)]
-pub struct HistoryArgs {
+pub struct HistoryArguments {
     account: u64,
     /// The earliest block time, inclusive, such as 2027-01-31T00:00:00Z.
     #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
@@ -148,7 +148,7 @@ pub struct HistoryArgs {
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     limit: u32,
     #[command(flatten)]
-    common: ReadArgs,
+    common: ReadArguments,
 }
 
 /// Text is padded with zero bytes. The hexadecimal form, with or without a UUID's hyphens, is longer
@@ -178,10 +178,10 @@ pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
                 .submit_operation(|id| labels.apply_to(Operation::new_transfer(id, *debit, *credit, *amount)))
                 .await
         }
-        BackendCommand::Freeze(FreezeArgs { account, labels, common }) => {
+        BackendCommand::Freeze(FreezeArguments { account, labels, common }) => {
             common.submit_operation(|id| labels.apply_to(Operation::new_freeze(id, *account))).await
         }
-        BackendCommand::Unfreeze(FreezeArgs { account, labels, common }) => {
+        BackendCommand::Unfreeze(FreezeArguments { account, labels, common }) => {
             common.submit_operation(|id| labels.apply_to(Operation::new_unfreeze(id, *account))).await
         }
         BackendCommand::Signer(SignerCommand::Add { public_key, permissions, common }) => {
@@ -210,13 +210,13 @@ impl Permission {
     }
 }
 
-impl LabelArgs {
+impl LabelArguments {
     fn apply_to(&self, operation: Operation) -> Operation {
         Operation { code: self.code, reference: self.reference, ..operation }
     }
 }
 
-impl OperationArgs {
+impl OperationArguments {
     /// Prints the outcome, and fails unless it is `committed`.
     async fn submit_operation(&self, build_operation: impl FnOnce(TransferId) -> Operation) -> Result<()> {
         let reader = self.submit.cluster.create_reader()?;
@@ -251,7 +251,7 @@ impl OperationArgs {
     }
 }
 
-fn describe_outcome(id: TransferId, outcome: &Outcome, output: OutputArgs) -> TransferResult {
+fn describe_outcome(id: TransferId, outcome: &Outcome, output: OutputArguments) -> TransferResult {
     match outcome {
         Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => describe_receipt(receipt, output),
         Outcome::Conflict(receipt) => TransferResult {
@@ -264,7 +264,7 @@ fn describe_outcome(id: TransferId, outcome: &Outcome, output: OutputArgs) -> Tr
     }
 }
 
-fn describe_receipt(receipt: &Receipt, output: OutputArgs) -> TransferResult {
+fn describe_receipt(receipt: &Receipt, output: OutputArguments) -> TransferResult {
     let logged = receipt.to_logged_entry();
     TransferResult {
         entry: Some(Box::new(logged.into())),
@@ -291,7 +291,7 @@ pub fn describe_balance(account: &Account, header: &Header) -> Value {
     })
 }
 
-async fn find_signer_index(cluster: &ClusterArgs, signer: &str) -> Result<SignerIndex> {
+async fn find_signer_index(cluster: &ClusterArguments, signer: &str) -> Result<SignerIndex> {
     if let Ok(public_key) = signer.parse() {
         let found = cluster.create_reader()?.find_signer(public_key).await?;
         return Ok(found.with_context(|| format!("the ledger has no signer {public_key}"))?.0);
@@ -299,7 +299,7 @@ async fn find_signer_index(cluster: &ClusterArgs, signer: &str) -> Result<Signer
     signer.parse().ok().with_context(|| format!("signer {signer:?} is neither a public key nor an index"))
 }
 
-impl ReadArgs {
+impl ReadArguments {
     /// A new process has seen no height, so it first learns one that includes every earlier receipt.
     async fn create_current_reader(&self) -> Result<attestlog_client::Reader> {
         let reader = self.cluster.create_reader()?;
@@ -308,7 +308,7 @@ impl ReadArgs {
     }
 }
 
-async fn print_lookup(id: TransferId, arguments: &ReadArgs) -> Result<()> {
+async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
     let result = match arguments.create_current_reader().await?.lookup_id(id).await? {
         LookupResult::Found(receipt) => describe_receipt(&receipt, arguments.output),
         LookupResult::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
@@ -320,7 +320,7 @@ async fn print_lookup(id: TransferId, arguments: &ReadArgs) -> Result<()> {
     arguments.output.print_report(&result)
 }
 
-async fn print_balance(id: u64, arguments: &ReadArgs) -> Result<()> {
+async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
     let read = arguments.create_current_reader().await?.read_account(id).await?;
     let proof =
         read.proof.with_context(|| format!("account {id} does not exist at height {}", read.height))?;
@@ -331,7 +331,7 @@ async fn print_balance(id: u64, arguments: &ReadArgs) -> Result<()> {
     arguments.output.print_report(&report)
 }
 
-async fn print_history(arguments: &HistoryArgs) -> Result<()> {
+async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
     ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
     let reader = arguments.common.create_current_reader().await?;

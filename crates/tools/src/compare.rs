@@ -10,18 +10,18 @@ use clap::Args;
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use crate::connection::ClusterArgs;
-use crate::output::OutputArgs;
+use crate::connection::ClusterArguments;
+use crate::output::OutputArguments;
 
 #[derive(Args, Debug)]
-pub struct CompareArgs {
+pub struct CompareArguments {
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: ClusterArguments,
     /// The height to compare [default: the highest that any node proves final].
     #[arg(long)]
     height: Option<u64>,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
 }
 
 #[derive(Serialize)]
@@ -41,7 +41,7 @@ struct Comparison {
     nodes: Vec<NodeReport>,
 }
 
-pub async fn run_compare(arguments: &CompareArgs) -> Result<()> {
+pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
     let reader = arguments.cluster.create_reader()?;
     let height = match arguments.height {
         Some(height) => height,

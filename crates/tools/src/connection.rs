@@ -12,22 +12,22 @@ use clap::Args;
 use tokio::runtime::{Builder, Runtime};
 
 #[derive(Args, Debug)]
-pub struct ClusterArgs {
+pub struct ClusterArguments {
     /// The cluster directory. It needs only genesis.json, addresses.toml and client/token.
     #[arg(long, value_name = "DIRECTORY")]
     dir: PathBuf,
 }
 
-impl ClusterArgs {
+impl ClusterArguments {
     pub fn create_reader(&self) -> Result<Reader> {
         Reader::from_directory(&ClusterDirectory::open(&self.dir)?)
     }
 }
 
 #[derive(Args, Debug)]
-pub struct SubmitArgs {
+pub struct SubmitArguments {
     #[command(flatten)]
-    pub cluster: ClusterArgs,
+    pub cluster: ClusterArguments,
     /// The signer's private key [default: client/operator.key in --dir].
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -36,7 +36,7 @@ pub struct SubmitArgs {
     timeout: Duration,
 }
 
-impl SubmitArgs {
+impl SubmitArguments {
     pub async fn start_submitter(&self, reader: &Reader) -> Result<Submitter> {
         let key = match &self.key {
             Some(path) => read_key(path)?,

@@ -7,8 +7,8 @@ use attestlog_types::Header;
 use attestlog_types::wire::BlockSelector;
 use clap::Args;
 
-use crate::output::{ChainPoint, OutputArgs};
-use crate::source::{Source, SourceArgs};
+use crate::output::{ChainPoint, OutputArguments};
+use crate::source::{Source, SourceArguments};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cutoff {
@@ -39,16 +39,16 @@ pub fn format_time(timestamp_us: u64) -> String {
 }
 
 #[derive(Args, Debug)]
-pub struct CutoffArgs {
+pub struct CutoffArguments {
     /// A time with a UTC offset, such as 2027-01-31T23:59:59+03:00, or a height.
     cutoff: Cutoff,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
     #[command(flatten)]
-    source: SourceArgs,
+    source: SourceArguments,
 }
 
-pub fn run_cutoff(arguments: &CutoffArgs) -> Result<()> {
+pub fn run_cutoff(arguments: &CutoffArguments) -> Result<()> {
     let header = resolve_cutoff(&arguments.source.open_source()?, Some(arguments.cutoff))?;
     arguments.output.print_report(&ChainPoint::from(&header))
 }

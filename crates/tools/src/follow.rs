@@ -9,20 +9,20 @@ use attestlog_types::Block;
 use attestlog_types::wire::QueryError;
 use clap::Args;
 
-use crate::connection::ClusterArgs;
+use crate::connection::ClusterArguments;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Args, Debug)]
-pub struct FollowArgs {
+pub struct FollowArguments {
     #[command(flatten)]
-    pub cluster: ClusterArgs,
+    pub cluster: ClusterArguments,
     /// Stop after the entries that are final at the start, and fail instead of waiting out an outage.
     #[arg(long)]
     pub once: bool,
 }
 
-impl FollowArgs {
+impl FollowArguments {
     /// Repeats `read` while the cluster is unavailable.
     pub async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, ReadError>) -> Result<T> {
         loop {
@@ -49,14 +49,14 @@ fn is_permanent(error: &ReadError) -> bool {
 
 /// Verified blocks in order, with no gap and no repeat.
 pub struct Follower<'a> {
-    arguments: &'a FollowArgs,
+    arguments: &'a FollowArguments,
     stream: BlockStream,
     last_height: u64,
 }
 
 impl<'a> Follower<'a> {
     /// `head_height` is where `--once` stops.
-    pub fn new(arguments: &'a FollowArgs, reader: &Reader, first_height: u64, head_height: u64) -> Self {
+    pub fn new(arguments: &'a FollowArguments, reader: &Reader, first_height: u64, head_height: u64) -> Self {
         let last_height = if arguments.once { head_height } else { u64::MAX };
         Self { arguments, stream: reader.stream_blocks(first_height), last_height }
     }

@@ -32,22 +32,22 @@ pub enum ToolCommand {
     #[command(flatten)]
     Backend(backend::BackendCommand),
     /// Submit the transfers or accounts of a CSV file. Running it again pays nobody twice.
-    Import(import::ImportArgs),
+    Import(import::ImportArguments),
     /// Stream verified log entries, rejections included, as JSON lines.
-    Feed(feed::FeedArgs),
+    Feed(feed::FeedArguments),
     /// Verify the hash chain, blocks and certificates from the genesis on.
-    Audit(audit::AuditArgs),
+    Audit(audit::AuditArguments),
     /// Verify a receipt, a balance proof or evidence of equivocation, offline.
-    Verify(verify::VerifyArgs),
+    Verify(verify::VerifyArguments),
     /// Compare the chain heads and state roots of all nodes.
-    Compare(compare::CompareArgs),
+    Compare(compare::CompareArguments),
     /// Map a cut-off time to a certified height.
-    Cutoff(cutoff::CutoffArgs),
+    Cutoff(cutoff::CutoffArguments),
     /// Export transfers, balances or a statement as CSV or Parquet.
     #[command(subcommand)]
     Export(export::ExportCommand),
     /// Copy every log entry into a PostgreSQL table, exactly once.
-    Sink(sink::SinkArgs),
+    Sink(sink::SinkArguments),
 }
 
 pub fn run_tool_command(command: &ToolCommand) -> Result<()> {

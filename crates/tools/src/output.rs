@@ -12,13 +12,13 @@ use serde_json::Value;
 
 #[derive(Args, Clone, Copy, Debug)]
 #[command(next_help_heading = None)]
-pub struct OutputArgs {
+pub struct OutputArguments {
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
 }
 
-impl OutputArgs {
+impl OutputArguments {
     pub fn is_json(self) -> bool {
         self.json
     }

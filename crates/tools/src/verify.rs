@@ -16,7 +16,7 @@ use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
 
 use crate::backend::describe_balance;
-use crate::output::OutputArgs;
+use crate::output::OutputArguments;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -29,7 +29,7 @@ enum ProofKind {
 }
 
 #[derive(Args, Debug)]
-pub struct VerifyArgs {
+pub struct VerifyArguments {
     kind: ProofKind,
     /// A JSON object that holds the proof, or the proof alone in hexadecimal. "-" is standard input.
     file: PathBuf,
@@ -37,10 +37,10 @@ pub struct VerifyArgs {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
 }
 
-pub fn run_verify(arguments: &VerifyArgs) -> Result<()> {
+pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
     let genesis = load_genesis_file(&arguments.genesis)?;
     let path = &arguments.file;
     let text = read_input(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -5,13 +5,13 @@ use crate::DecodeError;
 /// Removes `N` bytes from the front of `input`.
 #[inline]
 pub(crate) fn take_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], DecodeError> {
-    let (head, tail) = input.split_first_chunk::<N>().ok_or_else(truncation_error)?;
+    let (head, tail) = input.split_first_chunk::<N>().ok_or_else(create_truncation_error)?;
     *input = tail;
     Ok(*head)
 }
 
 #[cold]
-fn truncation_error() -> DecodeError {
+fn create_truncation_error() -> DecodeError {
     DecodeError::new("input is truncated")
 }
 
@@ -33,7 +33,7 @@ pub(crate) fn put_trimmed(output: &mut Vec<u8>, value: u64) {
 #[inline]
 pub(crate) fn take_trimmed(input: &mut &[u8], length: u8) -> Result<u64, DecodeError> {
     let byte_count = usize::from(length.min(8));
-    let (head, tail) = input.split_at_checked(byte_count).ok_or_else(truncation_error)?;
+    let (head, tail) = input.split_at_checked(byte_count).ok_or_else(create_truncation_error)?;
     let value = match input.first_chunk::<8>() {
         Some(word) => u64::from_le_bytes(*word) & ((1u128 << (8 * byte_count)) - 1) as u64,
         None => head.iter().rev().fold(0, |value, byte| value << 8 | u64::from(*byte)),

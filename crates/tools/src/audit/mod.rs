@@ -14,18 +14,18 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::chain::{BlockBatch, InvalidLog, scan_chain};
-use crate::output::{ChainPoint, OutputArgs, create_progress_bar};
-use crate::source::{Source, SourceArgs};
+use crate::output::{ChainPoint, OutputArguments, create_progress_bar};
+use crate::source::{Source, SourceArguments};
 use replay::{Replayer, StateMismatch};
 
 #[derive(Args, Debug)]
-pub struct AuditArgs {
+pub struct AuditArguments {
     #[command(flatten)]
     options: AuditOptions,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
     #[command(flatten)]
-    source: SourceArgs,
+    source: SourceArguments,
 }
 
 #[derive(Args, Clone, Copy, Debug, Default)]
@@ -60,7 +60,7 @@ pub struct AuditReport {
     entries_per_second: u64,
 }
 
-pub fn run_audit(arguments: &AuditArgs) -> Result<()> {
+pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
     let error = match arguments.source.open_source().and_then(|source| audit_log(&source, arguments.options))
     {
         Ok(report) => return arguments.output.print_report(&report),

@@ -15,8 +15,8 @@ use clap::{Args, Subcommand};
 use serde::{Serialize, Serializer};
 
 use crate::cutoff::{Cutoff, parse_time_us, resolve_cutoff};
-use crate::output::{ChainPoint, OutputArgs};
-use crate::source::{Source, SourceArgs};
+use crate::output::{ChainPoint, OutputArguments};
+use crate::source::{Source, SourceArguments};
 use crate::table::{Column, TableWriter, Value};
 pub use balances::{export_balances, export_statement};
 pub use transfers::export_transfers;
@@ -26,9 +26,9 @@ pub enum ExportCommand {
     /// Export log entries: by default, everything that is final when it starts.
     Transfers {
         #[command(flatten)]
-        period: PeriodArgs,
+        period: PeriodArguments,
         #[command(flatten)]
-        common: ExportArgs,
+        common: ExportArguments,
     },
     /// Export the balance of every account, at the latest or a past height.
     Balances {
@@ -39,19 +39,19 @@ pub enum ExportCommand {
         #[arg(long, value_name = "TIME", value_parser = parse_time_us, conflicts_with = "height")]
         at: Option<u64>,
         #[command(flatten)]
-        common: ExportArgs,
+        common: ExportArguments,
     },
     /// Export each account's opening balance, debits, credits and closing balance between two cut-offs.
     Statement {
         #[command(flatten)]
-        period: PeriodArgs,
+        period: PeriodArguments,
         #[command(flatten)]
-        common: ExportArgs,
+        common: ExportArguments,
     },
 }
 
 #[derive(Args, Debug)]
-pub struct PeriodArgs {
+pub struct PeriodArguments {
     /// The opening cut-off, exclusive: a height, or a time such as 2027-01-31T23:59:59+03:00.
     #[arg(long, value_name = "CUTOFF", default_value = "0")]
     from: Cutoff,
@@ -60,7 +60,7 @@ pub struct PeriodArgs {
     to: Option<Cutoff>,
 }
 
-impl PeriodArgs {
+impl PeriodArguments {
     fn resolve_headers(&self, source: &Source) -> Result<(Header, Header)> {
         let (start, end) = (resolve_cutoff(source, Some(self.from))?, resolve_cutoff(source, self.to)?);
         ensure!(
@@ -74,13 +74,13 @@ impl PeriodArgs {
 }
 
 #[derive(Args, Debug)]
-pub struct ExportArgs {
+pub struct ExportArguments {
     #[command(flatten)]
     target: ExportTarget,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
     #[command(flatten)]
-    source: SourceArgs,
+    source: SourceArguments,
 }
 
 #[derive(Args, Debug)]

@@ -15,14 +15,14 @@ use attestlog_types::Header;
 use attestlog_types::wire::BlockSelector;
 use clap::Args;
 
-use crate::follow::{FollowArgs, Follower};
+use crate::follow::{FollowArguments, Follower};
 use lag::LagMonitor;
 use output::FeedOutput;
 
 #[derive(Args, Debug)]
-pub struct FeedArgs {
+pub struct FeedArguments {
     #[command(flatten)]
-    follow: FollowArgs,
+    follow: FollowArguments,
     /// The first log position, or "now".
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Start,
@@ -51,7 +51,7 @@ impl FromStr for Start {
     }
 }
 
-pub async fn run_feed(arguments: &FeedArgs) -> Result<()> {
+pub async fn run_feed(arguments: &FeedArguments) -> Result<()> {
     match write_feed(arguments).await {
         // The consumer has read all that it needs, as `head` does.
         Err(error)
@@ -65,7 +65,7 @@ pub async fn run_feed(arguments: &FeedArgs) -> Result<()> {
     }
 }
 
-async fn write_feed(arguments: &FeedArgs) -> Result<()> {
+async fn write_feed(arguments: &FeedArguments) -> Result<()> {
     let follow = &arguments.follow;
     let reader = follow.cluster.create_reader()?;
     let mut output =
@@ -96,7 +96,7 @@ async fn write_feed(arguments: &FeedArgs) -> Result<()> {
 
 /// Returns the first height that can hold `position`.
 async fn find_first_height(
-    follow: &FollowArgs,
+    follow: &FollowArguments,
     reader: &Reader,
     head: &Header,
     position: u64,

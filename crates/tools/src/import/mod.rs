@@ -13,8 +13,8 @@ use attestlog_types::{Operation, ResultCode};
 use clap::Args;
 use serde_json::json;
 
-use crate::connection::SubmitArgs;
-use crate::output::{OutputArgs, create_progress_bar};
+use crate::connection::SubmitArguments;
+use crate::output::{OutputArguments, create_progress_bar};
 use crate::table::{Column, ColumnType, TableWriter, Value};
 use input::{BATCH_ROW_COUNT, ImportKind, InputRow, compute_rows_digest, read_rows};
 use journal::{Heading, Journal};
@@ -36,7 +36,7 @@ const RESULT_COLUMNS: [Column; 10] = [
 ];
 
 #[derive(Args, Debug)]
-pub struct ImportArgs {
+pub struct ImportArguments {
     kind: ImportKind,
     /// The CSV file. Amounts are integers in minor units.
     file: PathBuf,
@@ -47,9 +47,9 @@ pub struct ImportArgs {
     #[arg(long = "journal", value_name = "FILE")]
     journal_path: Option<PathBuf>,
     #[command(flatten)]
-    submit: SubmitArgs,
+    submit: SubmitArguments,
     #[command(flatten)]
-    output: OutputArgs,
+    output: OutputArguments,
 }
 
 /// Where a row's outcome is in the log.
@@ -67,7 +67,7 @@ struct Import {
     journal: Journal,
 }
 
-pub async fn run_import(arguments: &ImportArgs) -> Result<()> {
+pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     let file = &arguments.file;
     let results_path =
         arguments.results_path.clone().unwrap_or_else(|| file.with_added_extension("results.csv"));

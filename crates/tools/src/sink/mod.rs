@@ -12,7 +12,7 @@ use clap::Args;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::Config;
 
-use crate::follow::{FollowArgs, Follower, RETRY_DELAY};
+use crate::follow::{FollowArguments, Follower, RETRY_DELAY};
 use database::{Database, TableName, is_transient};
 
 /// A transaction collects blocks for this long, so that a busy log costs ten commits a second.
@@ -21,9 +21,9 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 
 #[derive(Args, Debug)]
-pub struct SinkArgs {
+pub struct SinkArguments {
     #[command(flatten)]
-    follow: FollowArgs,
+    follow: FollowArguments,
     /// A PostgreSQL connection string, such as postgresql://user@host/database.
     #[arg(long, value_name = "URL", env = "ATTESTLOG_DATABASE", hide_env_values = true)]
     database: String,
@@ -32,7 +32,7 @@ pub struct SinkArgs {
     table: TableName,
 }
 
-pub async fn run_sink(arguments: &SinkArgs) -> Result<()> {
+pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     let config: Config = arguments.database.parse().context("--database is not a connection string")?;
     let reader = arguments.follow.cluster.create_reader()?;
     // A first connection that fails is more often a wrong address than an outage.
@@ -59,7 +59,7 @@ pub async fn run_sink(arguments: &SinkArgs) -> Result<()> {
 
 async fn copy_log(
     mut database: Database,
-    follow: &FollowArgs,
+    follow: &FollowArguments,
     reader: &Reader,
     head_height: u64,
 ) -> Result<()> {

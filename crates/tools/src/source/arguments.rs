@@ -22,7 +22,7 @@ type NamedAccess = (String, Box<dyn LogAccess>);
 #[derive(Args, Debug, Default)]
 #[command(next_help_heading = "Source")]
 #[command(group = ArgGroup::new("trust").required(true).multiple(true).args(["dir", "genesis"]))]
-pub struct SourceArgs {
+pub struct SourceArguments {
     /// The cluster directory. Reads the running nodes or, if none is ready, a local data directory.
     #[arg(long, value_name = "DIRECTORY")]
     pub dir: Option<PathBuf>,
@@ -46,7 +46,7 @@ pub struct SourceArgs {
     pub ca_file: Option<PathBuf>,
 }
 
-impl SourceArgs {
+impl SourceArguments {
     pub fn open_source(&self) -> Result<Source> {
         let directory = self.dir.as_ref().map(ClusterDirectory::open).transpose()?;
         let genesis_path = (self.genesis.clone())

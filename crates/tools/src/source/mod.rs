@@ -16,7 +16,7 @@ use attestlog_types::wire::BlockSelector;
 use attestlog_types::{Certificate, FinalityProof, Genesis, Header};
 use bytes::Bytes;
 
-pub use arguments::SourceArgs;
+pub use arguments::SourceArguments;
 
 use crate::chain::InvalidLog;
 
