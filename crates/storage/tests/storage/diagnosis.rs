@@ -1,9 +1,12 @@
 //! An audit names the height of a changed block or certificate, although a checksum covers several.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 
 use attestlog_storage::StorageError;
+use attestlog_types::Header;
 use attestlog_types::record::Record;
 
 use crate::fixture::*;
@@ -83,27 +86,62 @@ fn several_changed_bytes_give_the_height_of_a_body_or_else_the_heights_of_the_ba
     assert_eq!(audit_changed_bytes(&disk, path, &find_last_offsets(&certificate)), 1..=FINAL_HEIGHT);
 }
 
-#[test]
-fn changed_hash_or_signature_in_a_frame_gives_its_height() {
+fn create_single_frame() -> Disk {
     let mut disk = create_single_batch();
     disk.config.frame_bytes = 1 << 20;
+    disk.config.seal_interval = Duration::from_secs(60);
     disk.open_store().unwrap().maintenance.seal_all().unwrap();
+    disk
+}
+
+#[test]
+fn changed_envelope_signature_in_a_frame_gives_its_height() {
+    let disk = create_single_frame();
     let path = &disk.list_files(".segment")[0];
     let file = disk.read_file(path);
-    // These values are incompressible, so the file holds them unchanged.
-    let assert_height = |value: &[u8], height| {
-        let offset =
-            file.windows(8).position(|bytes| bytes == &value[8..16]).expect("the file holds the value");
-        assert_eq!(audit_changed_bytes(&disk, path, &[offset]), height..=height, "offset {offset}");
-    };
+    // Block 4 is empty.
     for height in [1, 2, 3, 5, 6, 7] {
         let block = get_block(height);
-        assert_height(&block.get_header().entries_root.0, height);
-        let body = block.get_body().as_bytes();
-        assert_height(&body[body.len() - 64..], height);
+        let signature: &[u8; 64] = block.get_body().as_bytes().last_chunk().unwrap();
+        let offset = file.windows(signature.len()).position(|bytes| bytes == signature).unwrap();
+        assert_eq!(audit_changed_bytes(&disk, path, &[offset]), height..=height, "offset {offset}");
     }
-    let signature = get_certificate(FINAL_HEIGHT).get_signatures()[0].1;
-    assert_height(&borsh::to_vec(&signature).unwrap(), FINAL_HEIGHT);
+}
+
+/// Returns the height that each byte of the decompressed header section belongs to, or `None` for a count.
+fn list_heights_by_offset(disk: &Disk) -> Vec<Option<u64>> {
+    const DELTA_BYTES: usize = 140;
+    let mut heights = [vec![Some(1); Header::ENCODED_BYTES], vec![None; 4]].concat();
+    heights.extend((2..=FINAL_HEIGHT).flat_map(|height| [Some(height); DELTA_BYTES]).chain([None; 4]));
+    for certificate in disk.open_archive(DATA_DIRECTORY).unwrap().read_certificates(1..=FINAL_HEIGHT).unwrap()
+    {
+        heights.extend(borsh::to_vec(&certificate).unwrap().iter().map(|_| Some(certificate.vote.height)));
+    }
+    heights
+}
+
+#[test]
+fn changed_header_or_certificate_in_a_frame_gives_its_height_if_the_section_decodes() {
+    let disk = create_single_frame();
+    let path = &disk.list_files(".segment")[0];
+    let mut section = disk.read_file(path);
+    section.truncate(zstd::zstd_safe::find_frame_compressed_size(&section).unwrap());
+    let (original, heights) = (zstd::decode_all(&section[..]).unwrap(), list_heights_by_offset(&disk));
+    assert_eq!(heights.len(), original.len());
+    let mut exact_heights = BTreeSet::new();
+    for offset in 0..section.len() {
+        let reported = audit_changed_bytes(&disk, path, &[offset]);
+        if reported != (1..=FINAL_HEIGHT) {
+            let mut changed = section.clone();
+            changed[offset] ^= 0xff;
+            let changed = zstd::decode_all(&changed[..]).unwrap();
+            let first_difference = original.iter().zip(changed).position(|(left, right)| *left != right);
+            let height = heights[first_difference.unwrap()].unwrap();
+            assert_eq!(reported, height..=height, "offset {offset}");
+            exact_heights.insert(height);
+        }
+    }
+    assert_eq!(exact_heights, BTreeSet::from_iter(1..=FINAL_HEIGHT));
 }
 
 #[test]
