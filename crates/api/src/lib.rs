@@ -13,6 +13,7 @@ pub mod access;
 pub mod extract;
 pub mod json;
 mod problem;
+mod reply_budget;
 mod router;
 mod routes;
 mod server;
@@ -21,6 +22,7 @@ mod web;
 
 pub use async_trait::async_trait;
 pub use problem::Problem;
+pub use reply_budget::attach_permit;
 pub use router::{ApiState, create_extended_router, create_router};
 pub use routes::render_large_reply;
 pub use server::{BindError, HttpListener, serve};

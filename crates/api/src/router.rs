@@ -6,6 +6,7 @@ use attestlog_types::Genesis;
 use attestlog_types::wire::Scopes;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri, header};
+use axum::middleware::map_response_with_state;
 use axum::routing::get;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
@@ -16,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::extract::MAX_BUFFERED_BYTES;
 use crate::problem::PROBLEM_CONTENT_TYPE;
+use crate::reply_budget::{MAX_UNREAD_BYTES, charge_response};
 use crate::routes::create_read_routes;
 use crate::web::create_web_router;
 use crate::{Problem, QueryService};
@@ -88,6 +90,7 @@ pub fn create_extended_router(state: ApiState, extra_routes: OpenApiRouter) -> R
     describe_tokens_and_errors(&mut description);
     let description = Bytes::from(description.to_json().expect("the description has only string keys"));
     router
+        .layer(map_response_with_state(Arc::new(Semaphore::new(MAX_UNREAD_BYTES)), charge_response))
         .route(
             "/openapi.json",
             get(async move || ([(header::CONTENT_TYPE, "application/json")], description)),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
 use attestlog_types::{AbsenceStatement, Block, RangeReceipt, TransferId};
+use tokio::sync::Semaphore;
 
 /// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
 #[async_trait]
@@ -89,5 +90,14 @@ pub(crate) fn make_mismatch_error() -> QueryError {
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, QueryError> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| QueryError::Unavailable(error.to_string()))
+    // A job holds megabytes while it waits, and several times that while it runs.
+    static ADMITTED_JOBS: Semaphore = Semaphore::const_new(512);
+    static RUNNING_JOBS: Semaphore = Semaphore::const_new(8);
+    let admission = ADMITTED_JOBS.try_acquire().map_err(|_| QueryError::Overloaded)?;
+    let permits = (admission, RUNNING_JOBS.acquire().await);
+    let job = tokio::task::spawn_blocking(move || {
+        let _permits = permits;
+        work()
+    });
+    job.await.map_err(|error| QueryError::Unavailable(error.to_string()))
 }

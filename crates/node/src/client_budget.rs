@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use attestlog_api::attach_permit;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -55,22 +56,6 @@ impl ConnectionBudget {
         let permit = self.refusal_slots.clone().acquire_owned().await;
         attach_permit(frame, permit.expect("the semaphore is never closed"))
     }
-}
-
-/// Returns a frame that holds `permit` until its last clone is dropped.
-fn attach_permit(frame: Bytes, permit: impl Send + 'static) -> Bytes {
-    struct ChargedFrame<P> {
-        frame: Bytes,
-        _permit: P,
-    }
-
-    impl<P> AsRef<[u8]> for ChargedFrame<P> {
-        fn as_ref(&self) -> &[u8] {
-            &self.frame
-        }
-    }
-
-    Bytes::from_owner(ChargedFrame { frame, _permit: permit })
 }
 
 #[cfg(test)]
