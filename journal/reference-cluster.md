@@ -1,0 +1,90 @@
+# Tuning on separate machines
+
+31 verifiers and 4 sequencers on virtual machines of 4 cores, 40 million sparse accounts, and one load host of 8 cores.
+The machines share their hosts with other tenants and are joined by tunnels that use their own cores. Unless a table says
+otherwise, each cell is **one run of 10 s** from a fresh start, so differences under about 15% are noise. One sequencer
+lost a quarter of a core to its host during some runs.
+
+## The floor
+
+A plain TCP echo, with nothing else in the path:
+
+| Exchange | p50 ms | p99 ms |
+| --- | --- | --- |
+| One peer, 200 bytes | 4.0 | 7.5 |
+| 31 peers, until the 21st reply, 200 bytes | 5.7 | 10.1 |
+| The same with 8 KB | 5.8 | 11.2 |
+
+This round trip is twice that of the hosts that the targets were derived from. A payment needs one exchange with the
+sequencer and two with a quorum: **15.4 ms at the median before any work**. The rest of a 25 to 30 ms median, from the
+nodes' stage timers:
+
+| Stage | ms |
+| --- | --- |
+| Linger in the client and the wait for the next cut (calculated) | 4 |
+| Build | 1.0 to 1.6 |
+| Execute | 0.6 |
+| Two syncs | 1.3 to 2.2 |
+| Four certificate checks, at 0.4 ms | 1.6 |
+| Wake-ups, TLS and queueing in the tunnels (the remainder) | 1 to 5 |
+
+## Latency at 25,000 transfers/s
+
+| Change | p50 ms | p99 ms | Verdict |
+| --- | --- | --- | --- |
+| First working version (20 s) | 36 | 155 | The first two seconds of each sequencer's first term were at 115 to 276 ms. |
+| The allocator keeps freed memory; cubic | 36 | 69 | |
+| Also no huge pages; reno | 33 | 53 | `perf` had shown huge-page zeroing in every thread. |
+| Huge pages for the ledger only, IFMA, decompressed node keys; BBR | 30 | 50 | Kept. A verifier's consensus CPU fell from 1.6 to 0.9 ms a block. |
+| 8 ms between blocks instead of 4 (against row 3) | 35 | 52 | No gain. |
+| 1 unlocked block instead of 2 (against row 1) | 34 | 66 | No gain that noise does not explain. |
+| 4 unlocked blocks (against row 4, threads pinned) | 34 | 57 | Worse: finality went from 19 to 22 ms. |
+| Terms of 60 s (against row 4) | 32 | 52 | Rotation is not what sets p99. |
+| The executor and the pool pinned to cores; also the main thread | 31; 32 | 49; 56 | No gain. Not kept. |
+| Finality certificates to verifiers share a packet | 31 | 59 | No gain shown at 31 verifiers. Kept for 301. |
+
+Wrong guesses:
+
+- **That a deeper pipeline would cut the wait for a block.** It does, and each round then takes longer, because every
+  block is 160 packets through the sequencer's single tunnel thread.
+- **That the handover set p99.** A handover delays about 1.5% of transfers, which looked decisive. Removing it changed
+  nothing: the tail is the hosts' jitter, as the echo's p99 shows.
+- **That the guest scheduler, which packs threads onto few cores, was the cause of slow builds.** Pinning halved the build
+  time at 600,000/s in one run (50 to 26 ms) and left p99 at 565 ms. The scheduler's own setting cannot be changed on these
+  machines, so that was not tested directly.
+
+## Throughput
+
+At 600,000 transfers/s:
+
+| Change | p50 ms | p99 ms | Longest gap ms | Build ms a block |
+| --- | --- | --- | --- | --- |
+| First working version | 185 | 480 | 211 | 59 |
+| No huge pages in the allocator; reno | 168 | 1,431 | 254 | 50 |
+| Signatures verified beside execution, cutting under a backlog, memory kept for 30 s | 92 | 504 | 239 | 43 |
+| Also blocks of at most 16,384 | 73 | 606 | 76 | 24 |
+| Also cubic instead of BBR, and a 20 ms minimum retransmission timeout | 57 | 122 | 76 | 8 |
+
+The first version was in a feedback loop. With two blocks in flight, a late lock made the next block larger, which made
+build, dissemination and execution each slower, until every block had 65,536 entries and a payment waited for four stages
+of 50 ms. Cutting whenever 8,192 operations wait, and capping the block, keeps the stages short and overlapped. The ledger
+is only 25% cheaper for each transfer in the largest blocks, so little is lost.
+
+The last row changes two things in one run and may have been lucky. Cubic was kept because of the mechanism: a sequencer's
+links are idle for three terms in four, and BBR paces the first blocks of a term at the rate of the idle period. The
+retransmission timeout was not kept, since it is a system setting.
+
+At 800,000/s a leading sequencer has all four cores busy, and its compute threads wait for a core two to three times as long
+as they run. Over 8 s, in core-seconds: executor 2.3, compute 1.8, erasure coding and TLS 2.4, the tunnel 2.1, and sealing
+2.5. Sealing is not urgent, so its thread now has a niceness of 10. That change was not measured by itself.
+
+What separates this from 1.7 million/s, the limit of a verifier's link: the leading sequencer executes, assembles, encodes
+and sends on the same four cores that run its tunnel.
+
+## Mistakes in the method
+
+- Resetting nodes while others still ran gave first disks to a live cluster. The nodes found their own signatures in its
+  certificates and became amnesiacs, as designed, and the run was lost.
+- A script restarted nodes as soon as the killed process was a zombie, but its other threads still held the directory lock
+  while the kernel freed 2 GB. Every restart failed. A supervisor can do the same, so the node now waits 3 s for the lock.
+- That left 21 of 61 stake wiped at once, and the log stopped. `attestlog recover` on one verifier of stake 1 resumed it.
