@@ -1,4 +1,4 @@
-"""The release archive works outside the checkout."""
+"""`cargo run` works in the checkout, and the release archive outside it."""
 
 import os
 import subprocess
@@ -8,6 +8,11 @@ from environment import REPOSITORY, reserve_ports
 
 def run_command(*command, directory):
     return subprocess.run(command, cwd=directory, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_cargo_run_selects_the_normal_binary():
+    version = run_command("cargo", "run", "--locked", "--release", "--", "--version", directory=REPOSITORY)
+    assert version.startswith("attestlog ") and "fault-injection" not in version
 
 
 def test_release_archive_runs_the_demo(tmp_path):
