@@ -56,7 +56,7 @@ impl BackgroundProcess {
         Ok(None)
     }
 
-    /// Starts `command` in its own session, appending its output to the log. The caller must
+    /// Starts `command` in its own process group, appending its output to the log. The caller must
     /// exclude concurrent calls and must have seen that the process is not running.
     pub fn spawn(&self, mut command: Command, lifetime: Lifetime) -> Result<Child> {
         let mut pid_file = File::create(&self.pid_path).with_context(|| self.describe_pid_error())?;
@@ -64,7 +64,7 @@ impl BackgroundProcess {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-        start_new_session(&mut command, lifetime);
+        start_process_group(&mut command, lifetime);
         let mut child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
         if let Err(error) = pid_file.write_all(format!("{}\n", child.id()).as_bytes()) {
             child.kill()?;
@@ -147,10 +147,13 @@ fn wait_for_exit(mut running: Vec<&BackgroundProcess>, timeout: Duration) -> Res
 }
 
 /// Keeps the terminal's signals away from the process that `command` starts.
+///
+/// A new session would do so too, but Linux shares the CPU equally among sessions, so one node's sealing
+/// would delay another's votes. See `journal/local-cluster.md`.
 #[allow(unsafe_code)]
-fn start_new_session(command: &mut Command, lifetime: Lifetime) {
+fn start_process_group(command: &mut Command, lifetime: Lifetime) {
     let prepare_child = move || {
-        process::setsid()?;
+        process::setpgid(None, None)?;
         if lifetime == Lifetime::BoundToParent {
             #[cfg(target_os = "linux")]
             process::set_parent_process_death_signal(Some(Signal::KILL))?;
