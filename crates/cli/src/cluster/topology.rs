@@ -1,7 +1,6 @@
 //! Lays out a new cluster on this machine.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use attestlog_config::{ClusterDirectory, get_worker_thread_count};
@@ -90,17 +89,7 @@ fn build_plan(topology: &TopologyArguments) -> Result<ClusterPlan> {
     }
     let gateway =
         GatewayPlan { worker_threads: NonZeroUsize::new(front_threads), ..GatewayPlan::new(HOST, base_port) };
-    let min_block_spacing = choose_block_spacing(core_count, node_count);
-    Ok(ClusterPlan { min_block_spacing, ..ClusterPlan::new(nodes, gateway) })
-}
-
-/// Every node spends about a millisecond of CPU on a block of any size. Without a longer spacing, blocks of
-/// nodes that share cores only wait for each other. See `journal/local-cluster.md`.
-fn choose_block_spacing(core_count: usize, node_count: usize) -> Option<Duration> {
-    const MS_PER_NODE_ON_CORE: usize = 7;
-    const MAX_SPACING_MS: usize = 100;
-    let spacing_ms = (MS_PER_NODE_ON_CORE * node_count).div_ceil(core_count).min(MAX_SPACING_MS);
-    (node_count >= core_count).then(|| Duration::from_millis(spacing_ms as u64))
+    Ok(ClusterPlan { shares_cores: node_count >= core_count, ..ClusterPlan::new(nodes, gateway) })
 }
 
 /// Returns the worker thread count of a verifier or observer, and of a sequencer or the gateway.

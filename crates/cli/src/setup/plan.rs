@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use attestlog_config::{
@@ -24,6 +24,13 @@ pub const NODE_NAME_RULE: &str =
 const CLIENT_TOKEN_NAME: &str = "client";
 /// A faulty node can reuse a token that it receives, so these exclude `submit`.
 const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
+/// Every node spends about a millisecond of CPU on a block of any size. On shared cores, overlapping blocks
+/// only wait for each other, so fewer and larger ones are faster. See `journal/local-cluster.md`.
+const SHARED_CORE_TUNING: &str = "\
+tuning.max_unlocked_blocks = 1
+tuning.backlog_operations = 16384
+tuning.max_block_operations = 32768
+";
 
 pub struct ClusterPlan {
     pub nodes: Vec<NodePlan>,
@@ -37,8 +44,8 @@ pub struct ClusterPlan {
     /// Gives `client/token` the `submit` scope. Commands present that token to nodes, so this suits only a
     /// cluster whose nodes are all trusted with the keys.
     pub has_trusted_nodes: bool,
-    /// Overrides the sequencers' default.
-    pub min_block_spacing: Option<Duration>,
+    /// The nodes run on one machine, with at most one core for each.
+    pub shares_cores: bool,
 }
 
 pub struct NodePlan {
@@ -101,10 +108,12 @@ pub fn write_cluster(
 
     files::write_toml(&directory.get_addresses_path(), &addresses)?;
     plan.write_tokens(directory)?;
-    plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, None)?;
+    plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, "")?;
     for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
-        let spacing = plan.min_block_spacing.filter(|_| node.role == Role::Sequencer);
-        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, spacing)?;
+        let is_tuned =
+            plan.shares_cores && node.role == Role::Sequencer && genesis.block_interval_ms.is_none();
+        let tuning = if is_tuned { SHARED_CORE_TUNING } else { "" };
+        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, tuning)?;
         initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
     }
     files::write_file(&directory.get_genesis_path(), &genesis.to_json())?;
@@ -123,7 +132,7 @@ impl ClusterPlan {
             is_replacement: false,
             allow_plain_http: false,
             has_trusted_nodes: true,
-            min_block_spacing: None,
+            shares_cores: false,
         }
     }
 
@@ -186,12 +195,7 @@ impl ClusterPlan {
     }
 
     /// Keeps a file that the operator prepared, and omits defaults so that upgrades can change them.
-    fn write_settings(
-        &self,
-        path: &Path,
-        worker_threads: Option<NonZeroUsize>,
-        min_block_spacing: Option<Duration>,
-    ) -> Result<()> {
+    fn write_settings(&self, path: &Path, worker_threads: Option<NonZeroUsize>, tuning: &str) -> Result<()> {
         if path.try_exists()? {
             return Ok(());
         }
@@ -199,9 +203,7 @@ impl ClusterPlan {
         if let Some(count) = worker_threads {
             writeln!(text, "worker_threads = {count}")?;
         }
-        if let Some(spacing) = min_block_spacing {
-            writeln!(text, "tuning.min_block_spacing = \"{}\"", humantime::format_duration(spacing))?;
-        }
+        text.push_str(tuning);
         if self.allow_plain_http {
             writeln!(text, "\n[http]\nallow_plain_http = true")?;
         }
