@@ -161,8 +161,7 @@ impl Core {
         self.executor.abandon_requests();
         self.tree.install_checkpoint(header);
         self.replay.reset_progress();
-        self.replay.backlog_end =
-            self.tree.iter_certified_nodes().next_back().map(|node| *node.block.get_header());
+        self.record_backlog_end();
         self.last_finalized_us = self.clock.get_now_us();
         self.accept_certificate(&certificate);
     }

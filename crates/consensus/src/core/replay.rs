@@ -46,7 +46,12 @@ pub(super) struct Replay {
     scan_us: u64,
     /// The certified head when the last state sync ended. Another one would leave as long a backlog, so the
     /// blocks up to here do not count towards the threshold.
-    pub backlog_end: Option<Header>,
+    backlog_end: Option<Header>,
+    /// The certified height at that time, whose header `backlog_end` may not reach.
+    backlog_end_height: u64,
+    /// The highest certified header in a reply. Its block may be too high to be buffered.
+    fetched_header: Option<Header>,
+    header_request_us: u64,
 }
 
 impl Replay {
@@ -59,6 +64,9 @@ impl Replay {
             range_length: 32,
             scan_us: 0,
             backlog_end: None,
+            backlog_end_height: 0,
+            fetched_header: None,
+            header_request_us: 0,
         }
     }
 
@@ -125,6 +133,7 @@ impl Core {
             return self.start_state_sync(StateSyncReason::Behind, next_height);
         }
         self.replay.expire_requests(self.clock.get_now_us());
+        self.request_certified_header();
         let gaps = self.list_gaps();
         if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
             self.request_gaps(gaps);
@@ -135,17 +144,43 @@ impl Core {
         self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
     }
 
-    fn is_state_sync_cheaper(&self) -> bool {
-        let (Some(threshold), Some(node)) =
-            (self.config.state_sync_threshold, self.tree.iter_certified_nodes().next_back())
+    pub(super) fn record_backlog_end(&mut self) {
+        self.replay.backlog_end = Some(*self.get_highest_certified_header());
+        self.replay.backlog_end_height = self.get_certified_height();
+    }
+
+    fn get_highest_certified_header(&self) -> &Header {
+        let buffered = self.tree.iter_certified_nodes().next_back().map(|node| node.block.get_header());
+        let header = buffered.unwrap_or(self.tree.get_final_header());
+        self.replay.fetched_header.as_ref().filter(|fetched| fetched.height > header.height).unwrap_or(header)
+    }
+
+    /// A certificate has no entry count, and a stalled log sends no proposal that has one. The cost of the
+    /// replay is then unknown until a block near the certified height has been fetched.
+    fn request_certified_header(&mut self) {
+        let min_height = self.get_certified_height().saturating_sub(RETAINED_DEPTH);
+        let is_needed = self.config.state_sync_threshold.is_some()
+            && self.tree.get_final_height() >= self.replay.backlog_end_height
+            && self.get_highest_certified_header().height < min_height
+            && self.replay.requests.values().all(|request| request.heights.end <= min_height);
+        let Some(peer) = self.iter_idle_peers().find(|peer| is_needed && self.is_preferred_peer(*peer))
         else {
-            return false;
+            return;
         };
+        if self.clock.poll_periodic(&mut self.replay.header_request_us, self.config.resend_interval_us) {
+            // Peers may still be executing the newest certified blocks.
+            let height = self.get_certified_height() - MAX_TRANSIT_BLOCKS;
+            self.request_range(peer, height..height + 1);
+        }
+    }
+
+    fn is_state_sync_cheaper(&self) -> bool {
+        let Some(threshold) = self.config.state_sync_threshold else { return false };
         let final_header = self.tree.get_final_header();
         let base = self.replay.backlog_end.as_ref().filter(|header| header.height > final_header.height);
         threshold.is_exceeded(
             base.unwrap_or(final_header),
-            node.block.get_header(),
+            self.get_highest_certified_header(),
             self.genesis.account_count,
         )
     }
@@ -269,8 +304,13 @@ impl Core {
         let is_useful = self.state_sync.is_none()
             && last_id.height > final_height
             && first_height <= final_height + REPLAY_WINDOW_BLOCKS;
-        if is_useful && !self.verify_final_blocks(&blocks, proof) {
+        let has_higher_header =
+            self.state_sync.is_none() && last_id.height > self.get_highest_certified_header().height;
+        if (is_useful || has_higher_header) && !self.verify_final_blocks(&blocks, proof) {
             return self.replay.fail_request(from, self.clock.get_now_us() + FAULTY_PEER_DELAY_US);
+        }
+        if has_higher_header {
+            self.replay.fetched_header = Some(proof.header);
         }
         if self.replay.requests.get(&from).is_some_and(|request| request.heights.start == first_height) {
             self.replay.requests.remove(&from);

@@ -60,6 +60,26 @@ fn state_sync_replaces_an_expensive_replay() {
 }
 
 #[test]
+fn state_sync_starts_before_the_replay_when_the_log_is_stalled() {
+    // The backlog exceeds the replay window of 4,096 blocks, and only its entries exceed the threshold.
+    let threshold = StateSyncThreshold { cost_per_block: 0, cost_per_account: 0, fixed_cost: 4_500 };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let mut cluster = start_with_lagging_verifier(config, 5_000);
+    assert!(cluster.final_headers.last().unwrap().get_end_position() > 4_600);
+    cluster.kill_node(1);
+    cluster.run_for(SECOND);
+    cluster.filter = Box::new(|_, to, message| to != 0 || !matches!(message, Message::Proposal { .. }));
+    let start_height = cluster.get_height();
+    cluster.start_node(0);
+    cluster.wait_until(SECOND, |cluster| !cluster.nodes[0].state_syncs.is_empty());
+    assert_eq!(cluster.get_height(), start_height);
+    assert!(cluster.get_status(0).final_height < 100);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.wait_until(5 * SECOND, |cluster| cluster.get_height() > start_height);
+    assert_eq!(cluster.nodes[0].state_syncs, [StateSyncReason::Behind]);
+}
+
+#[test]
 fn backlog_of_a_state_sync_does_not_start_another() {
     let threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
     let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
