@@ -272,6 +272,14 @@ fn check_document(document: &GenesisDocument) -> Result<u64, String> {
     if document.block_interval_ms.is_some_and(|interval_ms| !(1..=200).contains(&interval_ms)) {
         return Err("block_interval_ms must be from 1 to 200".into());
     }
+    // A block's timestamp may lead by the skew while a client's clock lags by as much.
+    let GenesisDocument { id_window_after_ms, max_clock_skew_ms, .. } = *document;
+    if id_window_after_ms / 2 < max_clock_skew_ms {
+        return Err(format!(
+            "id_window_after_ms ({id_window_after_ms}) must be at least twice max_clock_skew_ms \
+             ({max_clock_skew_ms}), or new ids can expire at once"
+        ));
+    }
     let mut names = BTreeSet::new();
     for GenesisNode { name, role, stake, .. } in nodes {
         // Names become directory names.

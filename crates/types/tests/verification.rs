@@ -88,6 +88,15 @@ fn genesis_rejects_repeated_and_small_order_keys() {
 }
 
 #[test]
+fn genesis_rejects_an_id_window_shorter_than_twice_the_clock_skew() {
+    let mut document = GenesisDocument::clone(&TestCluster::new(&[1; 4], 1, 0).genesis);
+    document.id_window_after_ms = 2 * document.max_clock_skew_ms;
+    assert!(Genesis::new(document.clone()).is_ok());
+    document.id_window_after_ms -= 1;
+    assert!(Genesis::new(document).unwrap_err().to_string().contains("id_window_after_ms (1999)"));
+}
+
+#[test]
 fn small_order_signatures_get_one_verdict_alone_and_in_batches() {
     let cluster = TestCluster::new(&[1], 1, 0);
     // The all-zero encoding has order 4, so cofactorless batch verification would accept it only sometimes.
