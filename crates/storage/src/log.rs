@@ -287,7 +287,11 @@ impl Log {
 
     pub fn read_sealed_bytes(&self, segment: Segment, height: u64) -> Result<Bytes> {
         let (index, headers) = self.read_frame_headers(segment, |range| range.last_height >= height)?;
-        let read = || self.open_segment(segment)?.read_bodies(index, &headers);
+        let read = || {
+            // The decoder reserves the longest encoding, and the cache would retain that capacity uncounted.
+            let blocks = self.open_segment(segment)?.read_bodies(index, &headers)?;
+            Ok(blocks.iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect())
+        };
         let sum_lengths = |blocks: &Vec<Bytes>| blocks.iter().map(Bytes::len).sum();
         let blocks = get_or_load(&self.frame_blocks, (segment.id, index), read, sum_lengths)?;
         Ok(blocks[headers.get_index(height)].clone())
