@@ -30,10 +30,11 @@ def crash_sequencer(cluster, height, stage, recipient_count):
     return next(iter(set(SEQUENCERS) - set(cluster.list_running_nodes())), None)
 
 
-def check_signed_block(cluster, height, sequencer):
+def check_signed_block(cluster, height, sequencer, recipient_count):
     """Checks that the block that `sequencer` proposed is final if a blocking set attested it."""
     # A proposal without recipients is not logged.
     proposals = [row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer]
+    assert proposals or recipient_count == 0
     view, block_hash, _ = max(proposals, default=(0, None, sequencer))
     attesters = [name for *vote, name in list_signatures(cluster, "Attest", height) if vote == [view, block_hash]]
     final_hashes = {cluster.read_block(height, name)["hash"] for name in cluster.list_running_nodes()}
@@ -54,7 +55,7 @@ def test_signed_block_survives_sequencer_crash(faulty_cluster, stage):
         while not sequencer:
             height = cluster.get_height() + HEIGHT_MARGIN
             sequencer = crash_sequencer(cluster, height, stage, recipient_count)
-        attester_counts.append(len(check_signed_block(cluster, height, sequencer)))
+        attester_counts.append(len(check_signed_block(cluster, height, sequencer, recipient_count)))
         cluster.set_faults([sequencer])
         cluster.run_command("cluster", "start", sequencer)
     assert max(attester_counts) >= 3, "no case had a blocking set of attestations"
@@ -75,6 +76,6 @@ def test_signed_block_survives_at_given_height_with_31_verifiers(faulty_cluster)
     stop_trickle = cluster.start_trickle()
     sequencer = crash_sequencer(cluster, height, "proposal", recipient_count)
     assert sequencer, f"height {height} followed a failed view, so the crash point did not apply"
-    assert len(check_signed_block(cluster, height, sequencer)) == recipient_count
+    assert len(check_signed_block(cluster, height, sequencer, recipient_count)) == recipient_count
     check_gap("longest latency", stop_trickle())
     cluster.check_recovery()

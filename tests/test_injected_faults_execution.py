@@ -96,18 +96,17 @@ def test_fault_in_one_transfer_is_named_and_other_payments_continue(cluster, sco
     cluster.set_faults(FAULTY_NODES[scope], execution=execution)
     wait_for_report = start_load(cluster, scope)
     cause = "minority_dissent" if scope in ["one", "under_third"] else "blocking_dissent"
-    marked_ids = []
-    # Only the sequencer that builds the block can be wrong about it, and its term may end first.
-    while not marked_ids or (scope == "sequencer" and not list_differences(cluster, [cause])):
+    while True:
         result = cluster.submit_until_final(make_transfer(PAYER, PAYEE, 5, code=MARKED_CODE))
         assert result["status"] == ("expired" if scope in BLOCKING_SCOPES else "committed")
-        marked_ids.append(result["id"])
-        if scope == "sequencer" and not list_differences(cluster, [cause]):
-            wait_for_first_sequencer(cluster)
+        # The faulty sequencer's term may end before it builds the block. No verifier then sees a mismatch.
+        if scope != "sequencer" or cluster.list_reports(VERIFIERS):
+            break
+        wait_for_first_sequencer(cluster)
     check_load(wait_for_report)
 
     report = wait_for_difference(cluster, [cause])
-    assert report["first_difference"]["id"] in marked_ids
+    assert report["first_difference"]["id"] == result["id"]
     assert report["first_difference"]["accounts"] == [PAYER, PAYEE]
     cluster.check_recovery()
 
@@ -121,6 +120,7 @@ def test_log_continues_past_nodes_that_differ_on_every_transfer(cluster, scope, 
     check_load(wait_for_report)
     if scope == "sequencer":
         wait_until(lambda: "the local state diverged" in cluster.read_output(SEQUENCERS[0]), "it stops answering")
+        assert cluster.list_reports(SEQUENCERS[:1])
     else:
         check_first_difference(cluster, wait_for_difference(cluster, ["minority_dissent"]))
     check_gap("longest latency", stop_trickle())

@@ -67,6 +67,8 @@ pub(crate) struct Client {
     pub submissions: Vec<Submission>,
     /// The indexes of the submissions with an id that has neither a receipt nor a blocking set of absences.
     pub unresolved: BTreeSet<usize>,
+    /// These ids count as resolved too.
+    pub pruned_ids: BTreeSet<TransferId>,
 }
 
 impl Client {
@@ -208,8 +210,18 @@ impl Client {
         let Ok(reply) = driver.replica.answer_query(query, 0) else { return };
         world.checker.observe_reply(process.machine.index, query, &reply);
         if let Answer::Lookup(answer) = &reply.answer {
+            self.record_pruned_ids(world, &driver.replica, answer);
             self.resolve_ids(world, answer);
         }
+    }
+
+    /// "Unavailable" is a final answer only from a node that has pruned, for an id older than the retention.
+    fn record_pruned_ids(&mut self, world: &World, replica: &Replica, answer: &LookupAnswer) {
+        let has_pruned = replica.chain.get_reader().get_pruned_height() > 0;
+        let Some(retention_us) = world.setup.retention_us.filter(|_| has_pruned) else { return };
+        let head_us = replica.chain.get_head().timestamp_us;
+        let is_old = |id: &&TransferId| replica.genesis.get_id_window_us(id).start() + retention_us < head_us;
+        self.pruned_ids.extend(answer.unavailable.iter().filter(is_old));
     }
 
     fn resolve_ids(&mut self, world: &mut World, answer: &LookupAnswer) {
@@ -229,11 +241,11 @@ impl Client {
             for (id, verifiers) in &mut submission.open_ids {
                 verifiers
                     .extend(answer.absence.iter().filter(|it| it.ids.contains(id)).map(|it| it.verifier));
-                is_expired &=
-                    genesis.is_blocking(verifiers.iter().map(|node| genesis.get_stake(*node)).sum());
+                is_expired &= self.pruned_ids.contains(id)
+                    || genesis.is_blocking(verifiers.iter().map(|node| genesis.get_stake(*node)).sum());
             }
             if is_expired {
-                world.record_coverage("envelope with an expired id");
+                world.record_coverage("envelope with an expired or pruned id");
             }
             !is_expired
         });

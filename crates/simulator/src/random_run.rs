@@ -19,10 +19,13 @@ use crate::{
     ViolationKind,
 };
 
-/// The promised time from the end of the faults to a new final block, with honest sequencers.
+/// The promised time from the end of the faults to a new final block, with honest or crashed sequencers.
 const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
 /// The time from then on until every honest node has rejoined, and again until every id is resolved.
 const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
+/// A block limit that the client's faster rates exceed.
+const TINY_BLOCK_OPERATIONS: usize = 4;
+const MAX_SUBMISSION_INTERVAL_MS: u64 = 200;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,10 +80,10 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.max_network_delay_us = choose(rng, &[200, 2_000, 10_000, 30_000]);
     setup.max_execution_delay_us = choose(rng, &[100, 2_000, 10_000]);
     setup.max_sync_delay_us = choose(rng, &[100, 2_000, 20_000]);
-    setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
+    setup.submission_interval_us = choose(rng, &[30, 100, 100, MAX_SUBMISSION_INTERVAL_MS]) * MILLISECOND;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
-    setup.core.max_block_operations = choose(rng, &[16, 1_000]);
+    setup.core.max_block_operations = choose(rng, &[TINY_BLOCK_OPERATIONS, 16, 1_000]);
     let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
     setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
     setup.retention_us =
@@ -193,6 +196,11 @@ impl RandomRun {
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
+        // Overload ends too. Otherwise every id could expire in the pool, which holds far more than a window.
+        let setup = &mut simulation.world.setup;
+        if setup.core.max_block_operations == TINY_BLOCK_OPERATIONS {
+            setup.submission_interval_us = MAX_SUBMISSION_INTERVAL_MS * MILLISECOND;
+        }
         let sequencers = simulation.get_genesis().get_sequencers();
         if sequencers.clone().all(|node| simulation.world.checker.is_byzantine(node)) {
             simulation.replace_with_honest_node(sequencers.start);
@@ -214,11 +222,12 @@ impl RandomRun {
         let simulation = &mut self.simulation;
         let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
         // A Byzantine sequencer can stretch one view to the longest progress timeout and its extension.
+        // One may lead twice, because a restarted honest sequencer declines the views up to its fence.
         let config = &simulation.world.setup.core;
         let max_view_us = config.max_progress_timeout_us + 2 * config.progress_timeout_us;
         let sequencers = simulation.get_genesis().get_sequencers();
-        let byzantine_count = sequencers.filter(|node| simulation.world.checker.is_byzantine(*node)).count();
-        let timeout_us = RESUME_TIMEOUT_US + byzantine_count as u64 * max_view_us;
+        let lying_count = sequencers.filter(|node| simulation.can_stretch_view(*node)).count();
+        let timeout_us = RESUME_TIMEOUT_US + lying_count as u64 * max_view_us;
         simulation.run_until(timeout_us, "a new final block", |it| it.get_published_height() > height)?;
         let resume_us = simulation.get_now_us() - start_us;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
@@ -295,10 +304,15 @@ impl RandomRun {
         }
     }
 
-    /// Repair needs a certified state, and the genesis has no certificate.
+    /// Repair needs a certified state and the genesis has none, so one correct sequencer must remain until
+    /// the first block is final.
     fn damage_memory(&mut self, node: NodeIndex) {
-        if self.simulation.get_published_height() > 0 && self.simulation.world.checker.can_become_faulty(node)
-        {
+        let (checker, genesis) = (&self.simulation.world.checker, self.simulation.get_genesis());
+        let is_correct = |other| !checker.is_byzantine(other) && !checker.diverging_nodes.contains(&other);
+        let can_repair = self.simulation.get_published_height() > 0
+            || !genesis.is_sequencer(node)
+            || genesis.get_sequencers().any(|other| other != node && is_correct(other));
+        if can_repair && checker.can_become_faulty(node) {
             let account_id = self.rng.random_range(1..=self.simulation.world.setup.account_count);
             self.simulation.corrupt_account(node, account_id);
         }

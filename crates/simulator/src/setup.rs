@@ -69,7 +69,7 @@ impl Setup {
         TestCluster::with_changes(&self.stakes, self.sequencer_count, self.account_count, |genesis| {
             genesis.id_window_after_ms = self.id_window_after_ms;
             genesis.id_window_before_ms = genesis.id_window_before_ms.min(self.id_window_after_ms / 4);
-            genesis.max_clock_skew_ms = genesis.max_clock_skew_ms.min(self.id_window_after_ms / 3);
+            genesis.max_clock_skew_ms = genesis.max_clock_skew_ms.min(self.id_window_after_ms / 2);
             genesis.block_interval_ms = self.block_interval_ms;
             genesis.nodes.extend((0..self.observer_count).map(|index| {
                 let name = format!("observer-{index}");

@@ -10,7 +10,7 @@ use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote};
 use crate::client::Client;
 use crate::process::Process;
 use crate::world::{Event, World};
-use crate::{MILLISECOND, Setup, Violation, ViolationKind};
+use crate::{Behavior, MILLISECOND, Setup, Violation, ViolationKind};
 
 /// A running cluster under client load. Every method that advances time checks safety after each event.
 pub struct Simulation {
@@ -113,6 +113,14 @@ impl Simulation {
         self.iter_honest_processes().filter_map(|it| Some(it.get_status()?.final_height)).max().unwrap_or(0)
     }
 
+    /// Returns whether `node` still runs as twins or with an adversary. A silent one counts as crashed.
+    pub(crate) fn can_stretch_view(&self, node: NodeIndex) -> bool {
+        let processes = self.processes.iter().filter(|it| it.machine.node == node && !it.is_removed);
+        let has_adversary = self.processes[usize::from(node)].machine.adversary.is_some();
+        processes.count() > 1
+            || (has_adversary && self.world.setup.adversaries.get(&node) != Some(&Behavior::Silent))
+    }
+
     pub(crate) fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
         self.processes.iter().filter(|process| !self.world.checker.is_byzantine(process.machine.node))
     }
@@ -183,15 +191,12 @@ impl Simulation {
         })
     }
 
-    /// Stops the load, and runs until every id is final or expired and honest sequencers have answered everything.
+    /// Stops the load, and runs until every id is resolved and honest sequencers have answered everything.
     pub fn wait_for_resolution(&mut self, timeout_us: u64) -> Result<(), Violation> {
         self.set_submitting(false);
-        // Nodes that prune their logs rightly answer "unavailable" for an old id.
-        if self.world.setup.retention_us.is_none() {
-            self.run_until(timeout_us, "every id to be final or expired", |it| {
-                it.client.unresolved.is_empty()
-            })?;
-        }
+        self.run_until(timeout_us, "every id to be final, expired or pruned", |it| {
+            it.client.unresolved.is_empty()
+        })?;
         self.run_until(timeout_us, "an answer to every submission", |simulation| {
             let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
             drivers.filter_map(|driver| driver.connection.as_ref()).all(|it| it.unanswered.is_empty())
