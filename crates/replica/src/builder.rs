@@ -28,7 +28,8 @@ impl Executor {
         let ledger = ledger_guard.as_mut()?;
         ledger.rollback_to(request.parent_hash).ok()?;
         let (height, signers) = (ledger.get_tip().height + 1, ledger.get_signers());
-        let candidates = replica.submissions.lock().take_block(request.max_operations);
+        let min_id_time_ms = *replica.genesis.get_admitted_id_times(request.timestamp_us).start();
+        let candidates = replica.submissions.lock().take_block(request.max_operations, min_id_time_ms);
         let published_end = replica.chain.get_head().get_end_position();
         let mut selection = select_envelopes(ledger, candidates, request, published_end);
         drop(ledger_guard);

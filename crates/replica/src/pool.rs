@@ -78,11 +78,19 @@ impl EnvelopePool {
     }
 
     /// Removes the envelopes of one block. The first is taken even if it exceeds `max_operations`.
-    pub fn take_block(&mut self, max_operations: usize) -> Vec<PooledEnvelope> {
-        let mut taken = Vec::new();
+    ///
+    /// Envelopes whose ids are all older than `min_id_time_ms` are returned too, but count towards no limit,
+    /// because the block omits them. Otherwise a backlog longer than the id window would keep blocks empty.
+    pub fn take_block(&mut self, max_operations: usize, min_id_time_ms: u64) -> Vec<PooledEnvelope> {
+        let (mut taken, mut expired) = (Vec::new(), Vec::new());
         let (mut operation_count, mut byte_count) = (0, 0);
         while let Some((_, next)) = self.envelopes.first_key_value() {
-            operation_count += next.envelope.get_operations().len();
+            let operations = next.envelope.get_operations();
+            if operations.iter().all(|operation| operation.id.get_time_ms() < min_id_time_ms) {
+                expired.extend(self.pop_envelope());
+                continue;
+            }
+            operation_count += operations.len();
             byte_count += next.envelope.as_bytes().len();
             let is_full = operation_count > max_operations.min(MAX_BLOCK_ENTRIES)
                 || byte_count > MAX_BLOCK_BODY_BYTES
@@ -92,6 +100,7 @@ impl EnvelopePool {
             }
             taken.extend(self.pop_envelope());
         }
+        taken.append(&mut expired);
         taken
     }
 
@@ -127,6 +136,18 @@ mod tests {
     }
 
     #[test]
+    fn expired_envelopes_do_not_count_towards_the_block_limit() {
+        let cluster = TestCluster::new(&[1], 1, 0);
+        let mut pool = EnvelopePool::new(1000);
+        for (debit, id_time_ms) in (0..).zip([9, 9, 10, 9, 10, 10]) {
+            let operation = Operation::new_transfer(TransferId::new(id_time_ms, 1), debit, 0, 1);
+            let envelope = cluster.sign_envelope(vec![operation]);
+            pool.push_envelope(1, PooledEnvelope { hash: envelope.compute_hash(), envelope });
+        }
+        assert_eq!(list_debits(&pool.take_block(2, 10)), [2, 4, 0, 1, 3]);
+    }
+
+    #[test]
     fn bulk_client_cannot_starve_or_exclude_another() {
         let cluster = TestCluster::new(&[1], 1, 0);
         let mut pool = EnvelopePool::new(1000);
@@ -135,12 +156,12 @@ mod tests {
             pool.push_envelope(1, create_envelope(&cluster, debit, 100));
         }
         assert!(!pool.has_room_for(1) && pool.has_room_for(2));
-        assert_eq!(list_debits(&pool.take_block(250)), [0, 1]);
+        assert_eq!(list_debits(&pool.take_block(250, 0)), [0, 1]);
 
         pool.push_envelope(2, create_envelope(&cluster, 50, 1));
         pool.push_envelope(2, create_envelope(&cluster, 51, 1));
-        assert_eq!(list_debits(&pool.take_block(150)), [50, 51, 2]);
-        assert_eq!(list_debits(&pool.take_block(1)), [3]);
+        assert_eq!(list_debits(&pool.take_block(150, 0)), [50, 51, 2]);
+        assert_eq!(list_debits(&pool.take_block(1, 0)), [3]);
         assert_eq!(pool.get_operation_count(), 600);
     }
 }

@@ -114,8 +114,8 @@ impl Submissions {
     }
 
     /// Each returned envelope must be passed to `refuse_envelope` or `expect_envelopes`.
-    pub(crate) fn take_block(&mut self, max_operations: usize) -> Vec<PooledEnvelope> {
-        self.pool.take_block(max_operations)
+    pub(crate) fn take_block(&mut self, max_operations: usize, min_id_time_ms: u64) -> Vec<PooledEnvelope> {
+        self.pool.take_block(max_operations, min_id_time_ms)
     }
 
     pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {

@@ -23,9 +23,6 @@ use crate::{
 const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
 /// The time from then on until every honest node has rejoined, and again until every id is resolved.
 const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
-/// A block limit that the client's faster rates exceed.
-const TINY_BLOCK_OPERATIONS: usize = 4;
-const MAX_SUBMISSION_INTERVAL_MS: u64 = 200;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,10 +77,10 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.max_network_delay_us = choose(rng, &[200, 2_000, 10_000, 30_000]);
     setup.max_execution_delay_us = choose(rng, &[100, 2_000, 10_000]);
     setup.max_sync_delay_us = choose(rng, &[100, 2_000, 20_000]);
-    setup.submission_interval_us = choose(rng, &[30, 100, 100, MAX_SUBMISSION_INTERVAL_MS]) * MILLISECOND;
+    setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
-    setup.core.max_block_operations = choose(rng, &[TINY_BLOCK_OPERATIONS, 16, 1_000]);
+    setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
     let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
     setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
     setup.retention_us =
@@ -196,11 +193,6 @@ impl RandomRun {
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
-        // Overload ends too. Otherwise every id could expire in the pool, which holds far more than a window.
-        let setup = &mut simulation.world.setup;
-        if setup.core.max_block_operations == TINY_BLOCK_OPERATIONS {
-            setup.submission_interval_us = MAX_SUBMISSION_INTERVAL_MS * MILLISECOND;
-        }
         let sequencers = simulation.get_genesis().get_sequencers();
         if sequencers.clone().all(|node| simulation.world.checker.is_byzantine(node)) {
             simulation.replace_with_honest_node(sequencers.start);
