@@ -67,7 +67,19 @@ impl Snapshotter {
     fn is_due(&self) -> bool {
         let head = self.replica.chain.get_head();
         let block_cost = head.height.saturating_sub(self.base.height) * BLOCK_COST;
-        head.first_position.saturating_sub(self.base.first_position) + block_cost >= self.interval_entries
+        let replayed_entries = head.first_position.saturating_sub(self.base.first_position);
+        // A restart also reads the id window below the snapshot. After a burst that is the larger cost.
+        let window_starts = self.find_window_start(&head).zip(self.find_window_start(&self.base));
+        let expired_entries = window_starts.map_or(0, |(new, old)| new.saturating_sub(old));
+        replayed_entries.max(expired_entries) + block_cost >= self.interval_entries
+    }
+
+    /// Returns the log position at which the id window of `header` starts, if this node holds it.
+    fn find_window_start(&self, header: &Header) -> Option<u64> {
+        let reader = self.replica.chain.get_reader();
+        let window_us = u64::from(self.replica.genesis.id_window_after_ms) * 1000;
+        let height = reader.find_height_by_time(header.timestamp_us.saturating_sub(window_us)).ok()??;
+        reader.read_header(height).ok().map(|first| first.first_position)
     }
 
     fn begin_snapshot(&self) -> Result<Option<PartialSnapshot>, StorageError> {
