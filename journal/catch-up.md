@@ -45,6 +45,13 @@ final block. The slowest case is a backlog that just fits the replay window of 4
 **The first round waited 250 ms for a silent peer.** A node retains a final state for 2^18 entries at most, which is 262 ms at
 a million a second, so the chosen head would always have been released. Found by reading; the wait is now 30 ms.
 
+**A stalled log hid the size of the backlog.** With 40 million accounts, a verifier at height 0 replayed for 24 s before it chose
+a state sync. The threshold needs a header, for its entry count. Live proposals had always supplied one; a stalled log gave only
+a certificate, with 57,000 blocks and no hint of the 95 million entries. A node that knows no header within 64 blocks of the
+certified height now requests one such block, alongside the replay. An entry count in the certificate would save that request,
+but changes a signed format. In the scenario test the node replayed all 5,000 blocks before, and now under 100. The fix was
+not timed at 40 million accounts.
+
 ## Where the time goes
 
 40 million accounts, from process start to voting:

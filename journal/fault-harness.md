@@ -83,8 +83,40 @@ of bug 1. `check` took 3.7 minutes, so a 20-minute record should take about 15. 
 - `lookups`, twice, with bug 1.
 - `resources`, for the observer: the upper decile of its memory rose from 502 to 781 MB. It had been wiped 57 s before the
   end, and was backfilling and rebuilding its history index; the last samples were level, below the peak. That suggests
-  catch-up and not a leak, but the run ended too early to show it. **This is open.** Verifiers (542 to 584 MB), sequencers
+  catch-up and not a leak, but the run ended too early to show it. The next section follows it up. Verifiers (542 to 584 MB), sequencers
   (492 to 512 MB), the gateway and all descriptor counts stayed within the limit.
 
 `random` restarts most processes every minute or so, which hides a slow leak. To look for one, also run `--soak` with
 `--scenario none`.
+
+### The observer's memory
+
+Small clusters with 4 verifiers, 1 million accounts and 25,000/s, on the shared machine. One build counted the live heap in its
+global allocator. Figures are MB, and vary by about 25 from sample to sample.
+
+| Case | Resident | Live heap |
+| --- | --- | --- |
+| `--scenario none --soak`, 360 s, with the harness's reads: the observer's upper decile, which passes | 390 to 409 | |
+| An observer without reads or faults, flat for 480 s | 210 | |
+| Wiped at 180 s: the peak, and the 290 s after it | 474, then 410 | |
+| The same with a purge delay of 0, a minute later | 440, then 373 | |
+| A verifier before and after it served that catch-up | 245, 335 | |
+| Counting build: an observer without faults | 240 | 100 |
+| Counting build: wiped, from 40 to 220 s later | 400 | 180 |
+| The same with the cache fix | 370 | 163 |
+| Paused for 20 s of every 30, which caused 8 state syncs in one process: after the second and the last | 410, 425 | 161, 182 |
+
+There is no leak: neither time nor further catch-ups add memory. But it does not return either, and both first guesses were
+mostly wrong. The purge delay explains about 40 MB, and the mappings outside the allocator that I could see were equal on both
+observers. The step has two parts. The history index reads the whole backfilled log, which fills the read caches of sealed
+blocks (80 MiB, least recently used), as serving does on a verifier. And the allocator keeps about 70 MB more beyond the live
+heap than before; whether that is fragmentation or pages of idle threads was not determined.
+
+One defect showed up. The segment decoder reserves 61 bytes an operation, and the cache kept that capacity while it charged only
+the length, so it exceeded its limit by about 17 MB. It now stores exact copies.
+
+These runs did not reproduce the soak's peak of 800 MB, which combined the harness's reads, a wipe and other faults. Its samples
+fit the same pattern: a rise during the backfill, and a drop of 120 MiB 30 s after the start. `resources` can fail on such a
+bounded step when a role has one process and its catch-up falls in the last quarter. The check was left as it is.
+
+The run without faults used a binary from before the fix of bug 1, and failed `lookups` once with that bug.

@@ -76,3 +76,16 @@ decided an allocation of up to 4 GB. All are now reported as damage. None could 
 
 libFuzzer then found nothing more in 90 s on each of 11 targets in memory (26,000 to 1.8 million inputs each) and 340 s on each
 of the four file targets (42,000 to 130,000 inputs each, because every input opens a store twice). These are short runs.
+
+## An independent check of the corrected tests
+
+The history shows five corrections to these tests. The three that were weaker are strict again and pass at full scale, so they hid
+no product bug.
+
+| Correction | Verdict |
+| --- | --- |
+| The marked transfer is sent again until a report appears, because the faulty sequencer's term may end first. | Weaker: a missing report only caused another attempt. It is now repeated only while no verifier has seen a mismatch, and the report must name the last id. |
+| A diverged sequencer's report was replaced by a line of its log. | Weaker: operators are promised the report. Both are required now. |
+| The load outlasts a rotation when the faulty node is a sequencer. | Right: the fault could miss its term. The same change added a latency check. |
+| A crash without a logged proposal passes. | Right for zero recipients, but it applied to every count. It now applies to zero only. |
+| The disk is filled by writes instead of `fallocate`. | As strict. |

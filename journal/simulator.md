@@ -78,7 +78,7 @@ None was a safety violation. Each stopped the log or wasted fault budget. Each h
    early enough. Each crate's own tests passed, and 12,000 seeds were too few to find it.
 
 One case is not fixed. If the memory of the only sequencer is damaged before the first block, no certified state exists to
-download, and the log does not start until that node restarts. The simulator now damages memory only after the first block.
+download, and the log does not start until that node restarts. Random seeds exclude that case.
 
 ## Failures that were the simulator's own
 
@@ -91,3 +91,32 @@ download, and the log does not start until that node restarts. The simulator now
 - A backup seals blocks under a random key, which would have made a seed depend on it. The simulator seals them first.
 
 I expected the extreme values to hit an arithmetic overflow, since release builds panic on one. They found none.
+
+Seeds 0 to 99,999 then passed at commit `845303e`: 562 million events, 118 hours of virtual time, 2.8 million final blocks,
+about 197,000 draws of each kind of fault and 129,000 state syncs, at 37 ms of CPU a seed.
+
+## An independent check of those changes
+
+A test that is changed after it failed must stay as strict. Each change was therefore undone or narrowed, and the seeds run
+again. Two of the "simulator's own" failures were the product's.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The smallest block limit went from 4 to 16. | **It hid a bug.** With 4 again, 13 of 4,000 seeds got no receipt for 30 s. | Fixed in the pool; the limit is 4 again. |
+| The clock skew is a third of the window. | **It hid a gap:** the genesis accepted a window that a permitted timestamp overruns. | The genesis requires twice the skew, and the simulator runs at exactly that bound. |
+| The client stops resending at the end of the window. | Right. The real client does the same, and the id must still become final or expired. | Unchanged |
+| Seeds that prune skip "every id is final or expired". | Too wide: in a quarter of the seeds an id could stay pending for ever. | They run the check. "Unavailable" resolves an id only if the node has pruned and the id is older than the retention. |
+| Memory is damaged only after the first block. | Too wide: only the last correct sequencer cannot recover. | Every other node is damaged at height 0 too. |
+| 5 s, plus 3 s for each Byzantine sequencer | Needed, but it also counted silent sequencers, which are crashed ones, and the one that had been replaced by an honest node. The README promised 5 s without this condition. | Those two add nothing, and the documents state the condition. |
+
+**The bug.** All 13 seeds offered 67 operations a second to blocks of 4, twelve of them at 10 blocks a second. My first
+verdict was that the test was wrong, and I made the overload end with the faults. But overload should cost the excess, not
+everything. Once the backlog outlasted the id window, each block's limit was spent on expired envelopes at the head of the
+pool, so nothing committed for as long as the load lasted. Leaving those out of the block did not help, because they were still
+counted. They now count towards no limit, and the seeds pass with the overload left on. With the defaults this needed a
+capacity below about 4,400 operations a second; with a 3 s window, below 87,000.
+
+**A wrong guess.** I tried to allow nothing for the first lying sequencer. One of 20,000 seeds failed, rightly: the honest
+sequencer had just restarted, declined the view below its fence, and the liar led twice in a row.
+
+Seeds 0 to 39,999 pass with all of this.
