@@ -9,10 +9,13 @@ use attestlog_types::state::{
 };
 use attestlog_types::{Account, Currency, Domain, Hash, Header};
 use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
+use rayon::prelude::*;
 use zerocopy::IntoBytes;
 
 use crate::history::{PinnedState, Version};
 use crate::{HeightPin, Ledger, ReadError, SignerTable};
+
+const ACCOUNTS_PER_TOTAL_TASK: usize = 1 << 16;
 
 pub(crate) type Leaf = [Account; LEAF_ACCOUNTS];
 
@@ -258,12 +261,29 @@ impl Ledger {
 
     /// Sums the balances at the tip by currency. No operation changes a total. Reads every record.
     pub fn compute_currency_totals(&self) -> BTreeMap<Currency, i128> {
-        let mut totals = BTreeMap::new();
-        for run in self.accounts.records.chunk_by(|left, right| left.currency == right.currency) {
-            let total: &mut i128 = totals.entry(run[0].currency).or_default();
-            // Valid balances cannot overflow; a damaged one must give a wrong total, not a panic.
-            *total = run.iter().fold(*total, |total, account| total.wrapping_add(account.balance));
-        }
-        totals
+        let records = &self.accounts.records[..];
+        let Some(pool) = self.config.get_pool() else { return sum_by_currency(records) };
+        let partial_totals: Vec<_> =
+            pool.install(|| records.par_chunks(ACCOUNTS_PER_TOTAL_TASK).map(sum_by_currency).collect());
+        merge_totals(partial_totals.into_iter().flatten())
     }
+}
+
+fn sum_by_currency(accounts: &[Account]) -> BTreeMap<Currency, i128> {
+    let runs = accounts.chunk_by(|left, right| left.currency == right.currency);
+    merge_totals(
+        runs.map(|run| {
+            (run[0].currency, run.iter().map(|account| account.balance).fold(0, i128::wrapping_add))
+        }),
+    )
+}
+
+/// Valid balances cannot overflow; a damaged one must give a wrong total, not a panic.
+fn merge_totals(partial_totals: impl Iterator<Item = (Currency, i128)>) -> BTreeMap<Currency, i128> {
+    let mut totals = BTreeMap::new();
+    for (currency, partial_total) in partial_totals {
+        let total: &mut i128 = totals.entry(currency).or_default();
+        *total = total.wrapping_add(partial_total);
+    }
+    totals
 }

@@ -2,8 +2,9 @@
 
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::hash::VectorWidth;
-use attestlog_types::state::CHUNK_ACCOUNTS;
-use attestlog_types::{Block, ResultCode};
+use attestlog_types::state::{CHUNK_ACCOUNTS, generate_accounts};
+use attestlog_types::testing::TestCluster;
+use attestlog_types::{Block, Currency, ResultCode};
 
 use crate::fixture::{Fixture, create_pool, read_all_accounts};
 use crate::workload::Workload;
@@ -69,5 +70,19 @@ fn chain_is_identical_across_threads_vector_widths_hash_seeds_and_profiles() {
     }
     for block in &blocks {
         assert!(fixture.ledger.trace_block(block, ExecutionPath::Plain).unwrap().matches_block(block));
+    }
+}
+
+#[test]
+fn currency_totals_cover_every_account_with_and_without_a_pool() {
+    // More accounts than two parallel tasks take.
+    const ACCOUNT_COUNT: u64 = 140_000;
+    let genesis = TestCluster::new(&[1], 1, ACCOUNT_COUNT).genesis;
+    let expected: i128 = generate_accounts(ACCOUNT_COUNT).map(|account| account.balance).sum();
+    for thread_pool in [None, Some(create_pool(2))] {
+        let config = LedgerConfig { thread_pool, ..LedgerConfig::default() };
+        let ledger =
+            Ledger::from_accounts(genesis.clone(), config, generate_accounts(ACCOUNT_COUNT)).unwrap();
+        assert_eq!(ledger.compute_currency_totals(), [(Currency::TEST, expected)].into());
     }
 }

@@ -5,6 +5,7 @@ mod replay;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -78,8 +79,25 @@ pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
     Err(error)
 }
 
+/// Verifies the checksums, which wait for the disk, at the same time as the blocks. An error in the blocks
+/// takes precedence, because it names the height more exactly.
 pub fn audit_log(source: &Source, options: AuditOptions) -> Result<AuditReport> {
-    let start_time = Instant::now();
+    let (start_time, is_cancelled) = (Instant::now(), AtomicBool::new(false));
+    let (report, checksum_result) = std::thread::scope(|scope| {
+        let checksums = scope.spawn(|| source.verify_checksums(&is_cancelled));
+        let report = audit_blocks(source, options);
+        is_cancelled.store(report.is_err(), Ordering::Relaxed);
+        (report, checksums.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    let report = report?;
+    checksum_result?;
+    let elapsed = start_time.elapsed();
+    let entries_per_second = (report.head.end_position as f64 / elapsed.as_secs_f64()) as u64;
+    Ok(AuditReport { elapsed_ms: elapsed.as_millis() as u64, entries_per_second, ..report })
+}
+
+/// Leaves the report's timing fields at 0.
+fn audit_blocks(source: &Source, options: AuditOptions) -> Result<AuditReport> {
     let head = source.read_head()?;
     ensure!(
         head.height >= options.min_height,
@@ -95,8 +113,6 @@ pub fn audit_log(source: &Source, options: AuditOptions) -> Result<AuditReport> 
     });
     let currency_totals = replayer.map(Replayer::into_currency_totals);
     result.map_err(|error| locate_state_mismatch(source, &head, error))?;
-    source.verify_checksums()?;
-    let elapsed = start_time.elapsed();
     Ok(AuditReport {
         valid: true,
         source: source.name.clone(),
@@ -106,8 +122,8 @@ pub fn audit_log(source: &Source, options: AuditOptions) -> Result<AuditReport> 
         envelope_count,
         replayed: options.replay,
         currency_totals,
-        elapsed_ms: elapsed.as_millis() as u64,
-        entries_per_second: (head.get_end_position() as f64 / elapsed.as_secs_f64()) as u64,
+        elapsed_ms: 0,
+        entries_per_second: 0,
     })
 }
 

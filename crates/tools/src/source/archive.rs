@@ -3,11 +3,13 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{FinalityProof, Genesis, Header};
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
 use super::{EncodedBatch, LogAccess};
@@ -107,8 +109,12 @@ impl LogAccess for ArchiveAccess {
         Ok(batch)
     }
 
-    fn verify_checksums(&self) -> Result<()> {
-        let first_error = self.reader.list_checksum_tasks().par_iter().find_map_first(|task| task().err());
+    fn verify_checksums(&self, is_cancelled: &AtomicBool) -> Result<()> {
+        let tasks = self.reader.list_checksum_tasks();
+        let remaining_tasks = tasks.par_iter().filter(|_| !is_cancelled.load(Ordering::Relaxed));
+        // These threads mostly wait for the disk, so they must not occupy the pool that verifies blocks.
+        let pool = ThreadPoolBuilder::new().build()?;
+        let first_error = pool.install(|| remaining_tasks.find_map_first(|task| task().err()));
         first_error.map_or(Ok(()), |error| Err(self.convert_read_error(error)))
     }
 }

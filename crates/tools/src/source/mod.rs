@@ -8,6 +8,7 @@ mod http;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
@@ -64,8 +65,9 @@ pub trait LogAccess: Send + Sync {
         Ok(None)
     }
 
-    /// Checks the stored bytes that no hash or signature covers, such as indexes.
-    fn verify_checksums(&self) -> Result<()> {
+    /// Checks the stored bytes that no hash or signature covers, such as indexes. Skips the rest once
+    /// `is_cancelled` is set.
+    fn verify_checksums(&self, _is_cancelled: &AtomicBool) -> Result<()> {
         Ok(())
     }
 }
