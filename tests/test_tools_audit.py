@@ -11,6 +11,8 @@ from harness.cluster import wait_until
 NODE = "verifier-0"
 HEADER_BYTES = 230
 SIGNATURE_BYTES = 64
+SECTOR_BYTES = 512
+SECTOR_HEADER_BYTES = 16
 
 
 def audit_changed_byte(cluster, path, offset):
@@ -25,10 +27,16 @@ def audit_changed_byte(cluster, path, offset):
     return range(report["failed_height"], report["last_failed_height"] + 1)
 
 
-def find_bytes(directory, pattern):
-    """Returns the file that holds `pattern`, and its first offset there."""
-    contents = {path: path.read_bytes() for path in directory.iterdir()}
-    return next((path, data.index(pattern)) for path, data in contents.items() if pattern in data)
+def read_journal_payload(path):
+    """Returns the file without its sector headers, which can interrupt a record."""
+    data = path.read_bytes()
+    offsets = range(0, len(data), SECTOR_BYTES)
+    return b"".join(data[offset + SECTOR_HEADER_BYTES : offset + SECTOR_BYTES] for offset in offsets)
+
+
+def audit_changed_payload_byte(cluster, path, payload_offset):
+    sector_count = payload_offset // (SECTOR_BYTES - SECTOR_HEADER_BYTES) + 1
+    return list(audit_changed_byte(cluster, path, payload_offset + sector_count * SECTOR_HEADER_BYTES))
 
 
 def record_unsealed_transfer(cluster, data_directory):
@@ -54,24 +62,27 @@ def test_changed_block_result_or_certificate_in_the_journal(start_local_cluster)
     receipt, height = bytes.fromhex(transfer["receipt"]), transfer["height"]
     assert cluster.run_json("audit", "--node", NODE, "--replay")["height"] > height
 
-    path, header_offset = find_bytes(data_directory / "journal", receipt[:HEADER_BYTES])
-    _, id_offset = find_bytes(data_directory / "journal", uuid.UUID(transfer["id"]).bytes)
+    payloads = {path: read_journal_payload(path) for path in (data_directory / "journal").iterdir()}
+    path, payload = next((path, payload) for path, payload in payloads.items() if receipt[:HEADER_BYTES] in payload)
+    id_offset = payload.index(uuid.UUID(transfer["id"]).bytes)
+    header_offset = payload.rindex(receipt[:HEADER_BYTES], 0, id_offset)
     # The id is followed by one byte each of debit, credit and amount, the signature, and the result.
     amount_offset = id_offset + 16 + 2
     result_offset = amount_offset + 1 + SIGNATURE_BYTES
-    assert [path.read_bytes()[offset] for offset in (amount_offset, result_offset)] == [250, 0]
+    assert [payload[offset] for offset in (amount_offset, result_offset)] == [250, 0]
     for offset in (header_offset + 200, amount_offset, result_offset):
-        assert list(audit_changed_byte(cluster, path, offset)) == [height]
+        assert audit_changed_payload_byte(cluster, path, offset) == [height]
 
-    # A verifier need not store a certificate for each block. One starts with its phase, view, height and block hash.
+    # A verifier need not store a certificate for each block. Its record starts with tag 3, the length, and the
+    # phase, view, height and block hash. The tag tells it from a vote record, which repeats those fields.
     def find_certificate(height):
         block_hash = bytes.fromhex(cluster.run_json("cutoff", height)["chain_head"])
-        pattern = b"\x01.{8}" + re.escape(height.to_bytes(8, "little") + block_hash) + b"[\x03\x04]\0\0\0"
-        return re.search(pattern, path.read_bytes(), re.DOTALL)
+        pattern = b"\x03.{4}\x01.{8}" + re.escape(height.to_bytes(8, "little") + block_hash) + b"[\x03\x04]\0\0\0"
+        return re.search(pattern, payload, re.DOTALL)
 
     certified_height = next(candidate for candidate in itertools.count(height) if find_certificate(candidate))
     signature_offset = find_certificate(certified_height).end() + 20
-    assert list(audit_changed_byte(cluster, path, signature_offset)) == [certified_height]
+    assert audit_changed_payload_byte(cluster, path, signature_offset) == [certified_height]
 
 
 def test_changed_or_removed_segment(start_local_cluster):
@@ -85,8 +96,11 @@ def test_changed_or_removed_segment(start_local_cluster):
 
     path = min(segment_directory.glob("*.segment"))
     length = path.stat().st_size
-    for offset in [*range(0, length, length // 40), *range(length - 100, length, 9)]:
-        assert set(audit_changed_byte(cluster, path, offset)) <= set(get_heights(path.name))
+    offsets = [*range(0, length, length // 40), *range(length - 100, length, 9)]
+    reported_heights = [audit_changed_byte(cluster, path, offset) for offset in offsets]
+    assert all(set(heights) <= set(get_heights(path.name)) for heights in reported_heights)
+    # The index, the footer and a section that no longer decompresses have no single height.
+    assert any(len(heights) == 1 for heights in reported_heights)
 
     shutil.move(path, cluster.working_directory)
     assert "height 1: the block is missing" in cluster.run_failing_command("audit", "--node", NODE)
