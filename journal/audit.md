@@ -7,22 +7,31 @@ with a replay.
 
 `cargo run --release -p attestlog-tools --example generate_archive DIRECTORY` writes an executed, signed archive: 40
 million accounts, 31 verifiers, a certificate a second, a fee account in a third of the transfers and a tenth rejected.
-The audit ran under `taskset` on 8 cores of a 32-core virtual machine **shared with compilers and other clusters**, at a
-load average of 60 to 160, so it never had those cores to itself. The wall times below are what I measured and mostly
-miss the targets. The CPU times show what the cores could do, but that is a bound and not a measurement.
+The audit ran under `taskset` and `nice -n -15` on 8 cores of a 32-core AMD EPYC virtual machine **shared with compilers
+and other clusters**, so it never had those cores to itself. The kernel's autogroup scheduling confines a nice value to
+one session, so the priority did little. Blocks hold 5,000 transfers. A replay includes building the genesis state of 40
+million accounts, 2 to 4 s, which weighs most on the short archive. `docs/performance.md` has the current figures.
 
-| Archive | Mode | Wall time | Transfers/s | CPU time | Memory |
-| --- | --- | --- | --- | --- | --- |
-| 30 million, 100 an envelope, blocks of 5,000 | Chain | 2.8 to 4.9 s; 7 to 8 s at load 160 | 6.1 to 10.6 million; 4 million | 6 to 8 s | 0.6 GB |
-| The same | Replay | 16.9 to 22.4 s; 29.5 s at load 160 | 1.3 to 1.8 million; 1.0 million | 26 to 35 s, 7.8 s of it on the executing thread | 2.9 GB |
-| The same in blocks of 200 | Chain | 4.3 s; 11.5 s at load 160 | 6.9; 2.6 million | 9 to 10 s | 0.6 GB |
-| The same in blocks of 200 | Replay | 17.8, 21.7 s | 1.4 to 1.7 million | 30 to 35 s | 2.9 GB |
-| 3 million, 1 an envelope | Chain | 1.1 to 2.2 s | 1.4 to 2.7 million | 1.3 to 2.2 s | 0.6 GB |
-| The same | Replay | 13.1, 20.1 s | 0.15 to 0.23 million | 49 to 52 s | 3.0 GB |
+At a load average of 60 to 160 the first version mostly missed both targets: 4 to 10.6 million transfers/s for the
+chain, and 1.0 to 1.8 million for the replay, with 0.6 and 2.9 GB of memory. In blocks of 200 it reached 2.6 to 6.9
+and 1.4 to 1.7 million. In one run at load 110 the threads ran for 5.9 s and waited 18 s for a core. But at load 35 to
+70 the replay still gave only 1.6 to 2.1 million, and a profile by second showed two serial parts:
 
-A replay includes building the genesis state of 40 million accounts, which weighs most on the short archive. On 8 idle
-cores the CPU times would allow about 30 million transfers/s for the chain, and the executing thread about 3.8 million
-for the replay.
+| Serial part | Time in one profile | Change |
+| --- | --- | --- |
+| File checksums after the last block, waiting for direct reads | About 1 s | They run beside the blocks, in a separate thread pool. |
+| Currency totals, on the executing thread at each state check | About 0.9 s of a replay | Summed in the ledger's thread pool. |
+
+Alternating the two versions at load 54 to 62, in million transfers/s, on 30 million transfers at 100 an envelope:
+
+| Mode | Before | After |
+| --- | --- | --- |
+| Chain (only the checksum change applies) | 7.6, 15.4, 12.5 | 11.2, 14.9, 18.9 |
+| Replay (both changes) | 1.81, 2.06, 2.12 | 2.88, 2.91, 2.31 |
+
+The replay gained 1.1 to 6.2 s, in two runs more than the two parts explain. Its system time also fell by 2.4 to 3.9 s,
+for a reason that I did not find, so part of the gain may be noise. What remains is the executing thread. At one transfer
+an envelope the replay is bound by signatures: about 11 µs of CPU each.
 
 ## Pipeline
 
@@ -65,7 +74,35 @@ block. A test flips every byte of three blocks in a source without checksums, an
 
 On disk, checksums fail before any hash does, and they cover a whole write or frame. I had assumed that one write holds
 one block. A test on two busy cores showed otherwise: the certificate of height 11 shared a write with block 12, and the
-audit named 11 for a change in 12. It now reports the range of heights that the checksum covers.
+audit named 11 for a change in 12. The first fix reported the range of heights that the checksum covers, and loosened the
+test to match. An independent check rejected that: the exact height can be known, and an observer's write was seen to
+span 39 heights. The range also began after the sealed height, so it missed the journal's copy of a sealed block
+altogether, and a changed manifest gave no height.
+
+| Option after a checksum fails | Finds | Verdict |
+| --- | --- | --- |
+| Check each block against its header's hashes | Any change to a body or a result | Used for segment bodies, and in the journal when several bytes changed |
+| Check headers by their links, and certificates by their signatures | Not a changed length or height, which breaks the parse or names a wrong height. In a segment each parent hash is derived, so one change alters every later header. | Not built |
+| **Shift the CRC-32 difference backwards until it fits in one byte** | The offset and the original value of any single changed byte | Used for the journal and for header sections |
+
+The restored bytes only name a height and are never returned as data. A node's own reads still report the whole frame,
+because all of it needs repair.
+
+One byte at a random offset, changed by a random mask, in a stopped observer's directory after 130,000 transfers:
+
+| File | Trials | Fails with one height | Fails with a range | Passes |
+| --- | --- | --- | --- | --- |
+| Journal, unused space included | 300 | 299 | 1 | 0 |
+| Segments | 300 | 254 | 46 | 0 |
+| Manifest | 40 | 40 | 0 | 0 |
+| Snapshots | 40 | 40 | 0 | 0 |
+| `seal.tmp`, an unfinished copy of blocks that the journal still holds | 40 | 0 | 0 | 40 |
+
+Restoring the strict test exposed what the range had hidden: its pattern for a certificate could match a vote record
+with the same fields, and then it changed no certificate. It now matches the record's tag too.
+
+The trials had no oracle for the height. The storage tests have one: every byte of every block and certificate in a
+batch, and every byte of a header section.
 
 Two things no audit of one log can see. A log cut at a block boundary is valid, hence `--min-height`. And a running
 node serves recent blocks from memory, so `--node` reads the data directory, not the API.

@@ -32,6 +32,9 @@ finalizes shortly after publication, and the client rightly rejected that from e
 | Parquet | 20.4 s at load 57; 27.8 s at load 117 | 15 to 16 s | 175 to 205 MB | 42 to 46 MB |
 | Parquet, 1.3 million transfers back; 4 million back | 22.4 s at load 53; 32.8 s at load 135 | 17 to 19 s | 408; 469 MB | 42 MB |
 
+Three more runs of each format at load 46 to 76, again at 25,000/s, took 11.0, 12.0 and 12.4 s as CSV and 18.7, 17.2 and
+17.3 s as Parquet, in at most 142 MiB. Parquet's wall time now equals its CPU time, so the one writer thread is the limit.
+
 The generated balances are mostly equal, so real Parquet files will be larger. Encoding the columns of a row group in
 parallel gave the same bytes but no gain on this machine (14.4 and 23.8 s against 13.9 and 13.1 s, at load 150) and
 took 600 to 740 MB instead of 100, so the writer has one thread.
@@ -85,8 +88,10 @@ compared the arrival of each line with the time at which `bench` had verified th
 | --- | --- | --- |
 | Load 55 | 1.2 to 1.7 ms | 7, 14, 14 ms; 61 ms in the first 8 s, when the main job's p99 was 200 ms |
 | Load 80 to 135 | 10 to 13 ms | 22 to 39 ms |
+| Load 75 to 84, three runs of 500,000 transfers, each with a new feed process | 11.9 to 12.3 ms | 26.3, 26.6, 25.3 ms |
 
-The second run probably followed a verifier, which batches finality for up to 15 ms; I did not confirm that.
+The later runs probably followed a verifier, which batches finality for up to 15 ms; I did not confirm that. In the last
+three, `--report-lag` gave a p99 of 56, 60 and 47 ms, and the main job's own p99 was 52, 48 and 39 ms.
 
 ## Import
 
