@@ -10,7 +10,7 @@ million accounts, 31 verifiers, a certificate a second, a fee account in a third
 The audit ran under `taskset` and `nice -n -15` on 8 cores of a 32-core AMD EPYC virtual machine **shared with compilers
 and other clusters**, so it never had those cores to itself. The kernel's autogroup scheduling confines a nice value to
 one session, so the priority did little. Blocks hold 5,000 transfers. A replay includes building the genesis state of 40
-million accounts, 2 to 4 s, which weighs most on the short archive. `docs/performance.md` has the current figures.
+million accounts, 2 to 4 s, which weighs most on the short archive.
 
 At a load average of 60 to 160 the first version mostly missed both targets: 4 to 10.6 million transfers/s for the
 chain, and 1.0 to 1.8 million for the replay, with 0.6 and 2.9 GB of memory. In blocks of 200 it reached 2.6 to 6.9
@@ -32,6 +32,12 @@ Alternating the two versions at load 54 to 62, in million transfers/s, on 30 mil
 The replay gained 1.1 to 6.2 s, in two runs more than the two parts explain. Its system time also fell by 2.4 to 3.9 s,
 for a reason that I did not find, so part of the gain may be noise. What remains is the executing thread. At one transfer
 an envelope the replay is bound by signatures: about 11 µs of CPU each.
+
+The chain target is not met reliably on this machine. Three later runs at load 17 to 33 gave 16.5, 8.5 and 10.9 million,
+and six at load 43 to 46 gave 4.2 to 10.0 million. Each took only 7 to 9 s of CPU, about 1 s on 8 free cores, and reading
+the 0.7 GB of segments with direct I/O took 0.75 s. In those six runs, samples of the thread states showed about as many
+threads in uninterruptible sleep as runnable, and 2.5 times as many in the slowest. That points at the shared disk and
+cores, but no run on an idle machine has confirmed it.
 
 ## Pipeline
 
