@@ -57,7 +57,7 @@ of the 19 MB with stripes. The tree's first run at 100 verifiers includes first 
 - With no faults, direct costs the least CPU at every size, so it is chosen when all addresses are loopback.
 - The tree is the fastest for large payloads when all is well, but with silent relays the quorum waits for the repair
   timeout on most blocks. Stripes barely notice them, at about 2.4 times the CPU. Stripes are therefore the default
-  between machines until both are measured there.
+  between machines.
 
 ## What made stripes cheaper
 
@@ -89,3 +89,41 @@ the outstanding bytes had not been enough. Now every new shard restarts it. On s
 | From the latest new shard | 2.99, 2.99, 2.99 | 164, 261, 195 |
 
 The loopback table above predates this change. The tree has a single shard, so it does not gain from it.
+
+## On separate machines
+
+The tree was removed after these runs. The last commit that holds it is `49af606`.
+
+31 verifiers of 4 cores, 600,000 transfers/s, single runs of 10 s:
+
+| Version | Method | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| Blocks of up to 65,536 | Stripes | 168 | 1,431 |
+| | Tree | 755 | 2,615 |
+| Blocks of up to 16,384, cubic | Stripes (with a 20 ms retransmission timeout) | 57 | 122 |
+| | Tree | 82 | 254 |
+
+Direct broadcast was not run at this rate: it needs 0.9 GB/s from a host that sends 0.7.
+
+301 verifiers, 270 of them with one core, 1 million accounts, 25,000 transfers/s. Each row is 5 to 8 s, after a first run of
+that length in which connections were dialled. The tunnels of up to five machines were unresponsive throughout.
+
+| Method | Final per second | p50 ms | p99 ms | Sequencers' egress, MB/s |
+| --- | --- | --- | --- | --- |
+| Direct | 15,700; 21,204 unresolved | 2,828 | 3,957 | about 380 |
+| Tree (30% of the verifiers paused during the run) | 14,700; 14,529 unresolved | 2,619 | 4,469 | about 270 |
+| Stripes (the same pause) | 16,900; none unresolved | 849 | 3,834 | about 210 |
+| Stripes, relays rotating over all verifiers, two runs | 24,200; 23,700 | 514; 355 | 1,668; 995 | about 300 |
+| **Stripes, a fixed set of 32 relays**, two runs | 24,500; 24,300 | 326; 388 | 850; 1,165 | about 250 |
+
+The first runs took 3.4 to 5.3 s at p99 with rotating relays and 2.0 s with the fixed set. Rotation made every verifier
+a relay within seconds, which is 45,000 TLS connections. That was the only clear gain: the later runs overlap.
+
+**None of these meets 250 ms.** The guess was that the block body limits a large cluster. With stripes the body costs the
+sequencer under 3 MB/s, and it sends a hundred times that. By calculation, a 13 KB lock certificate to 301 verifiers is 4 MB
+a block, or about 95 MB/s at the measured 24 blocks a second, and finality certificates add 40 MB/s. The rest is probably
+repairs, which nodes request when one-core relays are slow; they were not counted separately. With 100 verifiers, where a
+certificate broadcast is a ninth of the size, p99 was 115 and 119 ms.
+
+Next: BLS certificates (see `certificates.md`, where they already win at 200 verifiers), or lock certificates through the
+relays, and a block spacing that grows with the verifier count.

@@ -79,6 +79,11 @@ impl Origin {
     /// Picks up to `relay_count` evenly spaced candidates, because nodes with adjacent indexes tend to
     /// share a site. The choice shifts by one for each payload.
     fn choose_relays(&self, candidates: &[NodeIndex], relay_count: usize) -> Option<Vec<NodeIndex>> {
+        // Every relay connects to every node, so a large cluster uses only the first candidate in each of
+        // `MAX_RELAY_COUNT` index ranges. Rotating over all of them would build a full mesh.
+        let verifier_count = self.genesis.get_verifiers().len();
+        let mut candidates = candidates.to_vec();
+        candidates.dedup_by_key(|candidate| usize::from(*candidate) * MAX_RELAY_COUNT / verifier_count);
         let candidate_count = candidates.len();
         if candidate_count < MIN_CANDIDATE_COUNT {
             return None;
