@@ -8,7 +8,7 @@ With 35 nodes on 32 cores and one disk, every cost counts 35 times. The aims wer
 
 Times come from `scripts/benchmark --details` on an otherwise idle 32-core virtual machine. **Each row below is one run of
 6 to 11 s**, so small differences are ties. Profiles come from a like machine under other load. The hypervisor spoiled three
-of the six series: with 5 cores withheld, p99 at 25,000/s was 2 to 4 times higher. The script now prints steal time.
+of the seven series: with 5 cores withheld, p99 at 25,000/s was 2 to 4 times higher. The script now prints steal time.
 
 ## Block cutting
 
@@ -66,7 +66,7 @@ A longer fixed linger would slow a fast cluster, so it now follows the last rece
 
 ## Scheduling
 
-Lowering the priority of sealing did nothing here. `cluster up` gave each node its own session, and Linux's autogroup
+The low priority of sealing applied only within a node. `cluster up` gave each node its own session, and Linux's autogroup
 scheduling shares the CPU equally among sessions. So one node's sealing competed as an equal with another's execution, and
 the sequencer got a verifier's share. The nodes now get process groups instead. At 600,000/s, with 8.7 and 6.8 cores
 withheld, the rate rose from 404,000 to 594,000/s. That is weak evidence, and there is no quiet pair of runs.
