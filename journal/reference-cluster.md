@@ -88,3 +88,25 @@ and sends on the same four cores that run its tunnel.
 - A script restarted nodes as soon as the killed process was a zombie, but its other threads still held the directory lock
   while the kernel freed 2 GB. Every restart failed. A supervisor can do the same, so the node now waits 3 s for the lock.
 - That left 21 of 61 stake wiped at once, and the log stopped. `attestlog recover` on one verifier of stake 1 resumed it.
+- A run of 280 s of faults had no load, because the generator's start time had passed while it loaded the accounts.
+- Nine site partitions all missed the active sequencer's site, so that gap is unmeasured. Long terms did not help: verifiers
+  that return from a partition have timed out, which ends the term and moves the role.
+
+## Against the baseline
+
+Three alternating runs of each, afterwards, are in `docs/performance.md`. At 600,000/s the changes above halve p99, from
+218 to 255 ms down to 91 to 109 ms. At 25,000/s the median of p99 went from 55 to 50 ms, which is inside the noise. With a
+signature on every transfer nothing improved: 202 to 263 ms, against a target of 100. There, `perf` showed the leading
+sequencer's tunnel thread at about one full core, and building 400 envelopes took 10 to 15 ms instead of the 3 ms that it takes
+on idle cores. The untried remedy is to let standby sequencers take the client connections and forward in batches.
+
+The baseline's 218 to 255 ms is far below the 480 to 1,431 ms that nearly the same code gave an hour earlier. The hosts'
+other tenants move these figures more than most of the changes do, so the single runs above rank the changes only roughly.
+
+## Restart after a burst
+
+On a small cluster, a restart 70 s after a burst of 27 million transfers took 3.5 s and 824 MiB, against 1.5 s and 328 MiB
+after 3 million. The log's length was not the cause. The newest snapshot had been taken during the burst, and a restart reads
+the id window below its snapshot. A snapshot is now also due when that window has moved on. Afterwards, logs of 1 and 11 million
+transfers took 0.7 and 1.5 s, and 192 and 361 MiB. What remains is the replay of up to one snapshot interval. Lookup of an old
+id took 0.5 and 0.7 ms at the median in the first pair, and 1.1 and 1.5 ms in the second.
