@@ -96,8 +96,8 @@ and sends on the same four cores that run its tunnel.
 
 Three alternating runs of each, afterwards, are in `docs/performance.md`. At 600,000/s the changes above halve p99, from
 218 to 255 ms down to 91 to 109 ms. At 25,000/s the median of p99 went from 55 to 50 ms, which is inside the noise. With a
-signature on every transfer nothing improved: 202 to 263 ms, against a target of 100. There, `perf` showed the leading
-sequencer's tunnel thread at about one full core, and building 400 envelopes took 10 to 15 ms instead of the 3 ms that it takes
+signature on every transfer nothing improved: 202 to 263 ms, against a target of 100. There, a sequencer's
+tunnel thread averaged a quarter of a core while it led a quarter of the time, which suggests that it was saturated, and building 400 envelopes took 10 to 15 ms instead of the 3 ms that it takes
 on idle cores. The untried remedy is to let standby sequencers take the client connections and forward in batches.
 
 The baseline's 218 to 255 ms is far below the 480 to 1,431 ms that nearly the same code gave an hour earlier. The hosts'
