@@ -149,9 +149,11 @@ def test_nodes_move_to_new_addresses_and_disks_while_the_others_run(cluster):
     cluster.stop_service("sequencer-1")
     cluster.stop_service("verifier-1")
     commit_transfer(cluster)
+    # The file is polled, so the second move must be read before the file is overwritten.
+    log = cluster.directory / "verifier-2" / "output.log"
+    wait_until(lambda: log.read_text().count("a node has moved") == 2, "both moves are reported")
     # An invalid file changes nothing.
     (cluster.get_configuration_directory("verifier-2") / "addresses.toml").write_text("[nodes")
-    log = cluster.directory / "verifier-2" / "output.log"
     wait_until(lambda: "keeping the previous addresses" in log.read_text(), "the invalid file is reported")
     assert log.read_text().count("a node has moved") == 2
     commit_transfer(cluster)
