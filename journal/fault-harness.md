@@ -120,3 +120,14 @@ fit the same pattern: a rise during the backfill, and a drop of 120 MiB 30 s aft
 bounded step when a role has one process and its catch-up falls in the last quarter. The check was left as it is.
 
 The run without faults used a binary from before the fix of bug 1, and failed `lookups` once with that bug.
+The 300 s soak under random faults was not repeated after the cache fix.
+
+## The check after the last fixes
+
+Commit `5e50c8d`, with 31 verifiers of stakes 1 to 20, 4 sequencers, an observer, 1 million accounts and 25,000 transfers/s, on
+the 32-core machine. Each scenario ran once, and every check passed.
+
+| Scenario | Load | Longest gap in receipts |
+| --- | --- | --- |
+| Random faults, seed 1 | 120 s | 479 ms outside the total restarts, 6.1 s with them |
+| SIGKILL for all 37 processes | 25 s | 2.1 s, restart included |
