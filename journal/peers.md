@@ -61,4 +61,18 @@ cost, not what separate machines would reach.
 
 ## Results
 
-Not measured yet.
+Three alternating rounds of about 10 s on one 32-core machine with no other work. The hypervisor withheld 0.1 to 1.6 cores
+during attestlog's runs. Constantinople ran with two compute threads and each batch posted two views ahead.
+
+| System | Offered/s | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| attestlog | 25,000 | 15, 13, 12 | 28, 23, 20 |
+| Jolteon | 25,000 | 32, 30, 30 | 50, 48, 44 |
+| attestlog | 300,000 | 31, 31, 23 | 290, 201, 142 |
+| Jolteon | 300,000 | 74, 78, 75 | 182, 271, 189 |
+| attestlog, a signature on every transfer | 12,000 | 15, 14, 29 | 26, 24, 56 |
+| Constantinople | 12,000 | 353, 369, 780 | 6,808; 6,096; 9,351 |
+
+The median is under half of Jolteon's at both rates, and p99 about half at 25,000/s. At 300,000/s p99 is no better than
+Jolteon's here, although a quieter machine sustained 550,000/s (`baseline.md`). Constantinople's p99 probably reflects this
+client's missing resends; an earlier measurement gave 1.2 to 1.3 s, so compare its median.
