@@ -62,7 +62,8 @@ cost, not what separate machines would reach.
 ## Results
 
 Three alternating rounds of about 10 s on one 32-core machine with no other work. The hypervisor withheld 0.1 to 1.6 cores
-during attestlog's runs. Constantinople ran with two compute threads and each batch posted two views ahead.
+during attestlog's runs, and 5.9 during its last one with a signature on every transfer.
+Constantinople ran with two compute threads and each batch posted two views ahead.
 
 | System | Offered/s | p50 ms | p99 ms |
 | --- | --- | --- | --- |
