@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_storage::{LogReader, StorageError};
+use attestlog_storage::{HistoryBlock, LogReader, StorageError};
 use attestlog_types::{Block, Certificate, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch};
 use bytes::Bytes;
 use rayon::ThreadPool;
@@ -18,7 +18,8 @@ use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
 use crate::requests::{HEDGE_DELAY_US, Requests, divide_requests};
 use crate::{SyncReply, SyncRequest};
 
-/// An import writes at least one segment file. Decoded, these bytes take about 100 MB.
+/// An import writes at least one segment file. Decoded, these bytes take about 70 MB, so a backfill,
+/// which is limited by its rate and not by CPU time, keeps them encoded.
 const IMPORT_BYTES: usize = 24 << 20;
 const INITIAL_RANGE_LENGTH: u64 = 64;
 
@@ -55,7 +56,8 @@ pub(crate) struct HistoryDownload {
     /// The range length that fills one reply, judged from the last verified blocks.
     range_length: u64,
     /// Verified and not imported yet, in descending order.
-    blocks: Vec<Arc<Block>>,
+    blocks: Vec<HistoryBlock>,
+    block_bytes: usize,
     certificates: Vec<Certificate>,
 }
 
@@ -74,6 +76,7 @@ impl HistoryDownload {
             batches: BTreeMap::new(),
             range_length: INITIAL_RANGE_LENGTH,
             blocks: Vec::new(),
+            block_bytes: 0,
             certificates: Vec::from_iter(plan.certificate.take()),
             plan,
         })
@@ -153,12 +156,15 @@ impl HistoryDownload {
         // A range that overflows its reply leaves a short remainder, so aim below the limit.
         let range_length = MAX_REPLY_BYTES * 3 / 4 * blocks.len() / count_bytes(blocks);
         self.range_length = (range_length as u64).clamp(1, MAX_REPLY_BLOCKS);
-        self.blocks.extend(blocks.iter().rev().cloned());
+        self.block_bytes += count_bytes(blocks);
+        self.blocks.extend(blocks.iter().rev().map(|block| {
+            if self.plan.is_backfill { HistoryBlock::new_encoded(block) } else { block.clone().into() }
+        }));
         self.certificates.extend(certificates);
     }
 
     pub fn is_import_due(&self) -> bool {
-        count_bytes(&self.blocks) >= IMPORT_BYTES
+        self.block_bytes >= IMPORT_BYTES
     }
 
     /// Makes the verified blocks durable. After an error the download cannot continue.
@@ -168,6 +174,7 @@ impl HistoryDownload {
             return Ok(());
         }
         blocks.reverse();
+        self.block_bytes = 0;
         let certificates = std::mem::take(&mut self.certificates);
         resources.maintenance.import_history(&blocks, &certificates, self.get_pool(resources))
     }

@@ -1,4 +1,4 @@
-//! A least-recently-used cache with a limit in bytes.
+//! A least-recently-used cache with limits in bytes and in entries.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ pub(crate) struct Cache<K, V> {
     use_count: u64,
     size_bytes: usize,
     capacity_bytes: usize,
+    max_entry_count: usize,
 }
 
 struct CacheEntry<V> {
@@ -18,9 +19,9 @@ struct CacheEntry<V> {
 }
 
 impl<K: Ord + Clone, V: Clone> Cache<K, V> {
-    pub fn new(capacity_bytes: usize) -> Self {
+    pub fn new(capacity_bytes: usize, max_entry_count: usize) -> Self {
         let (entries, keys_by_last_use) = Default::default();
-        Self { entries, keys_by_last_use, use_count: 0, size_bytes: 0, capacity_bytes }
+        Self { entries, keys_by_last_use, use_count: 0, size_bytes: 0, capacity_bytes, max_entry_count }
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {
@@ -42,7 +43,7 @@ impl<K: Ord + Clone, V: Clone> Cache<K, V> {
         self.size_bytes += size_bytes;
         self.keys_by_last_use.insert(self.use_count, key.clone());
         self.entries.insert(key, CacheEntry { value, size_bytes, last_use: self.use_count });
-        while self.size_bytes > self.capacity_bytes
+        while (self.size_bytes > self.capacity_bytes || self.entries.len() > self.max_entry_count)
             && let Some((_, oldest_key)) = self.keys_by_last_use.pop_first()
         {
             self.remove(&oldest_key);
@@ -62,12 +63,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn evicts_the_least_recently_used_entry() {
-        let mut cache = Cache::new(20);
-        cache.insert(1, 'a', 10);
-        cache.insert(2, 'b', 10);
-        assert_eq!(cache.get(&1), Some('a'));
-        cache.insert(3, 'c', 10);
-        assert_eq!([1, 2, 3].map(|key| cache.get(&key)), [Some('a'), None, Some('c')]);
+    fn evicts_the_least_recently_used_entry_at_either_limit() {
+        for mut cache in [Cache::new(20, usize::MAX), Cache::new(usize::MAX, 2)] {
+            cache.insert(1, 'a', 10);
+            cache.insert(2, 'b', 10);
+            assert_eq!(cache.get(&1), Some('a'));
+            cache.insert(3, 'c', 10);
+            assert_eq!([1, 2, 3].map(|key| cache.get(&key)), [Some('a'), None, Some('c')]);
+        }
     }
 }

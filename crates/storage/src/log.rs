@@ -17,7 +17,12 @@ use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Manifest};
 use crate::segment::{FrameHeaders, SegmentFile};
 
-/// The cache's charge for an open segment. It also bounds the number of open files.
+/// The caches of sealed data hold one frame and one open file for this share of `cache_bytes`: 32 on a node.
+/// Their readers either scan, which needs one frame each, or look up ids at random, which no cache helps. So
+/// only large blocks should reach the limits in bytes, and a scan must not leave them full.
+const CACHE_BYTES_PER_FRAME: usize = 4 << 20;
+const MIN_CACHED_FRAME_COUNT: usize = 4;
+/// The cache's charge for an open segment.
 const OPEN_SEGMENT_BYTES: usize = 128 << 10;
 /// A decoded entry takes one operation and up to two tree nodes.
 const DECODED_ENTRY_BYTES: usize = 128;
@@ -189,17 +194,18 @@ impl Log {
         state: LogState,
         cache_bytes: usize,
     ) -> Self {
+        let frame_count = (cache_bytes / CACHE_BYTES_PER_FRAME).max(MIN_CACHED_FRAME_COUNT);
         Self {
             genesis,
             segment_directory: directory.join(SEGMENT_DIRECTORY),
             directory,
             state: RwLock::new(state),
             lock,
-            recent_blocks: Mutex::new(Cache::new(cache_bytes / 4)),
-            sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8)),
-            open_segments: Mutex::new(Cache::new(cache_bytes / 8)),
-            frame_headers: Mutex::new(Cache::new(cache_bytes / 8)),
-            frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3)),
+            recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
+            sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * frame_count)),
+            open_segments: Mutex::new(Cache::new(cache_bytes / 8, frame_count)),
+            frame_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * frame_count)),
+            frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3, frame_count)),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Sealing, merging, the id index, checkpoints and backfill.
 
-use attestlog_storage::{CrashMode, StorageError};
+use attestlog_storage::{CrashMode, HistoryBlock, StorageError};
 use attestlog_types::record::Record;
 use attestlog_types::{Certificate, TransferId};
 
@@ -112,7 +112,10 @@ fn import_needs_no_certificate_below_a_known_header() {
     let mut store = Disk::new_initialized(1).open_store().unwrap();
     store.writer.append(&[create_checkpoint(20)]).unwrap();
     for heights in [11..=20, 1..=10] {
-        store.maintenance.import_history(&heights.map(get_block).collect::<Vec<_>>(), &[], None).unwrap();
+        store
+            .maintenance
+            .import_history(&heights.map(get_block).map(Into::into).collect::<Vec<_>>(), &[], None)
+            .unwrap();
     }
     assert_holds_blocks(&store.reader, 1..=20);
 }
@@ -133,6 +136,7 @@ fn import_refuses_blocks_that_are_not_proven_final() {
         (vec![rival], vec![forged]),
     ];
     for (blocks, certificates) in cases {
+        let blocks: Vec<_> = blocks.iter().map(|block| HistoryBlock::new_encoded(block)).collect();
         let result = store.maintenance.import_history(&blocks, &certificates, None);
         assert!(matches!(result, Err(StorageError::InvalidArgument(_))), "{blocks:?}");
     }
