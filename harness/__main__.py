@@ -31,6 +31,7 @@ def build_parser() -> argparse.ArgumentParser:
     seed.add_argument("--seed", type=int, default=0)
     load.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     load.add_argument("--duration", type=float, default=60, help="seconds")
+    load.add_argument("--compress", action="store_true", help="keep the history and the log as gzip files")
     faults.add_argument("--scenario", choices=SCENARIOS, default="random")
     faults.add_argument("--soak", action="store_true", help="sample memory and file descriptors, for a check of growth")
     collect.add_argument("--skip", nargs="*", default=[], metavar="NAME", help="nodes that stay down")
@@ -60,7 +61,8 @@ def build_parser() -> argparse.ArgumentParser:
 
 
 def record_load(arguments: argparse.Namespace) -> None:
-    recorder = Recorder(Cluster(arguments.dir, arguments.binary), Record(arguments.record), arguments.seed)
+    cluster = Cluster(arguments.dir, arguments.binary)
+    recorder = Recorder(cluster, Record(arguments.record), arguments.seed, arguments.compress)
     print(json.dumps(recorder.record_load(arguments.rate, arguments.duration)), flush=True)
 
 

@@ -103,6 +103,10 @@ class Cluster:
         client.connection.close()
         return reply if status_code == 200 else {}
 
+    def has_whole_log(self, server: str) -> bool:
+        status = self.get_status(server)
+        return bool(status.get("ready") and status["history_start_height"] <= 1)
+
     def build_command(self, *arguments: object) -> list[str]:
         return [str(self.binary), *map(str, arguments), "--dir", str(self.directory)]
 

@@ -5,7 +5,6 @@ import os
 import random
 import shutil
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -80,9 +79,7 @@ class LocalProcesses:
     def copy_disk(self, name: str) -> None:
         """The node must be paused or stopped, so that the copy is what a crash could have left."""
         self.record_action("copy_disk", [name])
-        subprocess.run(
-            ["cp", "-a", "--sparse=always", self.data_directories[name], self.get_copy_path(name)], check=True
-        )
+        shutil.copytree(self.data_directories[name], self.get_copy_path(name), copy_function=copy_data_file)
 
     def install_old_disk(self, name: str) -> None:
         self.record_action("old_disk", [name])
@@ -107,6 +104,11 @@ class LocalProcesses:
                     "descriptor_count": len(os.listdir(f"/proc/{pid}/fd")),
                 }
                 samples.append_event("sample", time_us=get_time_us(), name=name, pid=pid, **usage)
+
+
+def copy_data_file(source: str, destination: str) -> None:
+    """Links a segment, which is immutable, so that the time and space of a copy do not grow with the log."""
+    (os.link if source.endswith(".segment") else shutil.copy2)(source, destination)
 
 
 def flip_bit(path: Path, offset: int) -> None:

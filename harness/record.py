@@ -1,14 +1,17 @@
 """The files of a record. docs/promises.md describes them."""
 
+import gzip
 import json
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 from harness.cluster import HttpClient, get_time_us
 from harness.formats import Json
 
+# The fastest level, because the log of an hour is 13 GB of text.
+COMPRESSION_LEVEL = 1
 # The fields of each kind of reply that the checks use.
 READ_FIELDS = {
     "status": ("chain_head", "state_root", "next_position"),
@@ -98,7 +101,7 @@ class Record:
     def read_submissions(self) -> Iterator[Submission]:
         """Yields one submission for each row of the trace, in order. The history is only nearly in that order."""
         early_rows: dict[int, list[str]] = {}
-        with self.trace_path.open() as trace, self.history_path.open() as history:
+        with self.trace_path.open() as trace, open_table(self.history_path) as history:
             next(trace), next(history)
             for row_index, line in enumerate(trace):
                 while row_index not in early_rows:
@@ -108,6 +111,15 @@ class Record:
                     early_rows[int(fields[0])] = fields
                 fields = early_rows.pop(row_index)
                 yield Submission._make([*line.split(",")[2:6], fields[1], *fields[3:]])
+
+
+def get_compressed_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.gz")
+
+
+def open_table(path: Path) -> TextIO:
+    """Opens `path`, or the compressed file that replaces it."""
+    return path.open() if path.exists() else gzip.open(get_compressed_path(path), "rt")
 
 
 def read_events(path: Path) -> Iterator[Json]:

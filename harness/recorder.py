@@ -6,11 +6,13 @@ import shutil
 import subprocess
 import threading
 from collections import deque
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
 from harness.formats import Json
-from harness.record import EventLog, Record
+from harness.record import COMPRESSION_LEVEL, EventLog, Record, get_compressed_path
 from harness.workload import Workload, create_transfers
 
 GATEWAY_CLIENT_COUNT = 6
@@ -20,9 +22,10 @@ MIN_POLL_INTERVAL_SECONDS = 0.02
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster, record: Record, seed: int) -> None:
+    def __init__(self, cluster: Cluster, record: Record, seed: int, is_compressed: bool) -> None:
         self.cluster = cluster
         self.record = record
+        self.is_compressed = is_compressed
         self.workload = Workload(cluster.directory, seed)
         self.random = random.Random(seed)
         record.directory.mkdir(parents=True, exist_ok=True)
@@ -56,15 +59,30 @@ class Recorder:
         return int(self.cluster.get_status(GATEWAY).get("next_position", 0))
 
     def run_bench(self) -> Json:
-        files = ("--trace", self.record.trace_path, "--history", self.record.history_path)
-        command = self.cluster.build_command("bench", *files, "--threads", 2, "--json")
-        with (self.record.directory / "bench.log").open("w") as log:
-            result = subprocess.run(command, stdout=subprocess.PIPE, stderr=log)
+        with (self.record.directory / "bench.log").open("w") as log, self.open_history() as descriptor:
+            files = ("--trace", self.record.trace_path, "--history", f"/dev/fd/{descriptor}")
+            command = self.cluster.build_command("bench", *files, "--threads", 2, "--json")
+            result = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, pass_fds=[descriptor])
         if result.returncode:
             raise HarnessError(f"bench exited with {result.returncode}; see {log.name}")
         report: Json = json.loads(result.stdout)
         self.record.write_json("bench", report)
         return report
+
+    @contextmanager
+    def open_history(self) -> Iterator[int]:
+        """Yields the descriptor to which `bench` writes its history: a file, or a pipe to a compressor."""
+        if not self.is_compressed:
+            with self.record.history_path.open("w") as file:
+                yield file.fileno()
+            return
+        with get_compressed_path(self.record.history_path).open("wb") as output:
+            command = ["gzip", f"-{COMPRESSION_LEVEL}"]
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output) as compressor:
+                assert compressor.stdin
+                yield compressor.stdin.fileno()
+        if compressor.returncode:
+            raise HarnessError(f"gzip exited with {compressor.returncode} while writing {output.name}")
 
     def poll_server(self, server: str) -> None:
         """Alternates the status with each other kind of read, whether or not the server says that it is ready."""
