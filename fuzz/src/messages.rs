@@ -95,6 +95,10 @@ fn create_client_frames() -> Vec<Vec<u8>> {
     let answers = [
         Answer::Status(Box::default()),
         Answer::Account { account: None, proof: prove_balance(1).map(Box::new) },
+        Answer::Accounts {
+            proofs: Vec::from_iter(prove_balance(1).map(|proof| proof.account)),
+            finality: None,
+        },
         Answer::Lookup(lookup),
         Answer::Finality(prove_finality(2).into()),
     ];
@@ -115,6 +119,9 @@ fn verify_answer(answer: &Answer) {
     let genesis = &CLUSTER.genesis;
     let _ = match answer {
         Answer::Account { proof: Some(proof), .. } => proof.check_inclusion().map(drop),
+        Answer::Accounts { proofs, .. } => {
+            proofs.iter().try_for_each(|proof| proof.check_inclusion(LOG.1.get_tip()).map(drop))
+        }
         Answer::Finality(proof) => proof.verify(genesis),
         Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(RangeReceipt::check_inclusion))
             .and(lookup.absence.iter().try_for_each(|absence| absence.verify(genesis))),

@@ -18,12 +18,21 @@ pub(crate) struct Cluster {
     token: String,
     verifier: FinalityVerifier,
     floor_height: AtomicU64,
+    /// The highest proof verified so far.
+    latest_finality: RwLock<Option<Arc<FinalityProof>>>,
 }
 
 impl Cluster {
     pub fn new(genesis: Arc<Genesis>, addresses: Vec<String>, token: String) -> Self {
         let addresses = RwLock::new(addresses);
-        Self { genesis, addresses, token, verifier: Default::default(), floor_height: AtomicU64::new(0) }
+        Self {
+            genesis,
+            addresses,
+            token,
+            verifier: Default::default(),
+            floor_height: AtomicU64::new(0),
+            latest_finality: RwLock::default(),
+        }
     }
 
     pub fn set_address(&self, node: NodeIndex, address: String) {
@@ -42,8 +51,17 @@ impl Cluster {
     /// certificate, which may be another than it arrived with.
     pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
         self.verifier.verify_proof(&self.genesis, proof)?;
+        // Stored before the floor height rises, so that a read finds a proof for the floor height it loaded.
+        let mut latest = self.latest_finality.write();
+        if latest.as_ref().is_none_or(|latest| latest.header.height < proof.header.height) {
+            *latest = Some(Arc::new(proof.clone()));
+        }
         self.raise_floor_height(proof.header.height);
         Ok(())
+    }
+
+    pub fn get_latest_finality(&self) -> Option<Arc<FinalityProof>> {
+        self.latest_finality.read().clone()
     }
 
     pub fn get_floor_height(&self) -> u64 {

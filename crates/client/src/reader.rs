@@ -1,5 +1,6 @@
 //! Verified reads.
 
+mod accounts;
 mod block_stream;
 mod chain;
 mod connection;
@@ -16,12 +17,14 @@ use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply};
 use attestlog_types::{Genesis, NodeIndex};
 use tokio::time::{Instant, timeout};
 
+pub use accounts::AccountRead;
 pub use block_stream::{BlockBatch, BlockStream};
 pub use lookup::HistoryPage;
-pub use state::{AccountRead, VerifiedManifest};
+pub use state::VerifiedManifest;
 
 use crate::cluster::Cluster;
 use crate::{NodeError, ReadError};
+use accounts::AccountQueue;
 use connection::NodeConnection;
 use failover::Verdict;
 
@@ -39,6 +42,8 @@ pub struct Reader {
     pinned_node: Option<NodeIndex>,
     min_height: u64,
     timeout: Duration,
+    /// Shared only by readers whose other fields are equal, since any of them may send a batch.
+    account_queue: Arc<parking_lot::Mutex<AccountQueue>>,
 }
 
 struct Shared {
@@ -63,7 +68,13 @@ impl Reader {
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             last_refresh: Default::default(),
         };
-        Ok(Self { shared: Arc::new(shared), pinned_node: None, min_height: 0, timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            shared: Arc::new(shared),
+            pinned_node: None,
+            min_height: 0,
+            timeout: DEFAULT_TIMEOUT,
+            account_queue: Arc::default(),
+        })
     }
 
     pub fn from_directory(directory: &ClusterDirectory) -> anyhow::Result<Self> {
@@ -74,17 +85,17 @@ impl Reader {
     /// unknown accounts, signers and blocks. Panics if `node` is not in the genesis.
     pub fn with_pinned_node(&self, node: NodeIndex) -> Self {
         assert!(self.get_genesis().get_nodes().contains(&node), "node index {node} is not in the genesis");
-        Self { pinned_node: Some(node), ..self.clone() }
+        Self { pinned_node: Some(node), account_queue: Arc::default(), ..self.clone() }
     }
 
     /// Returns a reader whose reads also wait for `min_height`, which need not be final yet.
     pub fn with_min_height(&self, min_height: u64) -> Self {
-        Self { min_height, ..self.clone() }
+        Self { min_height, account_queue: Arc::default(), ..self.clone() }
     }
 
     /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout, account_queue: Arc::default(), ..self.clone() }
     }
 
     /// Changes the client-port address that later connections to `node` use, also for clones and submitters.

@@ -105,9 +105,9 @@ impl VerifiedReads {
                 return Ok(QueryReply { height, answer });
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
-            Query::StateManifest { .. } | Query::StateChunk { .. } => {
+            Query::Accounts { .. } | Query::StateManifest { .. } | Query::StateChunk { .. } => {
                 return Err(QueryError::Invalid(
-                    "the gateway does not serve whole states; ask a node".into(),
+                    "the gateway does not serve batches of accounts or whole states; ask a node".into(),
                 ));
             }
         };

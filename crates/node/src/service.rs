@@ -69,6 +69,27 @@ impl NodeService {
         self.run_slow_read(query).await
     }
 
+    /// A balance takes microseconds, unless a block is executing.
+    async fn read_balances(&self, query: Query) -> Result<QueryReply, QueryError> {
+        if self.shared.replica.ledger.is_locked_exclusive() {
+            return self.run_slow_read(query).await;
+        }
+        self.shared.replica.answer_query(&query, self.shared.get_monotonic_us())
+    }
+
+    /// Verifiers learn of finality milliseconds after the submitter does, but nearly all of them have
+    /// executed the block by then. Only one that has not waits for `known_height`.
+    async fn read_known_block(&self, known_height: u64, query: Query) -> Result<QueryReply, QueryError> {
+        self.wait_for_height(0, 0).await?;
+        match self.read_balances(query.clone()).await {
+            Err(QueryError::HeightNotReached { .. }) => {
+                self.wait_for_height(known_height, MAX_WAIT_MS).await?
+            }
+            reply => return reply,
+        }
+        self.read_balances(query).await
+    }
+
     async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
         let _queue_permit = self.queued_reads.try_acquire().map_err(|_| QueryError::Overloaded)?;
         let run_permit = self.running_reads.clone().acquire_owned().await;
@@ -101,6 +122,9 @@ impl QueryService for NodeService {
             }
             // Reports matter most when the node is not ready.
             Query::Reports => return Ok(build_reply(Answer::Reports(shared.reports.list_reports()))),
+            Query::Accounts { known_block: Some(block), .. } if block.height >= min_height => {
+                return self.read_known_block(block.height, query).await;
+            }
             _ => self.wait_for_height(min_height, MAX_WAIT_MS).await?,
         }
         match query {
@@ -114,10 +138,7 @@ impl QueryService for NodeService {
             Query::StateManifest { height: Some(height) } | Query::StateChunk { height, .. } => {
                 self.read_final_state(height, query).await
             }
-            // A balance takes microseconds, unless a block is executing.
-            Query::Account { .. } if !shared.replica.ledger.is_locked_exclusive() => {
-                shared.replica.answer_query(&query, shared.get_monotonic_us())
-            }
+            Query::Account { .. } | Query::Accounts { .. } => self.read_balances(query).await,
             _ => self.run_slow_read(query).await,
         }
     }

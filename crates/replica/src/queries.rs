@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::state::BalanceProof;
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
+use attestlog_types::wire::{
+    Answer, BlockSelector, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply,
+};
 use attestlog_types::{FinalityProof, Header, NodeIndex};
 
 use crate::Replica;
@@ -41,6 +43,7 @@ impl Replica {
     ) -> Result<QueryReply, QueryError> {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
+            Query::Accounts { ids, known_block } => return self.prove_accounts(ids, *known_block),
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
             }
@@ -128,6 +131,25 @@ impl Replica {
         let account = Some(*path.get_account());
         let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
+    }
+
+    fn prove_accounts(&self, ids: &[u64], known_block: Option<KnownBlock>) -> Result<QueryReply, QueryError> {
+        if ids.len() > MAX_ACCOUNT_IDS {
+            let message = format!("a query takes {MAX_ACCOUNT_IDS} account ids, not {}", ids.len());
+            return Err(QueryError::Invalid(message));
+        }
+        let (_, proven) = self.read_ledger(|ledger, head| {
+            let height = match select_height(ledger, head, known_block) {
+                Ok(height) => height,
+                Err(error) => return Ok(Err(error)),
+            };
+            let proofs = ids.iter().filter_map(|id| ledger.prove_account(*id, height).transpose());
+            Ok(Ok((height, proofs.collect::<Result<_, _>>()?)))
+        })?;
+        let (height, proofs) = proven?;
+        let is_known = known_block.is_some_and(|block| block.height == height);
+        let finality = if is_known { None } else { Some(Box::new(self.read_finality_proof(height)?)) };
+        Ok(QueryReply { height, answer: Answer::Accounts { proofs, finality } })
     }
 
     fn read_blocks(&self, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {
@@ -229,6 +251,22 @@ impl Replica {
             served_states.remove(&key);
         }
     }
+}
+
+/// Returns the height of `head` or `known_block`, whichever is higher. Fails with `HeightNotReached` if
+/// `known_block` is above the head and has not been executed.
+fn select_height(ledger: &Ledger, head: &Header, known_block: Option<KnownBlock>) -> Result<u64, QueryError> {
+    let Some(block) = known_block.filter(|block| block.height >= head.height) else { return Ok(head.height) };
+    if ledger.get_header(block.height).is_some_and(|header| header.compute_hash() == block.hash) {
+        return Ok(block.height);
+    }
+    if block.height == head.height {
+        return Err(QueryError::Invalid(format!(
+            "known_block is not the final block at height {}",
+            head.height
+        )));
+    }
+    Err(QueryError::HeightNotReached { min_height: block.height, height: head.height })
 }
 
 fn describe_storage_error(error: StorageError) -> QueryError {

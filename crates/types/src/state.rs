@@ -11,7 +11,8 @@ use zerocopy::IntoBytes;
 use crate::codec::{get_trimmed_length, put_trimmed, take_array, take_trimmed};
 use crate::hash::VectorWidth;
 use crate::{
-    Account, AccountKind, Currency, DecodeError, Domain, FinalityProof, Genesis, Hash, Signer, VerifyError,
+    Account, AccountKind, Currency, DecodeError, Domain, FinalityProof, Genesis, Hash, Header, Signer,
+    VerifyError,
 };
 
 pub const LEAF_ACCOUNTS: usize = 8;
@@ -191,6 +192,14 @@ impl AccountProof {
         &self.leaf[(self.slot % LEAF_ACCOUNTS as u64) as usize]
     }
 
+    /// Checks the account against `header`, but not the header's finality.
+    pub fn check_inclusion(&self, header: &Header) -> Result<&Account, VerifyError> {
+        if self.matches_state_root(&header.state_root) {
+            return Ok(self.get_account());
+        }
+        Err(VerifyError::InvalidProof { height: header.height, root: "state_root" })
+    }
+
     pub fn matches_state_root(&self, state_root: &Hash) -> bool {
         if self.slot >= self.account_count || self.siblings.len() != get_tree_depth(self.account_count) {
             return false;
@@ -223,10 +232,6 @@ impl BalanceProof {
 
     /// Checks the account against the header, but not the header's finality.
     pub fn check_inclusion(&self) -> Result<&Account, VerifyError> {
-        let header = &self.finality.header;
-        if self.account.matches_state_root(&header.state_root) {
-            return Ok(self.account.get_account());
-        }
-        Err(VerifyError::InvalidProof { height: header.height, root: "state_root" })
+        self.account.check_inclusion(&self.finality.header)
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::state::{BalanceProof, StateManifest};
+use crate::state::{AccountProof, BalanceProof, StateManifest};
 use crate::{
     AbsenceStatement, Account, Entry, Envelope, FinalityProof, Hash, Header, NodeIndex, PublicKey,
     RangeReceipt, ResultCode, Signer, SignerIndex, TransferId,
@@ -12,6 +12,8 @@ use crate::{
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
 pub const MAX_REPLY_BYTES: usize = 32 << 20;
 pub const MAX_LOOKUP_IDS: usize = 1024;
+/// Proving this many holds the ledger's lock for about a millisecond.
+pub const MAX_ACCOUNT_IDS: usize = 256;
 /// The longest that a node waits for `min_height`, or for a block in `Query::Blocks`.
 pub const MAX_WAIT_MS: u32 = 5_000;
 
@@ -135,6 +137,26 @@ pub enum Query {
     },
     /// Recent equivocation evidence and divergence reports.
     Reports,
+    /// Proofs of at most `MAX_ACCOUNT_IDS` accounts, at the node's head or at `known_block`, whichever is
+    /// higher. A node that has executed `known_block` answers before it learns that the block is final.
+    Accounts {
+        ids: Vec<u64>,
+        known_block: Option<KnownBlock>,
+    },
+}
+
+/// A block whose finality the client has verified. Clients learn a block's hash only with its certificate,
+/// so they cannot name a state that is not final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KnownBlock {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+impl KnownBlock {
+    pub fn from_header(header: &Header) -> Self {
+        Self { height: header.height, hash: header.compute_hash() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -184,6 +206,11 @@ pub enum Answer {
     },
     /// One JSON object each, oldest first.
     Reports(Vec<String>),
+    /// `proofs` omits the accounts that do not exist. `finality` is `None` for the query's `known_block`.
+    Accounts {
+        proofs: Vec<AccountProof>,
+        finality: Option<Box<FinalityProof>>,
+    },
 }
 
 /// An id in none of the fields has no outcome yet, as far as this node knows.

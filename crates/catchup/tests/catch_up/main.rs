@@ -1,5 +1,6 @@
 //! Runs `CatchUp` against real replicas on in-memory disks, in virtual time.
 
+mod account_queries;
 mod backfill;
 mod cluster;
 mod node;

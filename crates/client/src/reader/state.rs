@@ -1,28 +1,12 @@
-//! Reads of accounts, signers and whole states.
+//! Reads of signers and whole states.
 
-use std::cmp::min;
-
-use attestlog_types::state::{BalanceProof, StateChunk, StateManifest};
+use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::{Answer, Query, QueryReply};
-use attestlog_types::{Account, FinalityProof, NodeIndex, PublicKey, Signer, SignerIndex};
+use attestlog_types::{FinalityProof, NodeIndex, PublicKey, Signer, SignerIndex};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
-
-/// An account at a final height.
-#[derive(Clone, Debug)]
-pub struct AccountRead {
-    pub height: u64,
-    /// `None` if the account did not exist at `height`.
-    pub proof: Option<BalanceProof>,
-}
-
-impl AccountRead {
-    pub fn get_account(&self) -> Option<&Account> {
-        self.proof.as_ref().map(|proof| proof.account.get_account())
-    }
-}
 
 /// A manifest that matches the state root of `finality.header`.
 #[derive(Clone, Debug)]
@@ -34,40 +18,6 @@ pub struct VerifiedManifest {
 }
 
 impl Reader {
-    pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
-        let read = || self.query_account(id);
-        self.read_fresh(read, |read| read.proof.as_ref().map(|proof| &proof.finality.header)).await
-    }
-
-    async fn query_account(&self, id: u64) -> Result<AccountRead, ReadError> {
-        let min_height = self.get_min_height();
-        // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked it.
-        let (mut absent_stake, mut absent_height) = (0, u64::MAX);
-        let judge = |node, reply: QueryReply| match reply.answer {
-            Answer::Account { proof: Some(mut proof), .. } => {
-                let height = proof.finality.header.height;
-                check_min_height(height, min_height)?;
-                check_match(proof.check_inclusion()?.id == id)?;
-                self.get_cluster().verify_finality(&mut proof.finality)?;
-                Ok(Verdict::Accept(AccountRead { height, proof: Some(*proof) }))
-            }
-            Answer::Account { account: None, proof: None } => {
-                check_min_height(reply.height, min_height)?;
-                absent_stake += self.get_genesis().get_stake(node);
-                absent_height = min(absent_height, reply.height);
-                if !self.is_confirmed(absent_stake) {
-                    return Ok(Verdict::AskVerifiers);
-                }
-                if self.pinned_node.is_none() {
-                    self.raise_floor_height(absent_height);
-                }
-                Ok(Verdict::Accept(AccountRead { height: absent_height, proof: None }))
-            }
-            _ => Err(make_mismatch_error()),
-        };
-        self.query_nodes(min_height, Query::Account { id, with_proof: true }, None, judge).await
-    }
-
     /// Returns the signer with `public_key`, or `None` if the ledger has none.
     pub async fn find_signer(
         &self,

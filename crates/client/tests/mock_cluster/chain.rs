@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_client::get_unix_time_us;
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
-use attestlog_types::state::{BalanceProof, generate_accounts};
+use attestlog_types::state::generate_accounts;
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
@@ -111,15 +111,12 @@ impl Chain {
         query: &Query,
     ) -> Result<QueryReply, QueryError> {
         let answer = match *query {
-            Query::Account { id, .. } => {
-                let proof = self.ledger.prove_account(id, height).unwrap();
-                let proof =
-                    proof.map(|account| BalanceProof { finality: *self.prove_finality(height), account });
-                Answer::Account {
-                    account: self.ledger.read_account(id, height).unwrap(),
-                    proof: proof.map(Box::new),
-                }
-            }
+            Query::Accounts { ref ids, known_block } => Answer::Accounts {
+                proofs: ids.iter().filter_map(|id| self.ledger.prove_account(*id, height).unwrap()).collect(),
+                finality: known_block
+                    .is_none_or(|block| block.height != height)
+                    .then(|| self.prove_finality(height)),
+            },
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Finality(selector) => {
                 Answer::Finality(self.prove_finality(self.select_height(height, selector)?))
@@ -149,7 +146,9 @@ impl Chain {
                 });
                 Answer::AccountHistory { entries, next_position: None }
             }
-            Query::Status | Query::Reports => return Err(QueryError::Unavailable("not mocked".into())),
+            Query::Account { .. } | Query::Status | Query::Reports => {
+                return Err(QueryError::Unavailable("not mocked".into()));
+            }
         };
         Ok(QueryReply { height, answer })
     }

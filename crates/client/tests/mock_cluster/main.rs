@@ -1,5 +1,6 @@
 //! The client against scripted nodes, honest and lying, on real TLS connections and a real ledger.
 
+mod account_batches;
 mod chain;
 mod cluster;
 mod exactly_once;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use attestlog_client::{LookupResult, NodeError, ReadError, Reader, Submitter, SubmitterConfig};
-use attestlog_types::state::StateChunk;
+use attestlog_types::FinalityProof;
+use attestlog_types::state::{AccountProof, StateChunk};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 
 use crate::chain::Chain;
@@ -29,25 +30,32 @@ async fn assert_balance(reader: &Reader, expected: i128) {
 
 #[tokio::test]
 async fn false_balances_are_not_believed() {
-    let lies: [fn(&Chain, &mut Answer); 4] = [
-        |_, answer| {
-            if let Answer::Account { proof: Some(proof), .. } = answer {
-                proof.account.leaf[0].balance += 1;
-            }
+    type Lie = fn(&Chain, &mut Vec<AccountProof>, &mut Option<Box<FinalityProof>>);
+    fn prove_account(chain: &Chain, id: u64, height: u64) -> Vec<AccountProof> {
+        match chain.answer_query_at(0, height, &Query::Accounts { ids: vec![id], known_block: None }) {
+            Ok(QueryReply { answer: Answer::Accounts { proofs, .. }, .. }) => proofs,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+    let lies: [Lie; 6] = [
+        |_, proofs, _| proofs[0].leaf[0].balance += 1,
+        |_, proofs, _| proofs.clear(),
+        |chain, proofs, _| *proofs = prove_account(chain, 2, 2),
+        |chain, proofs, _| *proofs = prove_account(chain, 1, 1),
+        |_, _, finality| *finality = None,
+        |chain, proofs, finality| {
+            let mut forged = chain.prove_finality(2);
+            forged.header.state_root = chain.prove_finality(1).header.state_root;
+            (*proofs, *finality) = (prove_account(chain, 1, 1), Some(forged));
         },
-        |_, answer| {
-            if let Answer::Account { proof, .. } = answer {
-                *proof = None;
-            }
-        },
-        |chain, answer| {
-            *answer = chain.answer_query(0, &Query::Account { id: 2, with_proof: true }).unwrap().answer
-        },
-        |_, answer| *answer = Answer::Account { account: None, proof: None },
     ];
     for lie in lies {
         let cluster = start_with_payment();
-        cluster.tamper_with_replies(move |chain, _, reply| lie(chain, &mut reply.answer));
+        cluster.tamper_with_replies(move |chain, _, reply| {
+            if let Answer::Accounts { proofs, finality } = &mut reply.answer {
+                lie(chain, proofs, finality);
+            }
+        });
         assert_balance(&cluster.create_reader(), 999_995).await;
     }
 }

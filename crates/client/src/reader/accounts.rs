@@ -1,0 +1,189 @@
+//! Balance reads. Concurrent ones share a query, and so its packets, wake-ups and finality proof.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::state::{AccountProof, BalanceProof};
+use attestlog_types::wire::{Answer, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryReply};
+use attestlog_types::{Account, FinalityProof};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use super::failover::Verdict;
+use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use crate::{NodeError, ReadError};
+
+/// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
+const BATCH_INTERVAL: Duration = Duration::from_micros(500);
+
+/// An account at a final height.
+#[derive(Clone, Debug)]
+pub struct AccountRead {
+    pub height: u64,
+    /// `None` if the account did not exist at `height`.
+    pub proof: Option<BalanceProof>,
+}
+
+impl AccountRead {
+    pub fn get_account(&self) -> Option<&Account> {
+        self.proof.as_ref().map(|proof| proof.account.get_account())
+    }
+}
+
+type ReadResult = Result<AccountRead, ReadError>;
+
+/// The callers that wait for an answer, by account id.
+type Batch = BTreeMap<u64, Vec<oneshot::Sender<ReadResult>>>;
+
+/// The reads that the next query will carry.
+#[derive(Default)]
+pub(super) struct AccountQueue {
+    batch: Batch,
+    last_send_time: Option<Instant>,
+}
+
+impl AccountQueue {
+    /// Returns the queued reads if they are due at `now`.
+    fn take_due_batch(&mut self, now: Instant) -> Option<Batch> {
+        let is_due = self.batch.len() == MAX_ACCOUNT_IDS
+            || self.last_send_time.is_none_or(|time| now >= time + BATCH_INTERVAL);
+        (is_due && !self.batch.is_empty()).then(|| {
+            self.last_send_time = Some(now);
+            mem::take(&mut self.batch)
+        })
+    }
+}
+
+impl Reader {
+    pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
+        let read = || self.query_account(id);
+        self.read_fresh(read, |read| read.proof.as_ref().map(|proof| &proof.finality.header)).await
+    }
+
+    async fn query_account(&self, id: u64) -> ReadResult {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue_read(id, sender);
+        // The sender is dropped only with the runtime that ran the batch.
+        receiver.await.unwrap_or(Err(ReadError::Timeout(self.timeout)))
+    }
+
+    /// Timers have a resolution of 1 ms, so under load it is the next read that sends a batch on time.
+    fn enqueue_read(&self, id: u64, sender: oneshot::Sender<ReadResult>) {
+        let mut queue = self.account_queue.lock();
+        let (now, is_first) = (Instant::now(), queue.batch.is_empty());
+        queue.batch.entry(id).or_default().push(sender);
+        let due_batch = queue.take_due_batch(now);
+        drop(queue);
+        if let Some(batch) = due_batch {
+            tokio::spawn(self.clone().answer_batch(batch));
+        } else if is_first {
+            tokio::spawn(self.clone().flush_queue(now + BATCH_INTERVAL));
+        }
+    }
+
+    /// If the queue is not due at `time`, it holds a later batch, which has its own call.
+    async fn flush_queue(self, time: Instant) {
+        sleep_until(time).await;
+        let due_batch = self.account_queue.lock().take_due_batch(Instant::now());
+        if let Some(batch) = due_batch {
+            self.answer_batch(batch).await;
+        }
+    }
+
+    async fn answer_batch(self, mut batch: Batch) {
+        while !batch.is_empty() {
+            if let Err(error) = self.query_batch(&mut batch).await {
+                return send_to_all(batch.into_values().flatten(), Err(error));
+            }
+        }
+    }
+
+    /// Answers and removes at least one account of `batch`. Absence has no proof and is asked of a third
+    /// of the stake, so that is left to a query without the accounts that exist.
+    async fn query_batch(&self, batch: &mut Batch) -> Result<(), ReadError> {
+        // Loaded after each of the reads began, so it covers every receipt that their callers had seen.
+        let min_height = self.get_min_height();
+        let known =
+            self.get_cluster().get_latest_finality().filter(|proof| proof.header.height >= min_height);
+        let known_block = known.as_ref().map(|proof| KnownBlock::from_header(&proof.header));
+        let query = Query::Accounts { ids: batch.keys().copied().collect(), known_block };
+        // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked them.
+        let (mut absent_stake, mut absent_height) = (0, u64::MAX);
+        let judge = |node, reply| {
+            let (proofs, finality) = self.check_accounts(batch, known.as_ref(), min_height, reply)?;
+            let (height, has_proofs) = (finality.header.height, !proofs.is_empty());
+            for account in proofs {
+                let senders = batch.remove(&account.get_account().id).unwrap_or_default();
+                let proof = Some(BalanceProof { finality: FinalityProof::clone(&finality), account });
+                send_to_all(senders, Ok(AccountRead { height, proof }));
+            }
+            if has_proofs {
+                return Ok(Verdict::Accept(()));
+            }
+            absent_stake += self.get_genesis().get_stake(node);
+            absent_height = absent_height.min(height);
+            if !self.is_confirmed(absent_stake) {
+                return Ok(Verdict::AskVerifiers);
+            }
+            let read = AccountRead { height: absent_height, proof: None };
+            send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
+            Ok(Verdict::Accept(()))
+        };
+        self.query_nodes(min_height, query, None, judge).await
+    }
+
+    /// Returns verified proofs of accounts in `batch`, and the finality of their state.
+    fn check_accounts(
+        &self,
+        batch: &Batch,
+        known: Option<&Arc<FinalityProof>>,
+        min_height: u64,
+        reply: QueryReply,
+    ) -> Result<(Vec<AccountProof>, Arc<FinalityProof>), NodeError> {
+        let Answer::Accounts { proofs, finality } = reply.answer else { return Err(make_mismatch_error()) };
+        let finality = match finality {
+            Some(mut finality) => {
+                check_min_height(finality.header.height, min_height)?;
+                self.get_cluster().verify_finality(&mut finality)?;
+                Arc::from(finality)
+            }
+            None => known.cloned().ok_or_else(make_mismatch_error)?,
+        };
+        check_match(proofs.len() <= batch.len())?;
+        for proof in &proofs {
+            check_match(batch.contains_key(&proof.check_inclusion(&finality.header)?.id))?;
+        }
+        Ok((proofs, finality))
+    }
+}
+
+fn send_to_all(senders: impl IntoIterator<Item = oneshot::Sender<ReadResult>>, result: ReadResult) {
+    let senders = Vec::from_iter(senders);
+    for (result, sender) in std::iter::repeat_n(result, senders.len()).zip(senders) {
+        // The caller may have been cancelled.
+        let _ = sender.send(result);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_is_due_when_idle_full_or_after_the_interval() {
+        let (mut queue, start_time) = (AccountQueue::default(), Instant::now());
+        let mut push_id = |id: usize, elapsed| {
+            queue.batch.entry(id as u64).or_default();
+            queue.take_due_batch(start_time + elapsed).map(|batch| batch.len())
+        };
+        assert_eq!(push_id(0, Duration::ZERO), Some(1));
+        assert!((1..MAX_ACCOUNT_IDS).all(|id| push_id(id, Duration::ZERO).is_none()));
+        assert_eq!(push_id(1, Duration::ZERO), None);
+        assert_eq!(push_id(0, Duration::ZERO), Some(MAX_ACCOUNT_IDS));
+        assert_eq!(push_id(1, BATCH_INTERVAL / 2), None);
+        assert_eq!(push_id(2, BATCH_INTERVAL), Some(2));
+        assert!(queue.take_due_batch(start_time + 3 * BATCH_INTERVAL).is_none());
+    }
+}
