@@ -19,7 +19,8 @@ pub const MAX_FINAL_BLOCKS_BYTES: usize = 4 << 20;
 /// The most chain tips in a verifier's report.
 pub const MAX_REPORTED_TIPS: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Message {
     /// A retransmission omits `block`, and a node that lacks it fetches it.
     Proposal {

@@ -82,6 +82,7 @@ pub struct Metrics {
     pub refusals: Counter,
     pub reports: Family<Labels, Counter>,
     pub peer_sent_bytes: Family<Labels, Counter>,
+    pub consensus_sent_bytes: Family<Labels, Counter>,
     pub peer_dropped_frames: Family<Labels, Counter>,
 }
 
@@ -148,6 +149,11 @@ impl Metrics {
             snapshots: register_metric(registry, "snapshots", "Snapshots written"),
             refusals: register_metric(registry, "overload_refusals", "Envelopes refused because of overload"),
             peer_sent_bytes: register_metric(registry, "peer_sent_bytes", "Bytes sent to peers, by lane"),
+            consensus_sent_bytes: register_metric(
+                registry,
+                "consensus_sent_bytes",
+                "Bytes of consensus messages, by kind",
+            ),
             peer_dropped_frames: register_metric(registry, "peer_dropped_frames", "Frames not sent, by lane"),
             registry: owned_registry,
         }

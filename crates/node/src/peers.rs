@@ -122,7 +122,7 @@ impl PeerSender {
         } else if matches!(to, Recipients::All | Recipients::Verifiers) {
             self.flush_finality_if_due();
         }
-        self.send_frame(recipients, select_lane(message, &frame), &frame);
+        self.send_frame(recipients, select_lane(message, &frame), &frame, message.into());
     }
 
     pub fn disseminate_message(&mut self, message: &Message) {
@@ -141,12 +141,14 @@ impl PeerSender {
             let verifiers = self.shared.replica.genesis.get_verifiers();
             let spacing = FINALITY_SPACING_PER_VERIFIER * u32::from(verifiers.end);
             self.next_finality_time = now + spacing.min(MAX_FINALITY_SPACING);
-            self.send_frame(verifiers, Lane::Control, &frame);
+            self.send_frame(verifiers, Lane::Control, &frame, "deferred_finality");
         }
     }
 
-    fn send_frame(&self, recipients: Range<NodeIndex>, lane: Lane, frame: &Bytes) {
+    fn send_frame(&self, recipients: Range<NodeIndex>, lane: Lane, frame: &Bytes, kind: &'static str) {
+        let sent_bytes = self.shared.metrics.consensus_sent_bytes.get_or_create_owned(&[("kind", kind)]);
         for peer in recipients.filter(|peer| *peer != self.shared.replica.node) {
+            sent_bytes.inc_by(frame.len() as u64);
             self.network.send(peer, lane, frame.clone());
         }
     }
