@@ -88,6 +88,25 @@ impl Default for CoreConfig {
     }
 }
 
+impl CoreConfig {
+    /// Returns the defaults, with longer timers for a cluster of more than 31 verifiers.
+    ///
+    /// A voting round costs the sequencer a message to and from each verifier. Blocks cut faster than that only
+    /// queue, and a retransmission timer shorter than a round adds to the queue. See `journal/large-clusters.md`.
+    pub fn for_verifier_count(verifier_count: usize) -> Self {
+        let defaults = Self::default();
+        let scale =
+            |default_us: u64, us_per_verifier: u64| default_us.max(us_per_verifier * verifier_count as u64);
+        Self {
+            min_block_spacing_us: scale(defaults.min_block_spacing_us, 125)
+                .min(defaults.max_block_spacing_us),
+            resend_interval_us: scale(defaults.resend_interval_us, 1_000),
+            progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
+            ..defaults
+        }
+    }
+}
+
 /// Compares the cost of replay with that of a state download. The unit is the replay of one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StateSyncThreshold {

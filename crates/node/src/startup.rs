@@ -226,7 +226,7 @@ fn create_sync_threshold(tuning: &TuningConfig, account_count: u64) -> StateSync
 }
 
 fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
-    let mut defaults = CoreConfig::default();
+    let mut defaults = CoreConfig::for_verifier_count(genesis.get_verifiers().len());
     if genesis.block_interval_ms.is_none() {
         defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
     }

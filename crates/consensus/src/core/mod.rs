@@ -217,6 +217,7 @@ impl Core {
         }
         self.advance_fetcher();
         self.advance_replay();
+        self.request_missed_certificates();
         self.resend_when_stalled();
         self.collect_garbage();
     }

@@ -8,6 +8,14 @@ use super::Core;
 use crate::rules::SigningRules;
 use crate::{Message, Recipients};
 
+/// A heartbeat that was ahead of this node when it arrived.
+#[derive(Clone, Copy, Debug)]
+struct LeadingHeartbeat {
+    view: u64,
+    certified_height: u64,
+    arrival_us: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct ViewState {
     pub entered_us: u64,
@@ -22,6 +30,8 @@ pub(super) struct ViewState {
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
     ended_views: BTreeMap<NodeIndex, u64>,
+    /// By sequencer, the oldest heartbeat that this node has not caught up with.
+    leading_heartbeats: BTreeMap<NodeIndex, LeadingHeartbeat>,
     resend_us: u64,
     heartbeat_us: u64,
 }
@@ -36,6 +46,7 @@ impl ViewState {
             failed_view_count: 0,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
+            leading_heartbeats: BTreeMap::new(),
             resend_us: now_us,
             heartbeat_us: now_us,
         }
@@ -133,13 +144,26 @@ impl Core {
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
-        let is_behind = view > self.rules.get_view() || certified_height > self.get_certified_height();
-        // While certificates are arriving, a heartbeat that is ahead has only overtaken the next one.
-        let is_stalled =
-            self.clock.get_now_us() >= self.view.progress_us + self.config.resend_interval_us / 2;
-        if is_behind && is_stalled {
-            self.outbox.send(Recipients::Node(from), Message::CertificatesRequest);
+        if self.genesis.is_sequencer(from) {
+            let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
+            self.view.leading_heartbeats.entry(from).or_insert(heartbeat);
         }
+    }
+
+    /// A heartbeat that is ahead has usually only overtaken the next certificate. If every node asked at once,
+    /// the answers would cost a sequencer more than its blocks do. See `journal/large-clusters.md`.
+    pub(super) fn request_missed_certificates(&mut self) {
+        let (view, certified_height) = (self.rules.get_view(), self.get_certified_height());
+        let (progress_us, delay_us) = (self.view.progress_us, self.config.resend_interval_us / 2);
+        self.view.leading_heartbeats.retain(|sequencer, heartbeat| {
+            let is_ahead = heartbeat.view > view || heartbeat.certified_height > certified_height;
+            let is_due =
+                is_ahead && self.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
+            if is_due {
+                self.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
+            }
+            is_ahead && !is_due
+        });
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
