@@ -114,7 +114,7 @@ pub struct Certificates {
 pub struct Timeout {
     pub view: u64,
     pub signature: TimeoutSignature,
-    /// Proves `signature.lock_rank`.
+    /// Proves `signature.lock_rank`. The first copy omits a lock that `Message::EndTerm` carried.
     pub lock: Option<Certificate>,
     /// The certificate that opened `view`. Omitted when `lock` is of `view`.
     pub handover: Option<HandoverCertificate>,

@@ -147,7 +147,8 @@ impl PeerSender {
 
     fn send_frame(&self, recipients: Range<NodeIndex>, lane: Lane, frame: &Bytes, kind: &'static str) {
         let sent_bytes = self.shared.metrics.consensus_sent_bytes.get_or_create_owned(&[("kind", kind)]);
-        for peer in recipients.filter(|peer| *peer != self.shared.replica.node) {
+        // Descending order serves the sequencers first, so that they hold a lock before verifiers refer to it.
+        for peer in recipients.rev().filter(|peer| *peer != self.shared.replica.node) {
             sent_bytes.inc_by(frame.len() as u64);
             self.network.send(peer, lane, frame.clone());
         }

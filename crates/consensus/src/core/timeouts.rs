@@ -62,9 +62,12 @@ impl Core {
         let genesis = self.genesis.clone();
         let Some(timeouts) = self.collect_timeouts(|stake| genesis.is_quorum(stake)) else { return };
         let handover = HandoverCertificate { timeouts, lock: self.certificates.highest.lock.clone() };
-        // The next view's sequencer broadcasts the certificate when its term starts.
-        if genesis.get_view_sequencer(handover.get_next_view()) != self.node {
-            self.outbox.send(Recipients::All, Message::Handover(handover.clone()));
+        // The next view's sequencer broadcasts the certificate when its term starts, and copies would only
+        // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it.
+        let successor = genesis.get_view_sequencer(handover.get_next_view());
+        if successor != self.node {
+            let to = if self.is_sequencer_live(successor) { Recipients::Sequencers } else { Recipients::All };
+            self.outbox.send(to, Message::Handover(handover.clone()));
         }
         self.adopt_handover(handover);
     }

@@ -221,7 +221,7 @@ impl Core {
     fn sign_timeout(&mut self, batch: &mut SignedBatch) {
         let Ok(lock_rank) = self.rules.record_timeout() else { return };
         let view = self.rules.get_view();
-        let timeout = Box::new(Timeout {
+        let mut timeout = Box::new(Timeout {
             view,
             signature: TimeoutSignature::sign(&self.genesis, self.node, &self.key, view, lock_rank),
             lock: self.certificates.highest.lock.clone().filter(|_| self.rules.is_enforced(Rule::C3)),
@@ -229,6 +229,8 @@ impl Core {
             tips: self.get_report(),
         });
         self.verifier.sent_timeout = Some(timeout.clone());
+        // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
+        timeout.lock.take_if(|lock| self.view.announced_lock == Some(lock.vote));
         batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Certificate, Hash, NodeIndex, Role};
+use attestlog_types::{Certificate, Hash, NodeIndex, Role, Vote};
 
 use super::Core;
 use crate::rules::SigningRules;
@@ -30,6 +30,8 @@ pub(super) struct ViewState {
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
     ended_views: BTreeMap<NodeIndex, u64>,
+    /// The vote of the lock in the latest `Message::EndTerm`, which is addressed to every node.
+    pub announced_lock: Option<Vote>,
     /// By sequencer, the oldest heartbeat that this node has not caught up with.
     leading_heartbeats: BTreeMap<NodeIndex, LeadingHeartbeat>,
     resend_us: u64,
@@ -46,6 +48,7 @@ impl ViewState {
             failed_view_count: 0,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
+            announced_lock: None,
             leading_heartbeats: BTreeMap::new(),
             resend_us: now_us,
             heartbeat_us: now_us,
@@ -110,6 +113,7 @@ impl Core {
         }
         if let Some(lock) = lock {
             self.accept_certificate(&lock);
+            self.view.announced_lock = Some(lock.vote);
         }
         if !self.is_view_distant(view) {
             let ended_view = self.view.ended_views.entry(from).or_default();
