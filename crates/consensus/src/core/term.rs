@@ -213,7 +213,8 @@ impl Core {
         let view = self.rules.get_view();
         self.handle_end_term(self.node, view, None);
         // The next sequencer verifies the lock while the verifiers sync their timeouts.
-        self.outbox.send(Recipients::All, Message::EndTerm { view, lock: term.unsent_lock.take() });
+        let lock = term.unsent_lock.take().or_else(|| self.certificates.highest.lock.clone());
+        self.outbox.send(Recipients::All, Message::EndTerm { view, lock });
     }
 
     fn count_unlocked_blocks(&self, term: &Term) -> u64 {

@@ -22,6 +22,8 @@ pub(super) struct VerifierState {
     sent_votes: BTreeMap<Vote, Signature>,
     sent_timeout: Option<Box<Timeout>>,
     has_blocking_timeouts: bool,
+    /// The view whose sequencer awaits a report. The request can overtake the certificate that opens the view.
+    requested_report_view: Option<u64>,
 }
 
 impl Default for VerifierState {
@@ -33,6 +35,7 @@ impl Default for VerifierState {
             sent_votes: BTreeMap::new(),
             sent_timeout: None,
             has_blocking_timeouts: false,
+            requested_report_view: None,
         }
     }
 }
@@ -97,6 +100,7 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
 
 impl Core {
     pub(super) fn advance_verifier(&mut self) {
+        self.send_requested_report();
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
         if self.state_sync.is_none() && !self.rules.is_fenced() && !self.has_long_backlog() {
@@ -230,7 +234,7 @@ impl Core {
         });
         self.verifier.sent_timeout = Some(timeout.clone());
         // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
-        timeout.lock.take_if(|lock| self.view.announced_lock == Some(lock.vote));
+        timeout.lock.take_if(|_| lock_rank == self.view.announced_lock_rank);
         batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
     }
 
@@ -279,9 +283,18 @@ impl Core {
     }
 
     pub(super) fn handle_tips_request(&mut self, from: NodeIndex, view: u64) {
+        let is_relevant = view >= self.rules.get_view() && !self.is_view_distant(view);
+        if self.role == Role::Verifier && is_relevant && from == self.genesis.get_view_sequencer(view) {
+            self.verifier.requested_report_view = Some(view);
+        }
+    }
+
+    fn send_requested_report(&mut self) {
         // In an earlier view the verifier could still attest a block that the report would lack.
-        if self.role == Role::Verifier && view <= self.rules.get_view() {
-            self.outbox.send(Recipients::Node(from), Message::Tips { view, tips: self.get_report() });
+        if let Some(view) = self.verifier.requested_report_view.take_if(|view| *view <= self.rules.get_view())
+        {
+            let to = Recipients::Node(self.genesis.get_view_sequencer(view));
+            self.outbox.send(to, Message::Tips { view, tips: self.get_report() });
         }
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Certificate, Hash, NodeIndex, Role, Vote};
+use attestlog_types::{Certificate, Hash, NodeIndex, Role};
 
 use super::Core;
-use crate::rules::SigningRules;
+use crate::handover::get_lock_rank;
+use crate::rules::{Rank, SigningRules};
 use crate::{Message, Recipients};
 
 /// A heartbeat that was ahead of this node when it arrived.
@@ -30,8 +31,8 @@ pub(super) struct ViewState {
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
     ended_views: BTreeMap<NodeIndex, u64>,
-    /// The vote of the lock in the latest `Message::EndTerm`, which is addressed to every node.
-    pub announced_lock: Option<Vote>,
+    /// The rank of the lock in the latest `Message::EndTerm`, which is addressed to every node.
+    pub announced_lock_rank: Rank,
     /// By sequencer, the oldest heartbeat that this node has not caught up with.
     leading_heartbeats: BTreeMap<NodeIndex, LeadingHeartbeat>,
     resend_us: u64,
@@ -48,7 +49,7 @@ impl ViewState {
             failed_view_count: 0,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
-            announced_lock: None,
+            announced_lock_rank: Rank::default(),
             leading_heartbeats: BTreeMap::new(),
             resend_us: now_us,
             heartbeat_us: now_us,
@@ -113,7 +114,7 @@ impl Core {
         }
         if let Some(lock) = lock {
             self.accept_certificate(&lock);
-            self.view.announced_lock = Some(lock.vote);
+            self.view.announced_lock_rank = get_lock_rank(Some(&lock));
         }
         if !self.is_view_distant(view) {
             let ended_view = self.view.ended_views.entry(from).or_default();

@@ -154,3 +154,45 @@ fn overload_slows_the_log_instead_of_failing_views() {
         assert!(cluster.get_view() <= view + 14);
     }
 }
+
+#[test]
+fn rotation_sends_each_verifier_one_handover_and_gets_no_lock_back() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(500 * MS);
+    cluster.load_interval_us = Some(MS);
+    let (handover_count, lock_count) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let (recorded_handovers, recorded_locks) = (handover_count.clone(), lock_count.clone());
+    cluster.filter = Box::new(move |_, to, message| {
+        match message {
+            Message::Handover(_) if to == 0 => recorded_handovers.update(|count| count + 1),
+            Message::Timeout(timeout) if timeout.lock.is_some() => recorded_locks.update(|count| count + 1),
+            _ => {}
+        }
+        true
+    });
+    let view = cluster.get_view();
+    cluster.run_for(9 * SECOND);
+    assert_eq!((cluster.get_view() - view, handover_count.get(), lock_count.get()), (4, 4, 0));
+}
+
+#[test]
+fn heartbeat_that_overtakes_a_certificate_causes_a_request_only_after_a_delay() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.load_interval_us = None;
+    cluster.run_for(500 * MS);
+    let height = cluster.get_height();
+    cluster.wait_until(SECOND, |cluster| cluster.get_height() > height);
+    cluster.run_for(80 * MS);
+    let request_count = Rc::new(Cell::new(0));
+    let recorded_count = request_count.clone();
+    cluster.filter = Box::new(move |_, _, message| {
+        recorded_count.update(|count| count + u32::from(*message == Message::CertificatesRequest));
+        true
+    });
+    let heartbeat = Message::Heartbeat { view: cluster.get_view(), certified_height: height + 2 };
+    cluster.apply_input(0, Input::Message { from: cluster.get_sequencer(1), message: heartbeat });
+    cluster.run_for(40 * MS);
+    assert_eq!(request_count.get(), 0);
+    cluster.run_for(20 * MS);
+    assert_eq!(request_count.get(), 1);
+}

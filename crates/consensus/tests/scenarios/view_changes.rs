@@ -114,3 +114,21 @@ fn only_remaining_sequencer_takes_over_from_far_behind() {
         cluster.wait_until(5 * SECOND, |cluster| cluster.get_height() > height + 10);
     }
 }
+
+#[test]
+fn rotation_survives_lost_handovers_and_end_term_messages() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(500 * MS);
+    cluster.load_interval_us = Some(MS);
+    // Sequencers then learn the last lock only from retransmitted timeouts, and verifiers learn of the new
+    // view only by asking.
+    cluster.filter = Box::new(|_, to, message| match message {
+        Message::EndTerm { .. } => to < 4,
+        Message::Handover(_) => false,
+        _ => true,
+    });
+    let (view, start_us) = (cluster.get_view(), cluster.now_us);
+    cluster.run_for(9 * SECOND);
+    assert!(cluster.get_view() >= view + 3);
+    assert!(cluster.get_longest_gap_us(start_us) < 400 * MS);
+}
