@@ -8,7 +8,7 @@ use attestlog_types::Role;
 use common::Workspace;
 
 const HOSTS: &str =
-    "name,host,stake\nsequencer-0,localhost,\nverifier-0,localhost,5\nverifier-1,127.0.0.2,\n";
+    "name,host,stake\nsequencer-0,localhost,\nverifier-0,localhost,5\nverifier-1,127.0.0.2,1\n";
 const INIT: &str = "init --hosts hosts.csv --accounts 10 --dir";
 
 fn create_workspace(hosts: &str) -> Workspace {
@@ -92,6 +92,8 @@ fn init_refuses_invalid_hosts() {
         ("name,host\nverifier/0,localhost", "line 2, column name"),
         ("name,host\nnairobi,localhost", "needs a role"),
         ("name,host\nverifier-0,localhost:80", "line 2, column host"),
+        ("name,host\nverifier-0,hôte", "line 2, column host"),
+        ("name,host,stake\nverifier-0,localhost,500\nverifier-1,localhost,", "line 3, column stake"),
         ("name,host,port\nverifier-0,localhost,65535", "line 2, column port"),
         ("name,host,port\nverifier-0,localhost,9000\nsequencer-0,localhost,9002", "both use localhost:9002"),
         ("name,host,public_key\nverifier-0,localhost,abc", "line 2, column public_key"),

@@ -86,12 +86,13 @@ pub(crate) fn derive_http_listen_address(address: &str, http: &HttpConfig) -> Re
     Ok(listen_address)
 }
 
+/// True if `host` has only the characters of a DNS name or an IPv4 address.
+pub fn is_host_name(host: &str) -> bool {
+    !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+}
+
 fn split_address(address: &str) -> Result<(&str, u16)> {
-    let is_host = |host: &str| {
-        let is_name =
-            host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character));
-        !host.is_empty() && (is_name || address.parse::<SocketAddr>().is_ok())
-    };
+    let is_host = |host| is_host_name(host) || address.parse::<SocketAddr>().is_ok();
     address
         .rsplit_once(':')
         .and_then(|(host, port)| Some((host, port.parse().ok()?)))

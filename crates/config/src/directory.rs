@@ -43,7 +43,7 @@ impl ClusterDirectory {
         ensure!(
             directory.has_genesis()?,
             "{} is not a cluster directory: it has no genesis.json; \
-             create one with `attestlog cluster up` or `attestlog init`",
+             copy the cluster's genesis there, or create a cluster with `attestlog cluster up` or `attestlog init`",
             directory.root.display()
         );
         Ok(directory)
@@ -91,7 +91,7 @@ impl ClusterDirectory {
         self.root.join("client/submitters.seed")
     }
 
-    /// Holds the gateway's secrets, settings and persistent state.
+    /// Holds the gateway's secrets and settings.
     pub fn get_gateway_directory(&self) -> PathBuf {
         self.root.join(GATEWAY_NAME)
     }

@@ -11,7 +11,7 @@ pub mod genesis_files;
 mod settings;
 mod tokens;
 
-pub use addresses::{Addresses, ListenAddresses, NodeAddresses};
+pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
 pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
 pub use settings::{

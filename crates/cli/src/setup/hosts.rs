@@ -5,8 +5,8 @@ use std::net::Ipv6Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use attestlog_config::GATEWAY_NAME;
 use attestlog_config::csv_input::{Column, CsvReader, Row};
+use attestlog_config::{GATEWAY_NAME, is_host_name};
 use attestlog_types::{PublicKey, Role};
 
 use super::plan::{GatewayPlan, NODE_NAME_RULE, NodePlan, PORTS_PER_NODE, get_role_name, is_valid_node_name};
@@ -35,7 +35,7 @@ pub fn read_hosts_file(path: &Path, base_port: u16) -> Result<(Vec<NodePlan>, Ga
             return Err(row.make_error(name_column, NODE_NAME_RULE));
         }
         let role = parse_role(&row, name_column, role_column)?;
-        let stake = row.parse_optional_u64(stake_column)?.unwrap_or((role == Role::Verifier).into());
+        let stake = parse_stake(&row, stake_column, role)?;
         nodes.push(NodePlan { public_key, ..NodePlan::new(name, role, stake, &host, port) });
     }
     let gateway = match gateway {
@@ -66,7 +66,7 @@ fn parse_host(row: &Row, column: Column) -> Result<String> {
     if let Ok(address) = host.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
         return Ok(format!("[{address}]"));
     }
-    if host.is_empty() || host.contains([':', '/', ' ']) {
+    if !is_host_name(&host) {
         return Err(
             row.make_error(column, "is not a host name or IP address; a port goes in the port column")
         );
@@ -79,6 +79,19 @@ fn parse_port(row: &Row, column: Column) -> Result<Option<u16>> {
     let Some(port) = row.parse_optional_u64(column)? else { return Ok(None) };
     let port = u16::try_from(port).ok().filter(|port| (1..=max_port).contains(port));
     port.map(Some).ok_or_else(|| row.make_error(column, format!("is not a port from 1 to {max_port}")))
+}
+
+/// A stake cannot change after the genesis, so a verifier's empty value is an error and not the default.
+fn parse_stake(row: &Row, column: Column, role: Role) -> Result<u64> {
+    match row.parse_optional_u64(column)? {
+        Some(stake) => Ok(stake),
+        None if role != Role::Verifier => Ok(0),
+        None if !column.is_present() => Ok(1),
+        None => Err(row.make_error(
+            column,
+            "is empty; give every verifier a stake, or remove the column to give each a stake of 1",
+        )),
+    }
 }
 
 fn parse_public_key(row: &Row, column: Column) -> Result<Option<PublicKey>> {
