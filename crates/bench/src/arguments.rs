@@ -86,12 +86,16 @@ pub struct LoadOptions {
     /// Send transfers and reads through the gateway's JSON API.
     #[arg(long, help_heading = "Sending")]
     pub gateway: bool,
-    /// The gateway's base URL [default: from the cluster directory].
+    /// The gateway's base URL [default: its address in addresses.toml, with https if --gateway-ca is set or
+    /// gateway.toml enables TLS].
     #[arg(long, requires = "gateway", help_heading = "Sending")]
     pub gateway_url: Option<String>,
     /// A PEM certificate to trust for an https gateway.
     #[arg(long, requires = "gateway", help_heading = "Sending")]
     pub gateway_ca: Option<PathBuf>,
+    /// A file with an API token that has the scopes submit and read [default: client/token in --dir].
+    #[arg(long, requires = "gateway", value_name = "FILE", help_heading = "Sending")]
+    pub gateway_token_file: Option<PathBuf>,
     /// The most concurrent HTTP requests for transfers, and again for reads.
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..=16_384), help_heading = "Sending")]
     pub gateway_connections: u32,

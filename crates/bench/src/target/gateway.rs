@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::ClusterDirectory;
+use attestlog_config::files::read_secret;
 use attestlog_types::{Operation, ResultCode, TransferId};
 use parking_lot::Mutex;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
@@ -138,12 +139,11 @@ pub(super) struct GatewayTarget {
 
 impl GatewayTarget {
     pub async fn connect(directory: &ClusterDirectory, options: &LoadOptions) -> Result<Arc<Self>> {
-        let base_url = match &options.gateway_url {
-            Some(url) => url.trim_end_matches('/').to_owned(),
-            None => directory.load_gateway_config()?.http.format_url(&directory.load_addresses()?.gateway),
-        };
+        let base_url = load_base_url(directory, options)?;
+        let token =
+            options.gateway_token_file.as_deref().map_or_else(|| directory.load_token(), read_secret)?;
         let target = Arc::new(Self {
-            client: build_client(&directory.load_token()?, options)?,
+            client: build_client(&token, options)?,
             transfers_url: format!("{base_url}/v1/transfers")
                 .parse()
                 .with_context(|| format!("invalid URL {base_url}"))?,
@@ -159,7 +159,9 @@ impl GatewayTarget {
         let requests: JoinSet<_> =
             requests.map(|request| async { request.await?.error_for_status()?.bytes().await }).collect();
         if let Some(error) = requests.join_all().await.into_iter().find_map(Result::err) {
-            return Err(error).context("cannot reach the gateway");
+            return Err(error).context(
+                "cannot reach the gateway (see --gateway-url, --gateway-ca and --gateway-token-file)",
+            );
         }
         Ok(target)
     }
@@ -231,6 +233,18 @@ impl GatewayTarget {
         let response = request.body(body).send().await?;
         Ok((response.status(), response.bytes().await?))
     }
+}
+
+fn load_base_url(directory: &ClusterDirectory, options: &LoadOptions) -> Result<String> {
+    if let Some(url) = &options.gateway_url {
+        return Ok(url.trim_end_matches('/').to_owned());
+    }
+    let address = directory.load_addresses()?.gateway;
+    // Only the gateway's own machine has gateway.toml.
+    if options.gateway_ca.is_some() {
+        return Ok(format!("https://{address}"));
+    }
+    Ok(directory.load_gateway_config()?.http.format_url(&address))
 }
 
 fn build_client(token: &str, options: &LoadOptions) -> Result<Client> {
