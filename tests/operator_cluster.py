@@ -19,15 +19,14 @@ GUIDE = (REPOSITORY / "docs" / "operations.md").read_text()
 GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL))
 PORT = 7400
 ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,wallet\n3,KES,0,wallet\n"
-NEW_KEY_OPTIONS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
 
 
 class OperatorCluster(ExitStack):
     """Files that operators exchange are in `directory`, and each machine's own files in `directory / name`."""
 
-    def __init__(self, directory, node_names):
+    def __init__(self, directory, node_names, accounts=ACCOUNTS):
         super().__init__()
-        self.directory, self.node_names = directory, node_names
+        self.directory, self.node_names, self.accounts = directory, node_names, accounts
         self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         names = [*node_names, "gateway", "operator", "prometheus"]
         self.hosts = {name: f"{self.subnet}.{index + 1}" for index, name in enumerate(names)}
@@ -57,9 +56,10 @@ class OperatorCluster(ExitStack):
         return self.run_script(GUIDE_STEPS[step], name, **variables)
 
     def issue_certificate(self, name):
+        self.run_step("Request a certificate", name, NAME_TYPE="IP")
         self.run_script(
-            f'openssl req -x509 {NEW_KEY_OPTIONS} -CA ca.pem -CAkey ca.key -subj "/CN=$NAME" -keyout "$D/key.pem" '
-            '-out "$D/certificate.pem" -addext "subjectAltName=IP:$HOST" -addext basicConstraints=CA:FALSE',
+            'openssl x509 -req -in "$NAME.csr" -CA ca.pem -CAkey ca.key -copy_extensions copy -days 2 '
+            '-out "$D/certificate.pem"',
             name,
         )
 
@@ -69,10 +69,10 @@ class OperatorCluster(ExitStack):
         (self.directory / "bin").mkdir()
         (self.directory / "bin" / "attestlog").symlink_to(get_binary_path())
         (self.directory / "deploy").symlink_to(REPOSITORY / "deploy")
-        (self.directory / "accounts.csv").write_text(ACCOUNTS)
+        (self.directory / "accounts.csv").write_text(self.accounts)
         self.run_script(
-            f"openssl req -x509 {NEW_KEY_OPTIONS} -subj /CN=authority -addext keyUsage=critical,keyCertSign "
-            "-keyout ca.key -out ca.pem"
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN=authority "
+            "-addext keyUsage=critical,keyCertSign -keyout ca.key -out ca.pem"
         )
         servers = [*self.node_names, "gateway"]
         rows = "".join(f"{PORT},{self.run_step('Create the key', name)}" for name in servers)
@@ -87,6 +87,7 @@ class OperatorCluster(ExitStack):
             self.start_service(name)
         for name in self.node_names:
             self.run_step("Wait for the node", name)
+        self.run_step("Wait for the node", "gateway", HTTP_PORT=str(PORT))
         self.run_step("Check the cluster")
         return self
 

@@ -79,6 +79,14 @@ def test_only_the_backend_token_makes_the_gateway_sign(cluster):
     assert read_balance(cluster) == "11"
 
 
+def test_administrator_sends_load_directly_and_through_the_gateway(tmp_path):
+    accounts = "id,currency,balance,kind\n" + "".join(f"{index},KES,1000000,wallet\n" for index in range(1, 101))
+    with OperatorCluster(tmp_path, ["verifier-0", "sequencer-0"], accounts) as cluster:
+        cluster.set_up_machines().run_step("Send test load", RATE="100", DURATION="1s")
+        # Each of the two runs logs about 100 entries.
+        assert json.loads(cluster.run_script('attestlog audit --dir "$D" --json'))["end_position"] > 150
+
+
 def test_commands_reach_a_node_over_https(cluster):
     commit_transfer(cluster)
     audit = cluster.run_script(
@@ -152,9 +160,11 @@ def test_nodes_move_to_new_addresses_and_disks_while_the_others_run(cluster):
     # The file is polled, so the second move must be read before the file is overwritten.
     log = cluster.directory / "verifier-2" / "output.log"
     wait_until(lambda: log.read_text().count("a node has moved") == 2, "both moves are reported")
-    # An invalid file changes nothing.
+    # An invalid file changes nothing. The rewrites above are not atomic, so they may have been reported too.
+    message = "keeping the previous addresses"
+    previous_count = log.read_text().count(message)
     (cluster.get_configuration_directory("verifier-2") / "addresses.toml").write_text("[nodes")
-    wait_until(lambda: "keeping the previous addresses" in log.read_text(), "the invalid file is reported")
+    wait_until(lambda: log.read_text().count(message) > previous_count, "the invalid file is reported")
     assert log.read_text().count("a node has moved") == 2
     commit_transfer(cluster)
     assert read_balance(cluster) == "3"
