@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import signal
 import subprocess
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -46,6 +47,22 @@ class LocalCluster(Cluster, ExitStack):
         self.callback(self.try_command, "cluster", "down")
         self.run_command("cluster", "up", *options, "--base-port", self.base_port)
         return self
+
+    def apply_tuning(self, **settings):
+        """Restarts the cluster with `settings` in the `[tuning]` table of every node."""
+        self.run_command("cluster", "down")
+        lines = "".join(f"tuning.{name} = {json.dumps(value)}\n" for name, value in settings.items())
+        for name in self.node_names:
+            path = self.get_node_path(name, "node.toml")
+            path.write_text(lines + path.read_text())
+        self.run_command("cluster", "up")
+
+    def read_metric(self, name, metric):
+        text = self.send_raw_request(name, "/metrics")[2].decode()
+        return float(re.search(rf"^attestlog_{metric} (\S+)$", text, re.MULTILINE)[1])
+
+    def count_forwarded_envelopes(self, names):
+        return sum(self.read_metric(name, "forwarded_envelopes_total") for name in names)
 
     def run_failing_command(self, *arguments):
         """Returns the error message."""

@@ -23,9 +23,22 @@ from harness.workload import generate_id
     ],
 )
 def test_promises_hold(tmp_path, scenario, duration, expected_fault):
+    check_scenario(tmp_path, scenario, duration, expected_fault)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "duration", "expected_fault"), [("worst-case", 16, "SIGSTOP"), ("partitions", 15, "partition")]
+)
+def test_promises_hold_with_forwarding(tmp_path, scenario, duration, expected_fault):
+    check_scenario(tmp_path, scenario, duration, expected_fault, forwarding_min_connections=0)
+
+
+def check_scenario(tmp_path, scenario, duration, expected_fault, **tuning):
     options = ["--sequencers=4", "--stakes=3,2,2,2,1", "--observers=1", "--id-window-after=15s"]
     record = Record(tmp_path / "record")
     with start_cluster(tmp_path, *options, "--accounts-file", write_accounts_file(tmp_path)) as cluster:
+        if tuning:
+            cluster.apply_tuning(**tuning)
         run_harness(cluster, record.directory, "--scenario", scenario, "--duration", duration, "--rate", 500)
     assert Counter(fault["type"] for fault in read_events(record.faults_path))[expected_fault] > 0
 

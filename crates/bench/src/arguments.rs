@@ -56,6 +56,9 @@ pub struct LoadOptions {
     /// client of the trace].
     #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(crate::workload::MAX_CLIENTS)))]
     pub clients: Option<u32>,
+    /// The index of the first client's submitter key, so that several hosts sign with distinct keys.
+    #[arg(long, default_value_t = 0, conflicts_with = "gateway")]
+    pub first_submitter: u16,
     /// Write a CSV row for each transfer: row,id,sent_us,finished_us,status,reason,position,height.
     #[arg(long)]
     pub history: Option<PathBuf>,

@@ -2,6 +2,7 @@
 
 mod connection;
 mod engine;
+mod homes;
 mod recovery;
 mod router;
 mod signers;

@@ -131,6 +131,8 @@ pub struct CoreStatus {
     pub voting: bool,
     /// A sequencer that is cutting blocks, or that is next and knows that the current term is ending.
     pub accepting: bool,
+    /// On a sequencer: the other sequencer that should be accepting, if it is not this node's turn.
+    pub forwarding_target: Option<NodeIndex>,
     /// A sequencer that leads the current view and has not ended its term.
     pub leading: bool,
     pub amnesiac: bool,

@@ -40,11 +40,27 @@ impl FrameQueue {
 
     /// Never blocks. An empty queue accepts any frame of up to `max_frame_bytes`.
     pub fn push_frame(&self, frame: Frame) -> Result<(), SendError> {
+        self.push_frames([frame])
+    }
+
+    /// Queues `frames` under one lock, up to the first that fails.
+    pub fn push_frames(&self, frames: impl IntoIterator<Item = Frame>) -> Result<(), SendError> {
+        let mut state = self.state.lock();
+        let result = frames.into_iter().try_for_each(|frame| self.append_frame(&mut state, frame));
+        let has_frames = !state.frames.is_empty();
+        let consumer = state.consumer.take_if(|_| has_frames);
+        drop(state);
+        if let Some(consumer) = consumer {
+            consumer.wake();
+        }
+        result
+    }
+
+    fn append_frame(&self, state: &mut State, frame: Frame) -> Result<(), SendError> {
         if frame.payload.len() > self.max_frame_bytes {
             let length = frame.payload.len();
             return Err(SendError::FrameTooLarge { length, limit: self.max_frame_bytes });
         }
-        let mut state = self.state.lock();
         if state.is_closed {
             return Err(SendError::Closed);
         }
@@ -54,11 +70,6 @@ impl FrameQueue {
         }
         state.queued_bytes = queued_bytes;
         state.frames.push_back(frame);
-        let consumer = state.consumer.take();
-        drop(state);
-        if let Some(consumer) = consumer {
-            consumer.wake();
-        }
         Ok(())
     }
 

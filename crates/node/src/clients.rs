@@ -20,11 +20,11 @@ const MAX_LARGE_QUERIES_PER_CONNECTION: usize = 8;
 struct ConnectionSink(FrameSender);
 
 impl ClientSink for ConnectionSink {
-    fn send_frame(&self, frame: Bytes) {
+    fn send_frames(&self, frames: Vec<Bytes>) {
         #[cfg(feature = "fault-injection")]
-        let Some(frame) = crate::faults::alter_client_frame(frame) else { return };
+        let frames = frames.into_iter().filter_map(crate::faults::alter_client_frame);
         // A client that misses an answer must reconnect and resend.
-        if self.0.send(frame).is_err() {
+        if self.0.send_all(frames).is_err() {
             self.0.close();
         }
     }
@@ -71,7 +71,9 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
                     }
                 };
                 if let Some(refusal) = refusal {
-                    session.sink.send_frame(session.budget.charge_refusal(encode_frame(&refusal)).await);
+                    session
+                        .sink
+                        .send_frames(vec![session.budget.charge_refusal(encode_frame(&refusal)).await]);
                 }
             }
             session.shared.replica.submissions.lock().remove_client(session.client);

@@ -222,8 +222,11 @@ impl Driver {
             .readable_height
             .send_if_modified(|height| std::mem::replace(height, readable_height) != readable_height);
         self.shared.status.lock().core = Some(status);
-        if previous.is_none_or(|previous| previous.accepting != status.accepting) {
-            self.shared.replica.submissions.lock().set_accepting(status.accepting);
+        let get_admission = |status: CoreStatus| (status.accepting, status.forwarding_target);
+        if previous.map(get_admission) != Some(get_admission(status)) {
+            let mut submissions = self.shared.replica.submissions.lock();
+            submissions.set_forwarding_target(status.forwarding_target);
+            submissions.set_accepting(status.accepting);
         }
         let summarize = |status: &CoreStatus| {
             (status.ready, status.voting, status.stall_reason.as_ref().map(std::mem::discriminant))

@@ -7,7 +7,7 @@
 //! | `journal` | appends and syncs |
 //! | `bulk` | large blocks and catch-up traffic |
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
-//! | `clients` | the client port and HTTP |
+//! | `clients` | the client port, forwarding and HTTP |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history`, `history-merge` | an observer's account history index |
 
@@ -21,6 +21,7 @@ mod driver;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod forwarding;
 mod history;
 mod journal;
 mod liveness;

@@ -80,6 +80,7 @@ pub struct Metrics {
     pub final_entries: Counter,
     pub snapshots: Counter,
     pub refusals: Counter,
+    pub forwarded_envelopes: Counter,
     pub reports: Family<Labels, Counter>,
     pub peer_sent_bytes: Family<Labels, Counter>,
     pub consensus_sent_bytes: Family<Labels, Counter>,
@@ -148,6 +149,11 @@ impl Metrics {
             final_entries: register_metric(registry, "final_entries", "Entries published"),
             snapshots: register_metric(registry, "snapshots", "Snapshots written"),
             refusals: register_metric(registry, "overload_refusals", "Envelopes refused because of overload"),
+            forwarded_envelopes: register_metric(
+                registry,
+                "forwarded_envelopes",
+                "Envelopes received from standby sequencers",
+            ),
             peer_sent_bytes: register_metric(registry, "peer_sent_bytes", "Bytes sent to peers, by lane"),
             consensus_sent_bytes: register_metric(
                 registry,

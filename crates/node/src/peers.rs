@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Input, Message, Recipients, TrafficClass};
 use attestlog_network::{Lane, PeerHandler, PeerNetwork};
+use attestlog_replica::ForwardedBatch;
 use attestlog_types::{NodeIndex, Phase};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use crate::catch_up::CatchUpEvent;
 use crate::catch_up_server::ServerJob;
+use crate::forwarding::receive_batch;
 use crate::metrics::Stage;
 use crate::shared::Shared;
 
@@ -64,6 +66,9 @@ impl PeerHandler for PeerReceiver {
             }
             None => {}
         }
+        if let Some(batch) = ForwardedBatch::decode(&frame) {
+            return receive_batch(&self.shared, from, batch);
+        }
         let start = Instant::now();
         match Message::decode(&frame) {
             Ok(message) => {
@@ -86,6 +91,7 @@ impl PeerHandler for PeerReceiver {
     fn handle_disconnected(&self, peer: NodeIndex) {
         self.shared.send_peer_input(peer, Input::PeerDisconnected(peer), None);
         self.shared.send_catch_up_event(CatchUpEvent::Disconnected(peer));
+        self.shared.replica.submissions.lock().handle_disconnect(peer);
     }
 }
 

@@ -26,6 +26,7 @@ use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::driver::Driver;
 use crate::execution::start_executor;
+use crate::forwarding::start_forwarding;
 use crate::history::start_history;
 use crate::journal::Journal;
 use crate::liveness::VerifierLiveness;
@@ -123,6 +124,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         runtime: bulk_runtime.handle().clone(),
     }
     .start(&shared)?;
+    start_forwarding(&shared, &network, &config.tuning, client_runtime.handle());
     let peers = PeerSender::new(shared.clone(), network);
     let core =
         Core::new(core_config, genesis, node, key, store.recovered, rand::random(), shared.read_clocks());

@@ -6,6 +6,7 @@
 mod builder;
 mod chain;
 mod executor;
+mod forwarding;
 mod lookup;
 mod pool;
 mod queries;
@@ -16,9 +17,10 @@ mod submissions;
 
 pub use chain::FinalChain;
 pub use executor::Executor;
+pub use forwarding::ForwardedBatch;
 pub use pool::{ClientId, PooledEnvelope};
 pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
 pub use snapshots::{SnapshotStep, Snapshotter};
-pub use submissions::{ClientSink, Submissions};
+pub use submissions::{BatchAdmission, ClientSink, Submissions};

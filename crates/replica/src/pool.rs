@@ -1,8 +1,10 @@
 //! Envelopes that wait for a block, queued so that no submitter can starve another.
 
 use std::collections::BTreeMap;
+use std::io;
 
-use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES};
+use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Identifies one client connection.
 pub type ClientId = u64;
@@ -11,11 +13,34 @@ pub type ClientId = u64;
 const MAX_BLOCK_ENVELOPES: usize = 4096;
 /// What one envelope counts for, in operations, so that the pool holds about as many blocks of either kind.
 const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
+/// The most shares that a faulty standby can claim. Beyond it, an honest one's connections share queues.
+const MAX_QUEUES_PER_FORWARDER: u64 = 1024;
 
-#[derive(Clone, Debug)]
+/// The connection that submitted an envelope. Each has its own queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Client(ClientId),
+    Forwarded { forwarder: NodeIndex, queue_index: u16 },
+}
+
+impl Origin {
+    pub fn from_forwarder(forwarder: NodeIndex, client: ClientId) -> Self {
+        Self::Forwarded { forwarder, queue_index: (client % MAX_QUEUES_PER_FORWARDER) as u16 }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct PooledEnvelope {
+    #[borsh(skip)]
     pub hash: Hash,
     pub envelope: Envelope,
+}
+
+/// A peer's hash would not be believed, so decoding computes it.
+impl BorshDeserialize for PooledEnvelope {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Envelope::deserialize_reader(reader).map(|envelope| Self { hash: envelope.compute_hash(), envelope })
+    }
 }
 
 impl PooledEnvelope {
@@ -36,8 +61,8 @@ struct ClientQueue {
 pub struct EnvelopePool {
     capacity: usize,
     /// Keyed by virtual start time.
-    envelopes: BTreeMap<(u64, ClientId), PooledEnvelope>,
-    clients: BTreeMap<ClientId, ClientQueue>,
+    envelopes: BTreeMap<(u64, Origin), PooledEnvelope>,
+    clients: BTreeMap<Origin, ClientQueue>,
     virtual_time: u64,
     weight: usize,
     operation_count: usize,
@@ -60,14 +85,17 @@ impl EnvelopePool {
         self.operation_count
     }
 
-    /// A full pool still has room for a client that holds less than an equal share of it.
-    pub fn has_room_for(&self, client: ClientId) -> bool {
+    /// A full pool still has room for a client that holds less than an equal share of it. Forwarded
+    /// envelopes get only half of that reserve, so that a faulty standby cannot exclude direct clients.
+    pub fn has_room_for(&self, client: Origin) -> bool {
+        let reserve = if matches!(client, Origin::Client(_)) { self.capacity } else { self.capacity / 2 };
         let client_weight = self.clients.get(&client).map_or(0, |queue| queue.weight);
         self.weight < self.capacity
-            || (self.weight < 2 * self.capacity && client_weight < self.capacity / (self.clients.len() + 1))
+            || (self.weight < self.capacity + reserve
+                && client_weight < self.capacity / (self.clients.len() + 1))
     }
 
-    pub fn push_envelope(&mut self, client: ClientId, pooled: PooledEnvelope) {
+    pub fn push_envelope(&mut self, client: Origin, pooled: PooledEnvelope) {
         let queue = self.clients.entry(client).or_default();
         let start_time = queue.finish_time.max(self.virtual_time);
         queue.finish_time = start_time + pooled.get_weight() as u64;
@@ -142,7 +170,7 @@ mod tests {
         for (debit, id_time_ms) in (0..).zip([9, 9, 10, 9, 10, 10]) {
             let operation = Operation::new_transfer(TransferId::new(id_time_ms, 1), debit, 0, 1);
             let envelope = cluster.sign_envelope(vec![operation]);
-            pool.push_envelope(1, PooledEnvelope { hash: envelope.compute_hash(), envelope });
+            pool.push_envelope(Origin::Client(1), PooledEnvelope { hash: envelope.compute_hash(), envelope });
         }
         assert_eq!(list_debits(&pool.take_block(2, 10)), [2, 4, 0, 1, 3]);
     }
@@ -152,14 +180,14 @@ mod tests {
         let cluster = TestCluster::new(&[1], 1, 0);
         let mut pool = EnvelopePool::new(1000);
         for debit in 0..10 {
-            assert!(pool.has_room_for(1));
-            pool.push_envelope(1, create_envelope(&cluster, debit, 100));
+            assert!(pool.has_room_for(Origin::Client(1)));
+            pool.push_envelope(Origin::Client(1), create_envelope(&cluster, debit, 100));
         }
-        assert!(!pool.has_room_for(1) && pool.has_room_for(2));
+        assert!(!pool.has_room_for(Origin::Client(1)) && pool.has_room_for(Origin::Client(2)));
         assert_eq!(list_debits(&pool.take_block(250, 0)), [0, 1]);
 
-        pool.push_envelope(2, create_envelope(&cluster, 50, 1));
-        pool.push_envelope(2, create_envelope(&cluster, 51, 1));
+        pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 50, 1));
+        pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 51, 1));
         assert_eq!(list_debits(&pool.take_block(150, 0)), [50, 51, 2]);
         assert_eq!(list_debits(&pool.take_block(1, 0)), [3]);
         assert_eq!(pool.get_operation_count(), 600);

@@ -1,63 +1,96 @@
-//! A sequencer's side of the client protocol: admission, and one answer for every submitted envelope.
+//! A sequencer's side of the client protocol: admission, forwarding, and one answer for every submitted envelope.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
-use attestlog_types::{Block, FinalityProof, Hash};
+use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
 use bytes::Bytes;
 
-use crate::pool::{ClientId, EnvelopePool, PooledEnvelope};
+use crate::forwarding::{ForwardedBatch, Outbox, is_forwardable};
+use crate::pool::{ClientId, EnvelopePool, Origin, PooledEnvelope};
 
-const OVERLOAD_RETRY_MS: u32 = 50;
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
 const REPORT_STEP_OPERATIONS: usize = 2048;
 /// Bounds the memory of a client that sends one envelope again and again.
 const MAX_WAITERS_PER_ENVELOPE: usize = 8;
+/// Forwarded envelopes without an answer. Each takes about 100 bytes.
+const MAX_FORWARDED_ENVELOPES: usize = 1 << 16;
 
 /// The sending half of a client connection. It must not block.
 pub trait ClientSink: Send + Sync {
-    fn send_frame(&self, frame: Bytes);
+    /// Queues `frames` together, so that they leave in one write.
+    fn send_frames(&self, frames: Vec<Bytes>);
 }
 
-struct Client {
-    sink: Arc<dyn ClientSink>,
-    /// The height of the last `ServerMessage::Finality` sent.
-    proven_height: u64,
-}
-
-#[derive(Clone, Copy)]
-struct Waiter {
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Request {
     client: ClientId,
     request_id: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waiter {
+    Client(Request),
+    /// A standby that forwarded the envelope. It needs a refusal, but no receipt.
+    Forwarder(NodeIndex),
+}
+
+struct ForwardedRequest {
+    request: Request,
+    recipient: NodeIndex,
+    /// The next `expire_forwarded` refuses it.
+    is_old: bool,
+}
+
+/// What `Submissions::admit_batch` did.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct BatchAdmission {
+    /// Like the result of `Submissions::submit_envelope`.
+    pub has_pool_grown: bool,
+    pub overloaded_count: u64,
+}
+
 pub struct Submissions {
     is_accepting: bool,
+    offers_forwarding: bool,
+    /// Another sequencer that is believed to accept.
+    forwarding_target: Option<NodeIndex>,
     pool: EnvelopePool,
-    clients: BTreeMap<ClientId, Client>,
+    clients: BTreeMap<ClientId, Arc<dyn ClientSink>>,
     next_client_id: ClientId,
     /// By envelope hash: everything that is pooled, or in a block that is not final.
     waiters: BTreeMap<Hash, Vec<Waiter>>,
     /// The envelopes that should be final once the log reaches each height.
     expected_by_height: BTreeMap<u64, Vec<Hash>>,
+    /// Separate from `waiters`, so that an envelope that another sequencer dropped can still be pooled here.
+    forwarded: BTreeMap<Hash, ForwardedRequest>,
+    outbox: Outbox,
 }
 
 impl Submissions {
     pub fn new(pool_capacity: usize) -> Self {
         Self {
             is_accepting: false,
+            offers_forwarding: false,
+            forwarding_target: None,
             pool: EnvelopePool::new(pool_capacity),
             clients: BTreeMap::new(),
             next_client_id: 0,
             waiters: BTreeMap::new(),
             expected_by_height: BTreeMap::new(),
+            forwarded: BTreeMap::new(),
+            outbox: Outbox::default(),
         }
     }
 
     pub fn add_client(&mut self, sink: Arc<dyn ClientSink>) -> ClientId {
-        sink.send_frame(encode_frame(&ServerMessage::Accepting(self.is_accepting)));
+        let offer = self.offers_forwarding.then_some(ServerMessage::Forwarding(true));
+        let messages = offer.into_iter().chain([ServerMessage::Accepting(self.is_accepting)]);
+        sink.send_frames(messages.map(|message| encode_frame(&message)).collect());
         self.next_client_id += 1;
-        self.clients.insert(self.next_client_id, Client { sink, proven_height: 0 });
+        self.clients.insert(self.next_client_id, sink);
         self.next_client_id
     }
 
@@ -65,24 +98,42 @@ impl Submissions {
         self.clients.remove(&client);
     }
 
+    pub fn get_client_count(&self) -> usize {
+        self.clients.len()
+    }
+
     pub fn get_pending_operation_count(&self) -> usize {
         self.pool.get_operation_count()
     }
 
-    /// Pools an envelope, whose signature is verified when a block is built. Returns whether the core should
-    /// be told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
+    /// Pools or forwards an envelope, whose signature is verified when a block is built. Returns whether the
+    /// core should be told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
     pub fn submit_envelope(
         &mut self,
         client: ClientId,
         request_id: u64,
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
-        let overloaded = Refusal::Overloaded { retry_after_ms: OVERLOAD_RETRY_MS };
-        let waiter = Waiter { client, request_id };
+        let request = Request { client, request_id };
+        if self.offers_forwarding && !self.is_accepting && !self.waiters.contains_key(&pooled.hash) {
+            return self.forward_envelope(request, pooled).map(|()| false);
+        }
+        self.pool_envelope(Origin::Client(client), Waiter::Client(request), pooled)
+    }
+
+    fn pool_envelope(
+        &mut self,
+        origin: Origin,
+        waiter: Waiter,
+        pooled: PooledEnvelope,
+    ) -> Result<bool, Refusal> {
         if let Some(waiters) = self.waiters.get_mut(&pooled.hash) {
-            waiters.retain(|waiter| self.clients.contains_key(&waiter.client));
+            waiters.retain(|other| match other {
+                Waiter::Client(request) => self.clients.contains_key(&request.client),
+                Waiter::Forwarder(_) => *other != waiter,
+            });
             if waiters.len() == MAX_WAITERS_PER_ENVELOPE {
-                return Err(overloaded);
+                return Err(OVERLOADED);
             }
             waiters.push(waiter);
             return Ok(false);
@@ -90,26 +141,92 @@ impl Submissions {
         if !self.is_accepting {
             return Err(Refusal::NotSequencer);
         }
-        if !self.pool.has_room_for(client) {
-            return Err(overloaded);
+        if !self.pool.has_room_for(origin) {
+            return Err(OVERLOADED);
         }
         let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);
         let previous_steps = count_steps(&self.pool);
         self.waiters.insert(pooled.hash, vec![waiter]);
-        self.pool.push_envelope(client, pooled);
+        self.pool.push_envelope(origin, pooled);
         Ok(count_steps(&self.pool) > previous_steps)
+    }
+
+    fn forward_envelope(&mut self, request: Request, pooled: PooledEnvelope) -> Result<(), Refusal> {
+        let hash = pooled.hash;
+        let is_eligible = is_forwardable(&pooled) && !self.forwarded.contains_key(&hash);
+        let recipient = self.forwarding_target.filter(|_| is_eligible).ok_or(Refusal::NotSequencer)?;
+        if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
+            || !self.outbox.push_envelope(recipient, request.client, pooled)
+        {
+            return Err(OVERLOADED);
+        }
+        self.forwarded.insert(hash, ForwardedRequest { request, recipient, is_old: false });
+        Ok(())
+    }
+
+    /// Pools the envelopes that the sequencer `from` forwarded, and relays its refusals. Nothing is forwarded twice.
+    pub fn admit_batch(&mut self, from: NodeIndex, batch: ForwardedBatch) -> BatchAdmission {
+        let mut admission = BatchAdmission::default();
+        for (client, pooled) in batch.envelopes {
+            let (hash, origin) = (pooled.hash, Origin::from_forwarder(from, client));
+            match self.pool_envelope(origin, Waiter::Forwarder(from), pooled) {
+                Ok(has_pool_grown) => admission.has_pool_grown |= has_pool_grown,
+                Err(refusal) => {
+                    admission.overloaded_count += u64::from(refusal == OVERLOADED);
+                    self.outbox.push_refusal(from, hash, refusal);
+                }
+            }
+        }
+        for (hash, refusal) in batch.refusals {
+            let forwarded =
+                self.forwarded.extract_if(hash..=hash, |_, forwarded| forwarded.recipient == from).next();
+            if let Some((_, forwarded)) = forwarded {
+                self.refuse_request(forwarded.request, refusal);
+            }
+        }
+        admission
+    }
+
+    /// Takes the batches that wait for other sequencers. Only one task may poll.
+    pub fn poll_batches(&mut self, context: &Context) -> Poll<BTreeMap<NodeIndex, ForwardedBatch>> {
+        self.outbox.poll_batches(context)
     }
 
     /// Tells every client about a change. A sequencer that stops accepting refuses what is still pooled.
     pub fn set_accepting(&mut self, is_accepting: bool) {
-        if self.is_accepting == is_accepting {
-            return;
+        if std::mem::replace(&mut self.is_accepting, is_accepting) != is_accepting {
+            self.broadcast_message(&ServerMessage::Accepting(is_accepting));
         }
-        self.is_accepting = is_accepting;
-        let frame = encode_frame(&ServerMessage::Accepting(is_accepting));
-        self.clients.values().for_each(|client| client.sink.send_frame(frame.clone()));
         while !is_accepting && let Some(pooled) = self.pool.pop_envelope() {
             self.refuse_envelope(&pooled.hash, Refusal::NotSequencer);
+        }
+    }
+
+    /// Tells every client about a change. What is already forwarded still gets its answer.
+    pub fn set_forwarding_offer(&mut self, offers_forwarding: bool) {
+        if std::mem::replace(&mut self.offers_forwarding, offers_forwarding) != offers_forwarding {
+            self.broadcast_message(&ServerMessage::Forwarding(offers_forwarding));
+        }
+    }
+
+    pub fn set_forwarding_target(&mut self, target: Option<NodeIndex>) {
+        self.forwarding_target = target;
+    }
+
+    /// Makes clients resend what was forwarded to `peer`, whose connection has closed.
+    pub fn handle_disconnect(&mut self, peer: NodeIndex) {
+        self.refuse_forwarded(|forwarded| forwarded.recipient == peer);
+    }
+
+    /// Makes clients resend what was forwarded before the previous call and has no answer.
+    pub fn expire_forwarded(&mut self) {
+        self.refuse_forwarded(|forwarded| std::mem::replace(&mut forwarded.is_old, true));
+    }
+
+    fn refuse_forwarded(&mut self, mut is_lost: impl FnMut(&mut ForwardedRequest) -> bool) {
+        let lost: Vec<_> = self.forwarded.extract_if(.., |_, forwarded| is_lost(forwarded)).collect();
+        for (_, forwarded) in lost {
+            self.refuse_request(forwarded.request, Refusal::NotSequencer);
         }
     }
 
@@ -119,14 +236,16 @@ impl Submissions {
     }
 
     pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {
-        for Waiter { client, request_id } in self.waiters.remove(hash).unwrap_or_default() {
-            if let Some(client) = self.clients.get(&client) {
-                client.sink.send_frame(encode_frame(&ServerMessage::Refused {
-                    request_id,
-                    refusal: refusal.clone(),
-                }));
+        for waiter in self.waiters.remove(hash).unwrap_or_default() {
+            match waiter {
+                Waiter::Client(request) => self.refuse_request(request, refusal.clone()),
+                Waiter::Forwarder(peer) => self.outbox.push_refusal(peer, *hash, refusal.clone()),
             }
         }
+    }
+
+    fn refuse_request(&self, Request { client, request_id }: Request, refusal: Refusal) {
+        self.send_frames(client, vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
     }
 
     pub(crate) fn expect_envelopes(&mut self, height: u64, hashes: Vec<Hash>) {
@@ -135,21 +254,19 @@ impl Submissions {
 
     /// Sends the receipts for the final `block`, whichever sequencer built it.
     pub fn send_receipts(&mut self, block: &Block, prove_finality: impl Fn() -> FinalityProof) {
-        let height = block.get_height();
         let mut finality_frame = None;
+        let mut frames_by_client = BTreeMap::new();
         for span in block.get_body().get_envelopes() {
-            if self.waiters.is_empty() {
+            if self.waiters.is_empty() && self.forwarded.is_empty() {
                 break;
             }
-            let waiters = self.waiters.remove(&block.get_body().compute_envelope_hash(span));
-            for Waiter { client, request_id } in waiters.unwrap_or_default() {
-                let Some(client) = self.clients.get_mut(&client) else { continue };
-                if std::mem::replace(&mut client.proven_height, height) != height {
-                    let encode_finality =
-                        || encode_frame(&ServerMessage::Finality(Box::new(prove_finality())));
-                    client.sink.send_frame(finality_frame.get_or_insert_with(encode_finality).clone());
-                }
-                client.sink.send_frame(encode_frame(&ServerMessage::Receipt {
+            let hash = block.get_body().compute_envelope_hash(span);
+            for Request { client, request_id } in self.take_requests(&hash) {
+                let encode_finality = || encode_frame(&ServerMessage::Finality(Box::new(prove_finality())));
+                let frames = frames_by_client
+                    .entry(client)
+                    .or_insert_with(|| vec![finality_frame.get_or_insert_with(encode_finality).clone()]);
+                frames.push(encode_frame(&ServerMessage::Receipt {
                     request_id,
                     first_index: span.operations.start as u32,
                     results: block.get_results()[span.operations.clone()].to_vec(),
@@ -157,7 +274,17 @@ impl Submissions {
                 }));
             }
         }
-        self.refuse_abandoned(height);
+        frames_by_client.into_iter().for_each(|(client, frames)| self.send_frames(client, frames));
+        self.refuse_abandoned(block.get_height());
+    }
+
+    /// Forgets the envelope `hash`, and returns the requests that need its receipt.
+    fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
+        let pooled = self.waiters.remove(hash).into_iter().flatten().filter_map(|waiter| match waiter {
+            Waiter::Client(request) => Some(request),
+            Waiter::Forwarder(_) => None,
+        });
+        pooled.chain(self.forwarded.remove(hash).map(|forwarded| forwarded.request))
     }
 
     /// Makes clients resend the envelopes that were expected by `final_height` and had no receipt.
@@ -170,4 +297,18 @@ impl Submissions {
             }
         }
     }
+
+    fn send_frames(&self, client: ClientId, frames: Vec<Bytes>) {
+        if let Some(sink) = self.clients.get(&client) {
+            sink.send_frames(frames);
+        }
+    }
+
+    fn broadcast_message(&self, message: &ServerMessage) {
+        let frame = encode_frame(message);
+        self.clients.values().for_each(|sink| sink.send_frames(vec![frame.clone()]));
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -25,8 +25,8 @@ const MAX_LOOKUP_SUBMISSIONS: usize = 16;
 struct FrameQueue(Mutex<Vec<Bytes>>);
 
 impl ClientSink for FrameQueue {
-    fn send_frame(&self, frame: Bytes) {
-        self.0.lock().push(frame);
+    fn send_frames(&self, frames: Vec<Bytes>) {
+        self.0.lock().extend(frames);
     }
 }
 
@@ -190,6 +190,9 @@ impl Client {
                 ServerMessage::Refused { request_id, refusal } => {
                     connection.unanswered.remove(&(request_id as usize));
                     self.submissions[request_id as usize].needs_lookup |= refusal == Refusal::AlreadyLogged;
+                }
+                ServerMessage::Forwarding(_) => {
+                    unreachable!("a simulated sequencer does not offer forwarding")
                 }
                 ServerMessage::Reply { .. } => unreachable!("queries do not use the connection"),
             }

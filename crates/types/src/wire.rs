@@ -11,6 +11,8 @@ use crate::{
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
 pub const MAX_REPLY_BYTES: usize = 32 << 20;
+/// A standby forwards no larger envelope: it is a batch already, so the extra hop would save no packets.
+pub const MAX_FORWARDED_OPERATIONS: usize = 32;
 pub const MAX_LOOKUP_IDS: usize = 1024;
 /// Proving this many holds the ledger's lock for about a millisecond.
 pub const MAX_ACCOUNT_IDS: usize = 256;
@@ -70,6 +72,9 @@ pub enum ServerMessage {
         request_id: u64,
         reply: Result<Box<QueryReply>, QueryError>,
     },
+    /// Whether this sequencer, while it is not accepting, forwards envelopes of up to `MAX_FORWARDED_OPERATIONS`
+    /// to the one that is, and answers them itself. False until it is first sent.
+    Forwarding(bool),
 }
 
 /// Why one sequencer did not take an envelope. It proves nothing about other sequencers.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig};
 use attestlog_config::ClusterDirectory;
 use attestlog_types::{Genesis, SigningKey};
@@ -37,7 +37,8 @@ impl DirectTarget {
             max_in_flight_operations: u32::MAX,
             timeout: Duration::from_millis(reader.get_genesis().id_window_after_ms.into()) + EXPIRY_MARGIN,
         };
-        let keys = load_signing_keys(directory, reader.get_genesis(), client_count)?;
+        let keys =
+            load_signing_keys(directory, reader.get_genesis(), options.first_submitter.into(), client_count)?;
         let mut submitters = Vec::with_capacity(client_count);
         for (client, key) in (0..client_count).zip(keys.into_iter().cycle()) {
             let submitter = Submitter::start(&reader, key, config).await;
@@ -93,15 +94,16 @@ fn convert_outcome(outcome: &Outcome) -> TransferResult {
     TransferResult { status, reason, position, height }
 }
 
-/// Returns up to `max_count` of the submitter keys in `genesis`, or the operator's key if there are none.
+/// Returns up to `max_count` of the submitter keys in `genesis` from `first_index`, or the operator's key if it has none.
 fn load_signing_keys(
     directory: &ClusterDirectory,
     genesis: &Genesis,
+    first_index: usize,
     max_count: usize,
 ) -> Result<Vec<SigningKey>> {
     let mut keys = Vec::new();
     if directory.get_submitter_seed_path().try_exists()? {
-        for index in 0..max_count {
+        for index in first_index..first_index + max_count {
             let key = directory.load_submitter_key(index)?;
             if genesis.find_signer(&key.get_public_key()).is_none() {
                 break;
@@ -110,6 +112,10 @@ fn load_signing_keys(
         }
     }
     if keys.is_empty() {
+        ensure!(
+            first_index == 0,
+            "--first-submitter is {first_index}, but the genesis has no such submitter key"
+        );
         keys.push(directory.load_operator_key().context(
             "bench needs client/submitters.seed (from `init --submitters 512`) or client/operator.key",
         )?);

@@ -31,6 +31,7 @@ pub(super) enum Event {
     /// Also sent when connecting fails.
     Disconnected(NodeError),
     Accepting(bool),
+    Forwarding(bool),
     Receipt(ReceiptClaim),
     Refused(RequestId, Refusal),
 }
@@ -76,6 +77,7 @@ impl SequencerConnection {
         loop {
             let event = match read_message(reader).await? {
                 ServerMessage::Accepting(is_accepting) => Event::Accepting(is_accepting),
+                ServerMessage::Forwarding(offers_forwarding) => Event::Forwarding(offers_forwarding),
                 ServerMessage::Finality(mut proof) => {
                     self.cluster.verify_finality(&mut proof)?;
                     current_finality = Some(Arc::from(proof));

@@ -274,6 +274,7 @@ impl Engine {
     }
 
     fn handle_event(&mut self, index: usize, event: Event) {
+        self.router.homes.record_activity(index);
         match event {
             Event::Receipt(claim) => return self.handle_receipt(index, claim),
             Event::Refused(request_id, refusal) => return self.handle_refusal(index, request_id, refusal),
@@ -281,6 +282,7 @@ impl Engine {
             Event::Accepting(is_accepting) => {
                 self.router.handle_accepting(index, is_accepting, Instant::now())
             }
+            Event::Forwarding(offers_forwarding) => self.router.homes.set_offer(index, offers_forwarding),
             Event::Disconnected(error) => self.handle_disconnect(index, error),
         }
         let is_accepting = self.router.has_accepting_sequencer();
@@ -332,6 +334,7 @@ impl Engine {
             Ok(range) => Arc::new(range),
             Err(error) => return self.handle_disconnect(index, error),
         };
+        self.router.homes.record_receipt(index, routed.route_time.elapsed());
         self.linger = (routed.route_time.elapsed() / LATENCY_PER_LINGER)
             .clamp(self.config.linger, self.config.linger.saturating_mul(MAX_LINGER_FACTOR));
         let mut first_entry_index = 0;

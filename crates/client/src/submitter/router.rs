@@ -3,12 +3,18 @@
 //! Sending an envelope twice is always safe, because the ledger applies an id once. The rules
 //! therefore trade only latency against wasted work, and no sequencer's claim can stop an envelope
 //! from going to another sequencer.
+//!
+//! A small envelope first goes to the client's home, a standby that offers to forward it. If that fails, or
+//! the envelope becomes overdue, it goes directly to the accepting sequencers from then on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use attestlog_types::wire::MAX_FORWARDED_OPERATIONS;
 use tokio::time::Instant;
+
+use super::homes::Homes;
 
 pub(super) type RequestId = u64;
 
@@ -32,6 +38,8 @@ struct Route {
     operation_count: usize,
     /// Has been unresolved for at least `RESEND_INTERVAL`.
     is_overdue: bool,
+    /// The home to which it was sent and its deadline there, until it is routed again.
+    home: Option<(usize, Instant)>,
 }
 
 struct Sequencer {
@@ -45,7 +53,7 @@ struct Sequencer {
     held: BTreeSet<RequestId>,
     held_operation_count: usize,
     /// Limit on `held_operation_count`: what it admitted when last overloaded, raised by receipts.
-    window: usize,
+    window: f64,
     paused_until: Option<Instant>,
     backoff: Duration,
 }
@@ -59,7 +67,7 @@ impl Sequencer {
             queued: BTreeSet::new(),
             held: BTreeSet::new(),
             held_operation_count: 0,
-            window: usize::MAX,
+            window: f64::INFINITY,
             paused_until: None,
             backoff: MIN_BACKOFF,
         }
@@ -89,6 +97,11 @@ pub(super) struct Router {
     unrouted: BTreeSet<RequestId>,
     /// In order of time. Entries of removed envelopes are skipped.
     resend_timers: VecDeque<(Instant, RequestId)>,
+    pub homes: Homes,
+    /// Envelopes to send to whichever sequencer is the home, oldest first.
+    home_queue: BTreeSet<RequestId>,
+    /// One for each `Route::home`.
+    home_timers: BTreeSet<(Instant, RequestId)>,
 }
 
 impl Router {
@@ -98,17 +111,25 @@ impl Router {
             routes: BTreeMap::new(),
             unrouted: BTreeSet::new(),
             resend_timers: VecDeque::new(),
+            homes: Homes::create_shuffled(sequencer_count),
+            home_queue: BTreeSet::new(),
+            home_timers: BTreeSet::new(),
         }
     }
 
     pub fn add_envelope(&mut self, request_id: RequestId, operation_count: usize, now: Instant) {
-        self.routes.insert(request_id, Route { operation_count, is_overdue: false });
+        self.routes.insert(request_id, Route { operation_count, is_overdue: false, home: None });
         self.resend_timers.push_back((now + RESEND_INTERVAL, request_id));
-        self.route_envelope(request_id);
+        if operation_count <= MAX_FORWARDED_OPERATIONS {
+            self.home_queue.insert(request_id);
+        } else {
+            self.route_envelope(request_id);
+        }
     }
 
     /// Forgets an envelope. `receipt_sender` is the sequencer that sent its receipt, if one did.
     pub fn remove_envelope(&mut self, request_id: RequestId, receipt_sender: Option<usize>) {
+        self.leave_home(request_id);
         let Some(route) = self.routes.remove(&request_id) else { return };
         self.unrouted.remove(&request_id);
         for sequencer in &mut self.sequencers {
@@ -117,7 +138,7 @@ impl Router {
         }
         if let Some(index) = receipt_sender {
             let sequencer = &mut self.sequencers[index];
-            sequencer.window = sequencer.window.saturating_add(route.operation_count.div_ceil(4));
+            sequencer.window += route.operation_count as f64 / 4.0;
             sequencer.backoff = MIN_BACKOFF;
         }
     }
@@ -163,6 +184,7 @@ impl Router {
 
     pub fn handle_disconnect(&mut self, index: usize) {
         let old = mem::replace(&mut self.sequencers[index], Sequencer::new());
+        self.homes.set_offer(index, false);
         self.route_envelopes(old.held.into_iter().chain(old.queued));
     }
 
@@ -183,7 +205,15 @@ impl Router {
             return true;
         }
         if release == Release::Overloaded {
-            sequencer.window = sequencer.held_operation_count;
+            sequencer.window = sequencer.held_operation_count as f64;
+            // The overload is the leader's, and direct retries would add to it. A lying home is left.
+            if self.routes[&request_id].home.is_some() {
+                sequencer.pause_sending(now);
+                self.homes.demote_home(index);
+                self.leave_home(request_id);
+                self.home_queue.insert(request_id);
+                return true;
+            }
         }
         if sequencer.is_accepting {
             sequencer.pause_sending(now);
@@ -196,22 +226,33 @@ impl Router {
     /// `send` returns false if the connection cannot take the envelope now.
     pub fn send_envelopes(&mut self, now: Instant, mut send: impl FnMut(usize, RequestId) -> bool) {
         self.run_timers(now);
+        let home = self.homes.find_home(|index| self.sequencers[index].is_accepting);
+        if home.is_none() {
+            let queued = mem::take(&mut self.home_queue);
+            self.route_envelopes(queued);
+        }
         for (index, sequencer) in self.sequencers.iter_mut().enumerate() {
             sequencer.paused_until.take_if(|until| *until <= now);
-            while sequencer.paused_until.is_none()
-                && let Some(&request_id) = sequencer.queued.first()
-            {
-                let held_operation_count =
-                    sequencer.held_operation_count + self.routes[&request_id].operation_count;
-                if !sequencer.held.is_empty() && held_operation_count > sequencer.window {
+            let is_home = home == Some(index);
+            while sequencer.paused_until.is_none() {
+                let queued = if is_home { &mut self.home_queue } else { &mut sequencer.queued };
+                let Some(&request_id) = queued.first() else { break };
+                let route = self.routes.get_mut(&request_id).expect("a queued envelope has a route");
+                let held_operation_count = sequencer.held_operation_count + route.operation_count;
+                if !sequencer.held.is_empty() && held_operation_count as f64 > sequencer.window {
                     break;
                 }
-                if send(index, request_id) {
-                    sequencer.queued.pop_first();
-                    sequencer.held.insert(request_id);
-                    sequencer.held_operation_count = held_operation_count;
-                } else {
+                if !send(index, request_id) {
                     sequencer.pause_sending(now);
+                    break;
+                }
+                queued.pop_first();
+                sequencer.held.insert(request_id);
+                sequencer.held_operation_count = held_operation_count;
+                if is_home {
+                    let deadline = now + self.homes.get_timeout();
+                    route.home = Some((index, deadline));
+                    self.home_timers.insert((deadline, request_id));
                 }
             }
         }
@@ -221,10 +262,17 @@ impl Router {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let sequencer_deadlines =
             self.sequencers.iter().flat_map(|sequencer| [sequencer.paused_until, sequencer.superseded_at]);
-        sequencer_deadlines.flatten().chain(self.resend_timers.front().map(|timer| timer.0)).min()
+        let timers = self.resend_timers.front().into_iter().chain(self.home_timers.first());
+        sequencer_deadlines.flatten().chain(timers.map(|timer| timer.0)).min()
     }
 
     fn run_timers(&mut self, now: Instant) {
+        while let Some(&(_, request_id)) = self.home_timers.first().filter(|timer| timer.0 <= now) {
+            if let Some(home) = self.leave_home(request_id) {
+                self.homes.record_timeout(home);
+            }
+            self.route_envelope(request_id);
+        }
         for index in 0..self.sequencers.len() {
             let sequencer = &mut self.sequencers[index];
             if sequencer.superseded_at.take_if(|time| *time <= now).is_some() {
@@ -246,6 +294,17 @@ impl Router {
         }
     }
 
+    /// Takes the envelope off the path through a home, and returns the home to which it was sent.
+    fn leave_home(&mut self, request_id: RequestId) -> Option<usize> {
+        self.home_queue.remove(&request_id);
+        let route = self.routes.get_mut(&request_id)?;
+        let (home, deadline) = route.home.take()?;
+        self.home_timers.remove(&(deadline, request_id));
+        // A home keeps no envelope, so it needs another copy if it starts accepting.
+        self.sequencers[home].release_envelope(request_id, route);
+        Some(home)
+    }
+
     fn route_envelopes(&mut self, request_ids: impl IntoIterator<Item = RequestId>) {
         request_ids.into_iter().for_each(|request_id| self.route_envelope(request_id));
     }
@@ -253,6 +312,7 @@ impl Router {
     /// Queues the envelope for every accepting sequencer that lacks it. If that reaches none that
     /// is likely to be alive, the next one to start accepting gets it too.
     fn route_envelope(&mut self, request_id: RequestId) {
+        self.leave_home(request_id);
         let mut is_routed = false;
         for sequencer in &mut self.sequencers {
             if sequencer.is_accepting && !sequencer.held.contains(&request_id) {

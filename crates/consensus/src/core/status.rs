@@ -12,12 +12,16 @@ impl Core {
         let (final_height, certified_height) = (self.tree.get_final_height(), self.get_certified_height());
         let (ready, amnesiac) = (self.is_ready(), self.rules.get_record().is_amnesiac);
         let is_caught_up = ready && !self.has_long_backlog();
+        let open_view = if self.role == Role::Sequencer { self.find_open_view() } else { None };
         CoreStatus {
             view: self.rules.get_view(),
             sequencer: self.get_view_sequencer(),
             ready,
             voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
-            accepting: self.role == Role::Sequencer && self.is_accepting(),
+            accepting: open_view.is_some_and(|view| self.can_accept(view)),
+            forwarding_target: open_view
+                .map(|view| self.genesis.get_view_sequencer(view))
+                .filter(|sequencer| *sequencer != self.node),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,
@@ -26,19 +30,20 @@ impl Core {
         }
     }
 
-    /// Whether the first view that can still cut blocks belongs to this node.
-    fn is_accepting(&self) -> bool {
+    /// Returns the first view that can still cut blocks.
+    fn find_open_view(&self) -> Option<u64> {
         let is_open = |view: &u64| {
             self.is_sequencer_live(self.genesis.get_view_sequencer(*view))
                 && !self.is_ending_on_schedule(*view)
                 && !self.has_sequencer_ended(*view)
         };
-        let mut views = (self.rules.get_view()..).take(self.genesis.get_sequencers().len() + 1);
-        views.find(is_open).is_some_and(|view| {
-            self.genesis.get_view_sequencer(view) == self.node
-                && self.can_lead(view)
-                && (view == self.rules.get_view() || !self.is_far_behind())
-        })
+        (self.rules.get_view()..).take(self.genesis.get_sequencers().len() + 1).find(is_open)
+    }
+
+    fn can_accept(&self, view: u64) -> bool {
+        self.genesis.get_view_sequencer(view) == self.node
+            && self.can_lead(view)
+            && (view == self.rules.get_view() || !self.is_far_behind())
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {

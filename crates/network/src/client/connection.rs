@@ -89,6 +89,11 @@ impl FrameSender {
         self.queue.push_frame(Frame::from_payload(frame))
     }
 
+    /// Like `send`, and wakes the writer only after the last frame. An error may leave the first ones queued.
+    pub fn send_all(&self, frames: impl IntoIterator<Item = Bytes>) -> Result<(), SendError> {
+        self.queue.push_frames(frames.into_iter().map(Frame::from_payload))
+    }
+
     /// Queues `frame`, waiting while the queue is full. Cancel safe.
     pub async fn send_when_ready(&self, frame: Bytes) -> Result<(), SendError> {
         self.queue.push_frame_when_ready(Frame::from_payload(frame)).await

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_api::{QueryService, async_trait};
-use attestlog_replica::Replica;
+use attestlog_replica::{ForwardedBatch, Replica};
 use attestlog_types::wire::{
     Answer, LookupAnswer, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
@@ -32,6 +32,11 @@ pub fn is_censored(envelope: &Envelope) -> bool {
         tracing::warn!("censored an envelope");
     }
     is_censored
+}
+
+pub fn censor_batch(mut batch: ForwardedBatch) -> ForwardedBatch {
+    batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
+    batch
 }
 
 /// Alters or drops a frame of the submission protocol.

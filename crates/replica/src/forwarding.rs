@@ -1,0 +1,96 @@
+//! What sequencers send each other so that a standby can take submissions. See `journal/forwarding.md`.
+//!
+//! A standby forwards an envelope once and does not keep it. It sends the receipt from its own copy of the
+//! block and relays any refusal. Every retry is the client's, so a lost frame costs only a timeout.
+
+use std::collections::BTreeMap;
+use std::task::{Context, Poll, Waker};
+
+use attestlog_types::wire::{MAX_FORWARDED_OPERATIONS, Refusal, encode_frame};
+use attestlog_types::{Hash, NodeIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::pool::{ClientId, PooledEnvelope};
+
+/// The first byte of every frame. No consensus or catch-up message begins with it.
+const FRAME_TAG: u8 = 0xfe;
+/// The most envelopes in one batch, and the most refusals.
+const MAX_BATCH_LENGTH: usize = 8192;
+/// A batch takes no further envelope once it holds this many envelope bytes.
+const MAX_BATCH_ENVELOPE_BYTES: usize = 1 << 20;
+/// Bounds the work of decoding. The refusals and every length prefix fit in the second half.
+const MAX_FRAME_BYTES: usize = 2 * MAX_BATCH_ENVELOPE_BYTES;
+
+/// One frame from a sequencer to another.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ForwardedBatch {
+    /// Each with the sender's id of the connection that submitted it.
+    pub envelopes: Vec<(ClientId, PooledEnvelope)>,
+    /// By hash: envelopes that the recipient forwarded to the sender.
+    pub refusals: Vec<(Hash, Refusal)>,
+}
+
+impl ForwardedBatch {
+    pub fn encode(&self) -> Bytes {
+        encode_frame(&(FRAME_TAG, self))
+    }
+
+    /// Returns `None` if `frame` is malformed, exceeds a limit or belongs to another protocol.
+    pub fn decode(frame: &[u8]) -> Option<Self> {
+        let payload = frame.strip_prefix(&[FRAME_TAG]).filter(|_| frame.len() <= MAX_FRAME_BYTES)?;
+        borsh::from_slice(payload).ok().filter(|batch: &Self| {
+            batch.envelopes.len().max(batch.refusals.len()) <= MAX_BATCH_LENGTH
+                && batch.envelopes.iter().all(|(_, pooled)| is_forwardable(pooled))
+        })
+    }
+}
+
+pub(crate) fn is_forwardable(pooled: &PooledEnvelope) -> bool {
+    pooled.envelope.get_operations().len() <= MAX_FORWARDED_OPERATIONS
+}
+
+/// The next batch for each other sequencer.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    batches: BTreeMap<NodeIndex, ForwardedBatch>,
+    envelope_bytes: usize,
+    consumer: Option<Waker>,
+}
+
+impl Outbox {
+    /// Returns false if the batch is full.
+    pub fn push_envelope(&mut self, to: NodeIndex, client: ClientId, pooled: PooledEnvelope) -> bool {
+        let has_room = self.envelope_bytes < MAX_BATCH_ENVELOPE_BYTES
+            && self.open_batch(to).envelopes.len() < MAX_BATCH_LENGTH;
+        if has_room {
+            self.envelope_bytes += pooled.envelope.as_bytes().len();
+            self.open_batch(to).envelopes.push((client, pooled));
+        }
+        has_room
+    }
+
+    /// A full batch drops the refusal, and the client then times out.
+    pub fn push_refusal(&mut self, to: NodeIndex, hash: Hash, refusal: Refusal) {
+        let refusals = &mut self.open_batch(to).refusals;
+        if refusals.len() < MAX_BATCH_LENGTH {
+            refusals.push((hash, refusal));
+        }
+    }
+
+    pub fn poll_batches(&mut self, context: &Context) -> Poll<BTreeMap<NodeIndex, ForwardedBatch>> {
+        if self.batches.is_empty() {
+            self.consumer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        self.envelope_bytes = 0;
+        Poll::Ready(std::mem::take(&mut self.batches))
+    }
+
+    fn open_batch(&mut self, to: NodeIndex) -> &mut ForwardedBatch {
+        if let Some(consumer) = self.consumer.take() {
+            consumer.wake();
+        }
+        self.batches.entry(to).or_default()
+    }
+}

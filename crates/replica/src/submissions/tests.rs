@@ -1,0 +1,211 @@
+use std::task::Waker;
+
+use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
+use attestlog_types::wire::MAX_FORWARDED_OPERATIONS;
+use attestlog_types::{Operation, TransferId};
+use parking_lot::Mutex;
+
+use super::*;
+
+const LEADER: NodeIndex = 1;
+const STANDBY: NodeIndex = 2;
+const OTHER_STANDBY: NodeIndex = 3;
+
+/// Records each write as one line of text.
+#[derive(Default)]
+struct RecordingSink(Mutex<Vec<String>>);
+
+impl ClientSink for RecordingSink {
+    fn send_frames(&self, frames: Vec<Bytes>) {
+        let describe_frame = |frame: &Bytes| match borsh::from_slice(frame).unwrap() {
+            ServerMessage::Finality(_) => "Finality".into(),
+            ServerMessage::Receipt { request_id, first_index, .. } => {
+                format!("{request_id} at {first_index}")
+            }
+            ServerMessage::Refused { request_id, refusal } => format!("{request_id} {refusal:?}"),
+            message => format!("{message:?}"),
+        };
+        self.0.lock().push(frames.iter().map(describe_frame).collect::<Vec<_>>().join(", "));
+    }
+}
+
+/// A leader, and a standby that forwards to it and has clients 1 and 2.
+struct Fixture {
+    cluster: TestCluster,
+    leader: Submissions,
+    standby: Submissions,
+    sink: Arc<RecordingSink>,
+}
+
+impl Fixture {
+    fn new(pool_capacity: usize) -> Self {
+        let (mut leader, mut standby) = (Submissions::new(pool_capacity), Submissions::new(pool_capacity));
+        leader.set_accepting(true);
+        standby.set_forwarding_offer(true);
+        standby.set_forwarding_target(Some(LEADER));
+        let sink = Arc::new(RecordingSink::default());
+        assert_eq!([(); 2].map(|()| standby.add_client(sink.clone())), [1, 2]);
+        let fixture = Self { cluster: TestCluster::new(&[1], 3, 0), leader, standby, sink };
+        assert_eq!(fixture.take_writes(), ["Forwarding(true), Accepting(false)"; 2]);
+        fixture
+    }
+
+    fn create_envelope(&self, debit: u64, operation_count: usize) -> PooledEnvelope {
+        let operation = Operation::new_transfer(TransferId::new(1, 1), debit, 0, 1);
+        let envelope = self.cluster.sign_envelope(vec![operation; operation_count]);
+        PooledEnvelope { hash: envelope.compute_hash(), envelope }
+    }
+
+    /// Submits to the standby. `request_id` is also the debit account.
+    fn submit_transfer(&mut self, client: ClientId, request_id: u64) -> Result<bool, Refusal> {
+        self.standby.submit_envelope(client, request_id, self.create_envelope(request_id, 1))
+    }
+
+    fn exchange_batches(&mut self) -> BatchAdmission {
+        let admission = self.leader.admit_batch(STANDBY, take_batch(&mut self.standby, LEADER));
+        self.standby.admit_batch(LEADER, take_batch(&mut self.leader, STANDBY));
+        admission
+    }
+
+    /// Finalizes a block of the leader's pool on both sequencers, and returns its debit accounts.
+    fn finalize_pool(&mut self) -> Vec<u64> {
+        let envelopes: Vec<_> =
+            self.leader.take_block(usize::MAX, 0).into_iter().map(|pooled| pooled.envelope).collect();
+        let block =
+            build_unexecuted_block(self.cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &envelopes);
+        let proof = FinalityProof { header: *block.get_header(), descendants: Vec::new(), certificate: None };
+        self.leader.send_receipts(&block, || proof.clone());
+        self.standby.send_receipts(&block, || proof.clone());
+        envelopes.iter().map(|envelope| envelope.get_operations()[0].debit).collect()
+    }
+
+    fn take_writes(&self) -> Vec<String> {
+        std::mem::take(&mut self.sink.0.lock())
+    }
+}
+
+/// Returns the batch for `to` as its recipient decodes it.
+fn take_batch(submissions: &mut Submissions, to: NodeIndex) -> ForwardedBatch {
+    let batch = match submissions.poll_batches(&Context::from_waker(Waker::noop())) {
+        Poll::Ready(mut batches) => batches.remove(&to),
+        Poll::Pending => None,
+    };
+    ForwardedBatch::decode(&batch.unwrap_or_default().encode()).unwrap()
+}
+
+#[test]
+fn standby_answers_each_client_in_one_write_and_leader_keeps_their_shares() {
+    let mut fixture = Fixture::new(1000);
+    for (client, request_id) in [(1, 10), (1, 11), (1, 12), (2, 20)] {
+        assert_eq!(fixture.submit_transfer(client, request_id), Ok(false));
+    }
+    assert!(fixture.exchange_batches().has_pool_grown);
+    assert_eq!(fixture.finalize_pool(), [10, 20, 11, 12]);
+    assert_eq!(fixture.take_writes(), ["Finality, 10 at 0, 11 at 2, 12 at 3", "Finality, 20 at 1"]);
+    assert!(fixture.leader.waiters.is_empty() && fixture.standby.forwarded.is_empty());
+    assert!(fixture.leader.poll_batches(&Context::from_waker(Waker::noop())).is_pending());
+}
+
+#[test]
+fn refusals_of_the_recipient_reach_the_client_and_others_are_ignored() {
+    let mut fixture = Fixture::new(16);
+    fixture.submit_transfer(1, 10).unwrap();
+    fixture.submit_transfer(1, 11).unwrap();
+    assert_eq!(fixture.exchange_batches().overloaded_count, 1);
+    assert_eq!(fixture.take_writes(), [format!("11 {OVERLOADED:?}")]);
+
+    let refusals = vec![(fixture.create_envelope(10, 1).hash, Refusal::Quarantined)];
+    fixture.standby.admit_batch(OTHER_STANDBY, ForwardedBatch { envelopes: Vec::new(), refusals });
+    fixture.leader.set_accepting(false);
+    fixture.exchange_batches();
+    assert_eq!(fixture.take_writes(), ["10 NotSequencer"]);
+}
+
+#[test]
+fn envelope_is_never_forwarded_twice() {
+    let mut fixture = Fixture::new(1000);
+    fixture.leader.set_accepting(false);
+    fixture.leader.set_forwarding_offer(true);
+    fixture.leader.set_forwarding_target(Some(STANDBY));
+    fixture.submit_transfer(1, 10).unwrap();
+    assert_eq!(fixture.submit_transfer(2, 10), Err(Refusal::NotSequencer));
+    fixture.exchange_batches();
+    assert_eq!(fixture.take_writes(), ["10 NotSequencer"]);
+    assert!(fixture.leader.forwarded.is_empty());
+}
+
+#[test]
+fn standby_refuses_without_an_offer_or_a_target_and_refuses_large_envelopes() {
+    let mut fixture = Fixture::new(1000);
+    let large = fixture.create_envelope(10, MAX_FORWARDED_OPERATIONS + 1);
+    assert_eq!(fixture.standby.submit_envelope(1, 10, large), Err(Refusal::NotSequencer));
+    for (offers_forwarding, target) in [(true, None), (false, Some(LEADER))] {
+        fixture.standby.set_forwarding_offer(offers_forwarding);
+        fixture.standby.set_forwarding_target(target);
+        assert_eq!(fixture.submit_transfer(1, 11), Err(Refusal::NotSequencer));
+    }
+    assert_eq!(fixture.take_writes(), ["Forwarding(false)"; 2]);
+}
+
+#[test]
+fn lost_envelopes_are_refused_on_disconnect_or_expiry() {
+    let mut fixture = Fixture::new(1000);
+    fixture.submit_transfer(1, 10).unwrap();
+    fixture.standby.set_forwarding_target(Some(OTHER_STANDBY));
+    fixture.submit_transfer(1, 11).unwrap();
+    fixture.standby.handle_disconnect(LEADER);
+    fixture.standby.expire_forwarded();
+    assert_eq!(fixture.take_writes(), ["10 NotSequencer"]);
+    fixture.submit_transfer(1, 12).unwrap();
+    fixture.standby.expire_forwarded();
+    assert_eq!(fixture.take_writes(), ["11 NotSequencer"]);
+}
+
+#[test]
+fn envelope_that_the_leader_dropped_is_pooled_when_the_standby_accepts() {
+    let mut fixture = Fixture::new(1000);
+    fixture.submit_transfer(1, 10).unwrap();
+    fixture.standby.set_accepting(true);
+    assert_eq!(fixture.submit_transfer(1, 10), Ok(true));
+}
+
+#[test]
+fn faulty_standby_cannot_exclude_a_direct_client() {
+    let mut fixture = Fixture::new(1024);
+    let envelopes = (0..200).map(|client| (client, fixture.create_envelope(client, 16))).collect();
+    let admission = fixture.leader.admit_batch(STANDBY, ForwardedBatch { envelopes, refusals: Vec::new() });
+    assert_eq!((fixture.leader.get_pending_operation_count(), admission.overloaded_count), (1536, 104));
+
+    let repeated = fixture.create_envelope(0, 16);
+    let envelopes = vec![(0, repeated.clone()); 2 * MAX_WAITERS_PER_ENVELOPE];
+    fixture.leader.admit_batch(STANDBY, ForwardedBatch { envelopes, refusals: Vec::new() });
+    let client = fixture.leader.add_client(fixture.sink.clone());
+    assert_eq!(fixture.leader.submit_envelope(client, 0, repeated), Ok(false));
+    assert_eq!(fixture.leader.submit_envelope(client, 1, fixture.create_envelope(500, 1)), Ok(false));
+    assert_eq!(fixture.finalize_pool()[0], 500);
+}
+
+#[test]
+fn full_batch_refuses_with_overload_and_still_decodes() {
+    for operation_count in [1, MAX_FORWARDED_OPERATIONS] {
+        let mut fixture = Fixture::new(1000);
+        let mut submit_envelope = |debit| {
+            fixture.standby.submit_envelope(1, debit, fixture.create_envelope(debit, operation_count))
+        };
+        let refused = (0..).find_map(|debit| submit_envelope(debit).err().map(|refusal| (debit, refusal)));
+        let mut batch = take_batch(&mut fixture.standby, LEADER);
+        assert_eq!(refused, Some((batch.envelopes.len() as u64, OVERLOADED)));
+        batch.envelopes.extend_from_within(..);
+        assert!(ForwardedBatch::decode(&batch.encode()).is_none());
+    }
+}
+
+#[test]
+fn malformed_batch_does_not_decode() {
+    let envelopes = vec![(1, Fixture::new(1).create_envelope(1, MAX_FORWARDED_OPERATIONS + 1))];
+    let oversized = ForwardedBatch { envelopes, refusals: Vec::new() }.encode();
+    let empty = ForwardedBatch::default().encode();
+    for frame in [&oversized[..], &empty[1..], &empty[..empty.len() - 1], &[]] {
+        assert!(ForwardedBatch::decode(frame).is_none());
+    }
+}
