@@ -10,7 +10,7 @@ use attestlog_network::fuzzing::{create_transmission, receive_frames};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
-use attestlog_types::{AbsenceStatement, Hash, NodeIndex, RangeReceipt};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Hash, NodeIndex};
 use bytes::Bytes;
 
 use crate::Target;
@@ -88,7 +88,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
     let [envelope, _] = create_envelopes(1);
     let ids = vec![envelope.get_operations()[0].id];
     let lookup = LookupAnswer {
-        receipts: vec![RangeReceipt::new(&LOG.0[3], 0..2, prove_finality(3))],
+        receipts: vec![BlockReceipt::new(&LOG.0[3], vec![0, 1], prove_finality(3))],
         absence: Some(AbsenceStatement::sign(&CLUSTER.genesis, 0, &CLUSTER.node_keys[0], ids.clone())),
         unavailable: ids.clone(),
     };
@@ -123,7 +123,7 @@ fn verify_answer(answer: &Answer) {
             proofs.iter().try_for_each(|proof| proof.check_inclusion(LOG.1.get_tip()).map(drop))
         }
         Answer::Finality(proof) => proof.verify(genesis),
-        Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(RangeReceipt::check_inclusion))
+        Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(BlockReceipt::check_inclusion))
             .and(lookup.absence.iter().try_for_each(|absence| absence.verify(genesis))),
         _ => Ok(()),
     };

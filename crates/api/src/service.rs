@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
-use attestlog_types::{AbsenceStatement, Block, RangeReceipt, TransferId};
+use attestlog_types::{AbsenceStatement, Block, BlockReceipt, TransferId};
 use tokio::sync::Semaphore;
 
 /// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
@@ -60,7 +60,7 @@ pub struct LookupReply {
 pub enum IdState {
     /// The id's outcome is `receipt.entries[index]`.
     Logged {
-        receipt: Arc<RangeReceipt>,
+        receipt: Arc<BlockReceipt>,
         index: usize,
     },
     /// A blocking set of verifiers signed the id's absence.

@@ -3,27 +3,27 @@
 use std::sync::Arc;
 
 use attestlog_types::wire::{LoggedEntry, Refusal};
-use attestlog_types::{Entry, Header, Operation, RangeReceipt, ResultCode};
+use attestlog_types::{BlockReceipt, Entry, Header, Operation, RangeReceipt, ResultCode};
 
-/// A verified log entry. Cloning is cheap: the entries of one envelope share their proof.
+/// A verified log entry. Cloning is cheap: the entries of one envelope or lookup share their proof.
 #[derive(Clone)]
 pub struct Receipt {
-    range: Arc<RangeReceipt>,
+    block_receipt: Arc<BlockReceipt>,
     index: usize,
 }
 
 impl Receipt {
-    /// `range` must have been verified, and hold an entry at `index`.
-    pub(crate) fn new(range: Arc<RangeReceipt>, index: usize) -> Self {
-        Self { range, index }
+    /// `block_receipt` must have been verified, and hold an entry at `index`.
+    pub(crate) fn new(block_receipt: Arc<BlockReceipt>, index: usize) -> Self {
+        Self { block_receipt, index }
     }
 
     pub fn get_entry(&self) -> &Entry {
-        &self.range.entries[self.index]
+        &self.block_receipt.entries[self.index]
     }
 
     pub fn get_position(&self) -> u64 {
-        self.range.get_first_position() + self.index as u64
+        self.block_receipt.get_position(self.index)
     }
 
     pub fn get_height(&self) -> u64 {
@@ -31,12 +31,12 @@ impl Receipt {
     }
 
     pub fn get_header(&self) -> &Header {
-        &self.range.finality.header
+        &self.block_receipt.finality.header
     }
 
-    /// Returns the shared receipt of the entry's neighbors, and the entry's index among them.
-    pub fn get_range(&self) -> (&Arc<RangeReceipt>, usize) {
-        (&self.range, self.index)
+    /// Returns the receipt that the entry shares with others of its block, and its index in that receipt.
+    pub fn get_block_receipt(&self) -> (&Arc<BlockReceipt>, usize) {
+        (&self.block_receipt, self.index)
     }
 
     pub fn to_logged_entry(&self) -> LoggedEntry {
@@ -45,9 +45,9 @@ impl Receipt {
     }
 
     /// Returns a receipt for this entry alone, which anyone with the genesis can verify. It rehashes
-    /// the entry's envelope.
+    /// the entries that share the proof.
     pub fn to_portable(&self) -> RangeReceipt {
-        self.range.extract_entry(self.index).expect("the range proof was verified")
+        self.block_receipt.extract_entry(self.index).expect("the proof was verified")
     }
 }
 

@@ -184,7 +184,7 @@ fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAn
     let mut answer = LookupAnswer::default();
     for (id, result) in ids.iter().zip(results) {
         match result {
-            LookupResult::Found(receipt) => answer.receipts.push(receipt.to_portable()),
+            LookupResult::Found(receipt) => answer.receipts.push(receipt.to_portable().into()),
             LookupResult::Unconfirmed => answer.unavailable.push(*id),
             LookupResult::Expired | LookupResult::Pending => {}
         }
@@ -195,8 +195,8 @@ fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAn
 fn convert_lookup_result(result: LookupResult) -> IdState {
     match result {
         LookupResult::Found(receipt) => {
-            let (range, index) = receipt.get_range();
-            IdState::Logged { receipt: range.clone(), index }
+            let (block_receipt, index) = receipt.get_block_receipt();
+            IdState::Logged { receipt: block_receipt.clone(), index }
         }
         LookupResult::Expired => IdState::Expired,
         LookupResult::Pending => IdState::Pending,

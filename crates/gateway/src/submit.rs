@@ -137,8 +137,9 @@ fn describe_outcomes(ids: &[TransferId], outcomes: &[Outcome], with_receipts: bo
     let mut builder = ResultBuilder::default();
     let results = ids.iter().zip(outcomes).map(|(&id, outcome)| match outcome {
         Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } | Outcome::Conflict(receipt) => {
-            let (range, index) = receipt.get_range();
-            let result = builder.describe_outcome(range, index, needs_receipt(outcome, with_receipts));
+            let (block_receipt, index) = receipt.get_block_receipt();
+            let result =
+                builder.describe_outcome(block_receipt, index, needs_receipt(outcome, with_receipts));
             match outcome {
                 // The first entry's own status and reason remain in `entry`.
                 Outcome::Conflict(_) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
-use attestlog_types::{AbsenceStatement, Header, RangeReceipt, TransferId};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Header, TransferId};
 
 use crate::Replica;
 
@@ -43,12 +43,10 @@ impl Replica {
         Ok((head, answer))
     }
 
-    /// Adds one receipt for each run of consecutive positions in one block. `found` is sorted.
+    /// Adds one receipt for each block. `found` is sorted by position.
     fn add_receipts(&self, mut found: &[(u64, TransferId)], answer: &mut LookupAnswer) {
-        while let Some(&(position, id)) = found.first() {
-            let run_length =
-                (position..).zip(found).take_while(|(expected, (actual, _))| expected == actual).count();
-            let answered_count = match self.read_receipt(position, run_length) {
+        while let Some(&(_, id)) = found.first() {
+            let answered_count = match self.read_receipt(found) {
                 Ok(Some(receipt)) => {
                     let entry_count = receipt.entries.len();
                     answer.receipts.push(receipt);
@@ -63,12 +61,15 @@ impl Replica {
         }
     }
 
-    /// Returns the receipt of up to `max_count` entries from `position`, ending with their block at the latest.
-    fn read_receipt(&self, position: u64, max_count: usize) -> Result<Option<RangeReceipt>, StorageError> {
-        let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(None) };
+    /// Returns the receipt of the first position of `found` and of the others in its block.
+    fn read_receipt(&self, found: &[(u64, TransferId)]) -> Result<Option<BlockReceipt>, StorageError> {
+        let Some(height) = self.chain.find_height_by_position(found[0].0)? else { return Ok(None) };
         let block = self.chain.read_block(height)?;
-        let start = (position - block.get_header().first_position) as usize;
-        let end = block.get_results().len().min(start + max_count);
-        Ok(Some(RangeReceipt::new(&block, start..end, self.chain.read_finality_proof(height)?)))
+        let header = block.get_header();
+        let positions = found.iter().map(|(position, _)| *position);
+        let indexes = positions
+            .take_while(|position| *position < header.get_end_position())
+            .map(|position| (position - header.first_position) as u32);
+        Ok(Some(BlockReceipt::new(&block, indexes.collect(), self.chain.read_finality_proof(height)?)))
     }
 }

@@ -183,7 +183,8 @@ impl Client {
                         result,
                     });
                     let finality = connection.finality.clone().expect("a finality proof precedes a receipt");
-                    let receipt = RangeReceipt { finality, first_index, entries: entries.collect(), proof };
+                    let receipt =
+                        RangeReceipt { finality, first_index, entries: entries.collect(), proof }.into();
                     world.checker.observe_receipt(process.machine.index, &receipt);
                     self.resolve_ids(world, &LookupAnswer { receipts: vec![receipt], ..Default::default() });
                 }

@@ -1,4 +1,4 @@
-//! The binary Merkle tree over a block's entries, with proofs for ranges of consecutive entries.
+//! The binary Merkle tree over a block's entries, with one proof for any set of ranges of entries.
 //!
 //! An unpaired last node moves up a level unchanged. The header's `entry_count` fixes the shape.
 
@@ -83,19 +83,39 @@ impl EntryTree {
     }
 
     /// Returns the siblings of the non-empty `range`: for each level the left one, then the right one.
-    pub fn prove_range(&self, mut range: Range<usize>) -> Vec<Hash> {
+    pub fn prove_range(&self, range: Range<usize>) -> Vec<Hash> {
+        self.prove_ranges(vec![range])
+    }
+
+    /// Returns the siblings that `ranges` do not determine, level by level and from left to right. The ranges
+    /// are non-empty, ascending and not adjacent.
+    pub fn prove_ranges(&self, mut ranges: Vec<Range<usize>>) -> Vec<Hash> {
         let mut proof = Vec::new();
         for level in &self.levels {
-            if range.start % 2 == 1 {
-                proof.push(level[range.start - 1]);
+            for range in &ranges {
+                if range.start % 2 == 1 {
+                    proof.push(level[range.start - 1]);
+                }
+                if range.end % 2 == 1 {
+                    proof.extend(level.get(range.end));
+                }
             }
-            if range.end % 2 == 1 {
-                proof.extend(level.get(range.end));
-            }
-            range = range.start / 2..range.end.div_ceil(2);
+            map_to_parents(&mut ranges);
         }
         proof
     }
+}
+
+/// Replaces ranges of nodes with the ranges of their parents, and merges those that become adjacent.
+fn map_to_parents(ranges: &mut Vec<Range<usize>>) {
+    ranges.iter_mut().for_each(|range| *range = range.start / 2..range.end.div_ceil(2));
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = next.start == previous.end;
+        if is_adjacent {
+            previous.end = next.end;
+        }
+        is_adjacent
+    });
 }
 
 /// Computes the root without keeping the tree.
@@ -107,72 +127,94 @@ pub fn compute_entries_root(mut entries: impl Iterator<Item = Entry>) -> Hash {
     reduce_to_root(subtree_roots.collect()).unwrap_or_default()
 }
 
-/// Returns the root that `proof` gives for `entries` at `first_index` in a block of `entry_count` entries,
-/// or `None` if the range or the proof's length does not fit that block.
-pub fn compute_root_from_range(
-    entries: impl Iterator<Item = Entry>,
-    first_index: u32,
+/// Returns the root that `proof` gives for `entries`, which lie at `ranges` of a block of `entry_count`
+/// entries, or `None` if the ranges or the proof's length do not fit that block.
+pub fn compute_root_from_ranges(
+    entries: &[Entry],
+    ranges: Vec<Range<usize>>,
     entry_count: u32,
     proof: &[Hash],
 ) -> Option<Hash> {
-    fold_range(entries, first_index, entry_count, proof, |_, _| {})
+    fold_ranges(entries, ranges, entry_count, proof, |_, _| {})
 }
 
-/// The part of an entry tree that a range and its proof determine.
-pub(crate) struct RangeTree {
-    /// For each level below the root: the index of the first known node, and the known nodes.
-    levels: Vec<(usize, Vec<Hash>)>,
+/// The known nodes of one level, in whole pairs except for an unpaired last node.
+struct PartialLevel {
+    /// For each run of consecutive nodes: the index of its first node in the level, and in `nodes`.
+    runs: Vec<(usize, usize)>,
+    nodes: Vec<Hash>,
 }
 
-impl RangeTree {
-    /// Returns `None` if the range or the proof's length does not fit a block of `entry_count` entries.
+/// The part of an entry tree that some ranges and their proof determine.
+pub(crate) struct PartialTree {
+    /// The levels below the root.
+    levels: Vec<PartialLevel>,
+}
+
+impl PartialTree {
+    /// Takes the arguments of [`compute_root_from_ranges`], and fails in the same cases.
     pub(crate) fn build(
-        entries: impl Iterator<Item = Entry>,
-        first_index: u32,
+        entries: &[Entry],
+        ranges: Vec<Range<usize>>,
         entry_count: u32,
         proof: &[Hash],
     ) -> Option<Self> {
         let mut levels = Vec::new();
-        fold_range(entries, first_index, entry_count, proof, |start, nodes| {
-            levels.push((start, nodes.to_vec()))
+        fold_ranges(entries, ranges, entry_count, proof, |runs, nodes| {
+            levels.push(PartialLevel { runs: runs.to_vec(), nodes: nodes.to_vec() })
         })?;
         Some(Self { levels })
     }
 
-    /// Returns the proof of the entry at `index` of the block, which must lie in the range.
+    /// Returns the proof of the entry at `index` of the block, which must lie in one of the ranges.
     pub(crate) fn prove_entry(&self, index: usize) -> Vec<Hash> {
-        let levels = self.levels.iter().enumerate();
-        levels
-            .filter_map(|(depth, (start, nodes))| nodes.get(((index >> depth) ^ 1) - start).copied())
-            .collect()
+        let find_sibling = |(depth, PartialLevel { runs, nodes }): (usize, &PartialLevel)| {
+            let node_index = index >> depth;
+            let (start, offset) = runs[runs.partition_point(|(start, _)| *start <= node_index) - 1];
+            nodes.get(offset + (node_index ^ 1) - start).copied()
+        };
+        self.levels.iter().enumerate().filter_map(find_sibling).collect()
     }
 }
 
-/// Hashes a range up to the root. `visit_level` sees each level's known nodes and the index of the first.
-fn fold_range(
-    entries: impl Iterator<Item = Entry>,
-    first_index: u32,
+/// Hashes ranges up to the root, a whole level in one batch. `visit_level` sees the fields of each
+/// [`PartialLevel`].
+fn fold_ranges(
+    entries: &[Entry],
+    mut ranges: Vec<Range<usize>>,
     entry_count: u32,
     proof: &[Hash],
-    mut visit_level: impl FnMut(usize, &[Hash]),
+    mut visit_level: impl FnMut(&[(usize, usize)], &[Hash]),
 ) -> Option<Hash> {
-    let mut level = hash_leaves(entries);
-    let (mut start, mut width) = (first_index as usize, entry_count as usize);
-    if level.is_empty() || start + level.len() > width {
+    let mut width = entry_count as usize;
+    let are_ranges_valid = ranges.last()?.end <= width
+        && ranges.iter().all(|range| !range.is_empty())
+        && ranges.is_sorted_by(|previous, next| previous.end < next.start)
+        && ranges.iter().map(Range::len).sum::<usize>() == entries.len();
+    if !are_ranges_valid {
         return None;
     }
+    let mut level = hash_leaves(entries.iter().copied());
     let mut siblings = proof.iter().copied();
+    let (mut runs, mut nodes) = (Vec::new(), Vec::with_capacity(level.len() + 2 * ranges.len()));
     while width > 1 {
-        let end = start + level.len();
-        if start % 2 == 1 {
-            level.insert(0, siblings.next()?);
+        let mut remaining = &level[..];
+        for range in &ranges {
+            runs.push((range.start & !1, nodes.len()));
+            if range.start % 2 == 1 {
+                nodes.push(siblings.next()?);
+            }
+            nodes.extend_from_slice(remaining.split_off(..range.len())?);
+            if range.end % 2 == 1 && range.end < width {
+                nodes.push(siblings.next()?);
+            }
         }
-        if end % 2 == 1 && end < width {
-            level.push(siblings.next()?);
-        }
-        visit_level(start & !1, &level);
-        level = hash_level(&level);
-        (start, width) = (start / 2, width.div_ceil(2));
+        visit_level(&runs, &nodes);
+        level = hash_level(&nodes);
+        runs.clear();
+        nodes.clear();
+        map_to_parents(&mut ranges);
+        width = width.div_ceil(2);
     }
     siblings.next().is_none().then(|| level[0])
 }
@@ -186,7 +228,7 @@ fn hash_leaves(entries: impl Iterator<Item = Entry>) -> Vec<Hash> {
 
 fn hash_level(level: &[Hash]) -> Vec<Hash> {
     let (pairs, unpaired) = level.as_chunks::<2>();
-    let mut parents = Vec::with_capacity(pairs.len() + 2);
+    let mut parents = Vec::with_capacity(pairs.len() + 1);
     parents.resize(pairs.len(), Hash::ZERO);
     VectorWidth::detect().hash_contiguous::<64>(&Domain::ENTRY_NODE, pairs.as_bytes(), &mut parents);
     parents.extend(unpaired);

@@ -38,7 +38,7 @@ pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex
 pub use hash::{Domain, Hash};
 pub use header::{FORMAT_VERSION, Header};
 pub use operation::{Operation, OperationKind};
-pub use receipt::{AbsenceStatement, RangeReceipt, ReceiptSplitter};
+pub use receipt::{AbsenceStatement, BlockReceipt, RangeReceipt, ReceiptSplitter};
 pub use result_code::ResultCode;
 pub use signature::{DecompressedKey, PublicKey, Signature, SignatureBatch, SigningKey};
 pub use signer::{MAX_SIGNERS, Permissions, Signer, SignerIndex};

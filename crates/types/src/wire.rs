@@ -5,8 +5,8 @@ use bytes::Bytes;
 
 use crate::state::{AccountProof, BalanceProof, StateManifest};
 use crate::{
-    AbsenceStatement, Account, Entry, Envelope, FinalityProof, Hash, Header, NodeIndex, PublicKey,
-    RangeReceipt, ResultCode, Signer, SignerIndex, TransferId,
+    AbsenceStatement, Account, BlockReceipt, Entry, Envelope, FinalityProof, Hash, Header, NodeIndex,
+    PublicKey, ResultCode, Signer, SignerIndex, TransferId,
 };
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
@@ -221,8 +221,8 @@ pub enum Answer {
 /// An id in none of the fields has no outcome yet, as far as this node knows.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct LookupAnswer {
-    /// Hold the outcomes of the requested ids, and no other entries.
-    pub receipts: Vec<RangeReceipt>,
+    /// One for each block. They hold the outcomes of the requested ids, and no other entries.
+    pub receipts: Vec<BlockReceipt>,
     /// From verifiers only.
     pub absence: Option<AbsenceStatement>,
     /// Ids whose part of the history this node lacks.

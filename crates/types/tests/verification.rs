@@ -156,6 +156,56 @@ fn every_range_of_a_block_has_a_valid_receipt() {
 }
 
 #[test]
+fn every_subset_of_a_block_has_a_valid_receipt() {
+    let cluster = TestCluster::new(&[1], 1, 0);
+    for entry_count in 1..=11u32 {
+        let block = create_block(&cluster, entry_count.into());
+        let finality = prove_finality(&cluster, &block);
+        for mask in 1..1u32 << entry_count {
+            let indexes: Vec<_> = (0..entry_count).filter(|index| mask >> index & 1 == 1).collect();
+            let receipt = BlockReceipt::new(&block, indexes.clone(), finality.clone());
+            assert_eq!(receipt.check_inclusion(), Ok(()), "{indexes:?} of {entry_count}");
+            let splitter = receipt.create_splitter().unwrap();
+            for (offset, index) in indexes.into_iter().map(|index| index as usize).enumerate() {
+                let expected = RangeReceipt::new(&block, index..index + 1, finality.clone());
+                assert_eq!(splitter.extract_entry(offset), Some(expected));
+            }
+        }
+    }
+}
+
+#[test]
+fn altered_block_receipt_is_invalid() {
+    let cluster = TestCluster::new(&[1], 1, 0);
+    let block = create_block(&cluster, 21);
+    let valid = BlockReceipt::new(&block, vec![2, 3, 9, 20], prove_finality(&cluster, &block));
+    let changes: [fn(&mut BlockReceipt); 11] = [
+        |receipt| receipt.entries[2].result = ResultCode::ZeroAmount,
+        |receipt| receipt.entries.push(receipt.entries[0]),
+        |receipt| receipt.indexes[2] = 8,
+        |receipt| receipt.indexes[3] = 21,
+        |receipt| receipt.indexes[3] = u32::MAX,
+        |receipt| receipt.indexes.truncate(3),
+        |receipt| receipt.proof.push(Hash::ZERO),
+        |receipt| receipt.proof.truncate(1),
+        |receipt| (receipt.indexes, receipt.entries) = Default::default(),
+        |receipt| {
+            receipt.indexes.swap(2, 3);
+            receipt.entries.swap(2, 3);
+        },
+        |receipt| {
+            receipt.indexes.insert(2, 9);
+            receipt.entries.insert(2, receipt.entries[2]);
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut receipt = valid.clone();
+        change(&mut receipt);
+        assert!(receipt.check_inclusion().is_err(), "change {index}");
+    }
+}
+
+#[test]
 fn streamed_root_equals_the_tree_root_across_subtree_boundaries() {
     let cluster = TestCluster::new(&[1], 1, 0);
     for entry_count in [0, 1023, 1024, 1025, 3073] {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use attestlog_types::{RangeReceipt, ReceiptSplitter, ResultCode, TransferId};
+use attestlog_types::{BlockReceipt, ReceiptSplitter, ResultCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -70,30 +70,30 @@ impl TransferResult {
     }
 }
 
-/// Builds the results of one reply, hashing each range receipt once however many results it proves.
+/// Builds the results of one reply, hashing each block receipt once however many results it proves.
 #[derive(Default)]
 pub struct ResultBuilder<'a> {
     /// By the address of the receipt.
-    splitters: HashMap<*const RangeReceipt, Option<ReceiptSplitter<'a>>>,
+    splitters: HashMap<*const BlockReceipt, Option<ReceiptSplitter<'a>>>,
 }
 
 impl<'a> ResultBuilder<'a> {
     /// Describes the outcome `receipt.entries[index]`. Panics unless that entry exists and is an outcome.
     pub fn describe_outcome(
         &mut self,
-        receipt: &'a RangeReceipt,
+        receipt: &'a BlockReceipt,
         index: usize,
         with_receipt: bool,
     ) -> TransferResult {
         let (header, entry) = (&receipt.finality.header, receipt.entries[index]);
-        let position = receipt.get_first_position() + index as u64;
+        let position = receipt.get_position(index);
         let mut result =
             TransferResult::from_outcome(entry.operation.id, entry.result, position, header.height);
         if with_receipt {
             let splitter = self.splitters.entry(receipt).or_insert_with(|| receipt.create_splitter());
             let single_receipt = splitter.as_ref().and_then(|splitter| splitter.extract_entry(index));
             result.receipt = single_receipt.as_ref().map(Hex::encode_value);
-            result.entry = Some(Box::new(LogEntry::new(header, receipt.first_index as usize + index, entry)));
+            result.entry = Some(Box::new(LogEntry::new(header, receipt.indexes[index] as usize, entry)));
         }
         result
     }

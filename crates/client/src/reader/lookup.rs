@@ -86,15 +86,15 @@ impl Reader {
         evidence: &mut HashMap<TransferId, Evidence>,
     ) -> Result<(), NodeError> {
         check_match(answer.receipts.len() <= evidence.len())?;
-        for mut range in answer.receipts {
-            range.check_inclusion()?;
-            self.get_cluster().verify_finality(&mut range.finality)?;
-            let range = Arc::new(range);
+        for mut receipt in answer.receipts {
+            receipt.check_inclusion()?;
+            self.get_cluster().verify_finality(&mut receipt.finality)?;
+            let receipt = Arc::new(receipt);
             for (index, entry) in
-                range.entries.iter().enumerate().filter(|(_, entry)| entry.result.is_outcome())
+                receipt.entries.iter().enumerate().filter(|(_, entry)| entry.result.is_outcome())
             {
                 if let Some(evidence) = evidence.get_mut(&entry.operation.id) {
-                    evidence.receipt = Some(Receipt::new(range.clone(), index));
+                    evidence.receipt = Some(Receipt::new(receipt.clone(), index));
                 }
             }
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use attestlog_network::FrameSender;
 use attestlog_types::wire::{ClientRequest, Refusal, encode_frame};
 use attestlog_types::{
-    Entry, Envelope, MAX_ENVELOPE_OPERATIONS, Operation, RangeReceipt, SignerIndex, SigningKey,
+    BlockReceipt, Entry, Envelope, MAX_ENVELOPE_OPERATIONS, Operation, RangeReceipt, SignerIndex, SigningKey,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -330,8 +330,8 @@ impl Engine {
     fn handle_receipt(&mut self, index: usize, claim: ReceiptClaim) {
         let request_id = claim.request_id;
         let Some(routed) = self.envelopes.get(&request_id) else { return };
-        let range = match verify_receipt(&routed.envelope, claim) {
-            Ok(range) => Arc::new(range),
+        let receipt = match verify_receipt(&routed.envelope, claim) {
+            Ok(receipt) => Arc::new(receipt.into()),
             Err(error) => return self.handle_disconnect(index, error),
         };
         self.router.homes.record_receipt(index, routed.route_time.elapsed());
@@ -340,18 +340,18 @@ impl Engine {
         let mut first_entry_index = 0;
         for part in self.remove_envelope(request_id, Some(index)).into_iter().flat_map(|routed| routed.parts)
         {
-            self.resolve_part(&part, &range, first_entry_index);
+            self.resolve_part(&part, &receipt, first_entry_index);
             first_entry_index += part.range.len();
         }
     }
 
-    /// Reports the outcomes in `range`. Groups with a `duplicate` or `out_of_window` entry are looked up.
-    fn resolve_part(&mut self, part: &Part, range: &Arc<RangeReceipt>, first_entry_index: usize) {
+    /// Reports the outcomes in `block_receipt`. Groups with a `duplicate` or `out_of_window` entry are looked up.
+    fn resolve_part(&mut self, part: &Part, block_receipt: &Arc<BlockReceipt>, first_entry_index: usize) {
         self.submissions.update(part.submission_id, |submission| {
             for (index, entry_index) in part.range.clone().zip(first_entry_index..) {
-                let entry = &range.entries[entry_index];
+                let entry = &block_receipt.entries[entry_index];
                 if entry.result.is_outcome() {
-                    let receipt = Receipt::new(range.clone(), entry_index);
+                    let receipt = Receipt::new(block_receipt.clone(), entry_index);
                     submission.resolve_operation(index, Outcome::from_receipt(&entry.operation, receipt));
                 }
             }

@@ -171,7 +171,7 @@ impl Chain {
     fn lookup_ids(&self, node: NodeIndex, ids: &[TransferId]) -> LookupAnswer {
         let genesis = &self.keys.genesis;
         let receipts =
-            ids.iter().filter_map(|id| Some(self.prove_entry(self.ledger.find_id(*id)?))).collect();
+            ids.iter().filter_map(|id| Some(self.prove_entry(self.ledger.find_id(*id)?).into())).collect();
         let is_expired = |id: &TransferId| {
             self.ledger.find_id(*id).is_none()
                 && self.ledger.get_tip().timestamp_us > *genesis.get_id_window_us(id).end()

@@ -112,7 +112,7 @@ async fn lookup_ignores_duplicate_entries_and_borrowed_absence_statements() {
     let unsent = create_transfer(5);
     cluster.tamper_with_replies(move |chain, node, reply| {
         if let Answer::Lookup(answer) = &mut reply.answer {
-            answer.receipts = vec![chain.prove_entry(1)];
+            answer.receipts = vec![chain.prove_entry(1).into()];
             let speaker = if node == MINORITY[0] { node } else { MINORITY[0] };
             answer.absence = Some(chain.sign_absence(speaker, vec![transfer.id, unsent.id]));
         }

@@ -1,7 +1,7 @@
 //! Checks what nodes publish and tell clients against the reference chain.
 
 use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, QueryReply};
-use attestlog_types::{Account, FinalityProof, Header, RangeReceipt, TransferId};
+use attestlog_types::{Account, BlockReceipt, FinalityProof, Header, TransferId};
 
 use super::{Checker, ViolationKind};
 use crate::world::ProcessIndex;
@@ -29,7 +29,7 @@ impl Checker {
         }
     }
 
-    pub fn observe_receipt(&mut self, index: ProcessIndex, receipt: &RangeReceipt) {
+    pub fn observe_receipt(&mut self, index: ProcessIndex, receipt: &BlockReceipt) {
         if let Err(reason) = self.check_receipt(receipt) {
             self.report_violation(
                 ViolationKind::WrongAnswer,
@@ -105,7 +105,7 @@ impl Checker {
         for id in ids.iter().filter(|id| !answer.unavailable.contains(id)) {
             let position = answer.receipts.iter().find_map(|receipt| {
                 let index = receipt.entries.iter().position(|entry| entry.operation.id == *id)?;
-                Some(receipt.get_first_position() + index as u64)
+                Some(receipt.get_position(index))
             });
             let expected = state.outcomes.get(id).copied();
             require(position == expected, || {
@@ -121,7 +121,7 @@ impl Checker {
     }
 
     /// The final chain only grows, so a receipt that is on it can be neither lost nor moved.
-    fn check_receipt(&self, receipt: &RangeReceipt) -> Result<(), String> {
+    fn check_receipt(&self, receipt: &BlockReceipt) -> Result<(), String> {
         receipt.check_inclusion().map_err(|error| error.to_string())?;
         self.check_finality(&receipt.finality)
     }
