@@ -10,6 +10,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use super::Reader;
+use super::lookup::MAX_SMALL_LOOKUP_IDS;
 use crate::{NodeError, ReadError};
 
 /// How long a node may take before another is asked too. Each further hedge waits twice as long.
@@ -114,8 +115,9 @@ impl Reader {
         let (mut nodes, mut demoted): (Vec<_>, Vec<_>) =
             verifiers.chain(genesis.get_observers()).partition(is_healthy);
         let rotation = self.shared.rotation.fetch_add(1, Ordering::Relaxed);
-        let preferred_index = nodes.iter().position(|node| Some(*node) == first_choice);
-        for (list, index) in [(&mut nodes, preferred_index.unwrap_or(rotation)), (&mut demoted, rotation)] {
+        for list in [&mut nodes, &mut demoted] {
+            // The successor replaces a demoted `first_choice`, so that all clients agree on the replacement.
+            let index = first_choice.map_or(rotation, |first| list.partition_point(|node| *node < first));
             let first_index = index.checked_rem(list.len()).unwrap_or(0);
             list.rotate_left(first_index);
         }
@@ -130,6 +132,7 @@ impl Reader {
 fn get_hedge_delay(query: &Query) -> Duration {
     match query {
         Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. } => BULK_HEDGE_DELAY,
+        Query::Lookup { ids } if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,
         _ => HEDGE_DELAY,
     }
 }

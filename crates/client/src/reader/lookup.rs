@@ -1,15 +1,23 @@
 //! Reads of log entries by id and by account.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::wire::{Answer, LoggedEntry, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
-use attestlog_types::{NodeIndex, TransferId};
+use attestlog_types::{BlockReceipt, NodeIndex, TransferId};
+use futures_util::stream::{self, StreamExt};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError, Receipt};
+
+/// Up to this many ids go to any node, in one query.
+pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
+/// In a larger lookup, the ids of one such period go to the same node. They lie in the same few blocks, so
+/// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
+const PARTITION_PERIOD_MS: u64 = 256;
+const MAX_CONCURRENT_QUERIES: usize = 32;
 
 /// Entries that name one account, in log order.
 #[derive(Clone, Debug)]
@@ -36,20 +44,17 @@ struct Evidence {
 impl Reader {
     /// Returns what the log says about each of `ids`, in order.
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
-        let mut results = Vec::with_capacity(ids.len());
-        for ids in ids.chunks(MAX_LOOKUP_IDS) {
-            let evidence = self.collect_evidence(ids).await?;
-            results.extend(ids.iter().map(|id| match &evidence[id] {
-                Evidence { receipt: Some(receipt), .. } => LookupResult::Found(receipt.clone()),
-                other if self.get_genesis().is_blocking(other.absent_stake) => LookupResult::Expired,
-                other
-                    if other.is_reported_absent
-                        && self.is_confirmed(other.absent_stake + other.pending_stake) =>
-                {
-                    LookupResult::Pending
-                }
-                _ => LookupResult::Unconfirmed,
-            }));
+        let mut results = vec![LookupResult::Unconfirmed; ids.len()];
+        if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
+            self.find_receipts(ids, &mut results).await;
+        }
+        let is_open = |index: &usize| !matches!(results[*index], LookupResult::Found(_));
+        let open_indexes: Vec<_> = (0..ids.len()).filter(is_open).collect();
+        for indexes in open_indexes.chunks(MAX_LOOKUP_IDS) {
+            let evidence = self.collect_evidence(indexes.iter().map(|index| ids[*index])).await?;
+            for &index in indexes {
+                results[index] = self.evaluate_evidence(&evidence[&ids[index]]);
+            }
         }
         Ok(results)
     }
@@ -58,8 +63,81 @@ impl Reader {
         Ok(self.lookup_ids(&[id]).await?.remove(0))
     }
 
-    async fn collect_evidence(&self, ids: &[TransferId]) -> Result<HashMap<TransferId, Evidence>, ReadError> {
-        let mut evidence: HashMap<_, _> = ids.iter().map(|id| (*id, Evidence::default())).collect();
+    /// Asks one node about each id, and sets the `results` of those that it has receipts for. Failures are left
+    /// to the search that follows, which asks as many nodes as it takes.
+    async fn find_receipts(&self, ids: &[TransferId], results: &mut [LookupResult]) {
+        let partitions = self.partition_ids(ids);
+        let mut queries = Vec::new();
+        for (node, members) in &partitions {
+            for members in members.chunks(MAX_LOOKUP_IDS) {
+                queries.push(async move { (members, self.query_receipts(*node, members).await) });
+            }
+        }
+        let mut replies = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
+        while let Some((members, receipts)) = replies.next().await {
+            for (id, receipt) in iter_outcomes(receipts.unwrap_or_default()) {
+                let matches = &members[members.partition_point(|(member_id, _)| *member_id < id)..];
+                for (_, index) in matches.iter().take_while(|(member_id, _)| *member_id == id) {
+                    results[*index] = LookupResult::Found(receipt.clone());
+                }
+            }
+        }
+    }
+
+    /// Returns the ids with their indexes, sorted, by the verifier or observer to ask first.
+    fn partition_ids(&self, ids: &[TransferId]) -> BTreeMap<NodeIndex, Vec<(TransferId, usize)>> {
+        let genesis = self.get_genesis();
+        let nodes: Vec<_> = genesis.get_verifiers().chain(genesis.get_observers()).collect();
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for (index, id) in ids.iter().enumerate() {
+            let node = nodes[(id.get_time_ms() / PARTITION_PERIOD_MS % nodes.len() as u64) as usize];
+            partitions.entry(node).or_default().push((*id, index));
+        }
+        partitions.values_mut().for_each(|members| members.sort_unstable());
+        partitions
+    }
+
+    /// Returns the verified receipts of the first valid reply.
+    async fn query_receipts(
+        &self,
+        first_choice: NodeIndex,
+        members: &[(TransferId, usize)],
+    ) -> Result<Vec<BlockReceipt>, ReadError> {
+        let query = Query::Lookup { ids: members.iter().map(|(id, _)| *id).collect() };
+        let judge = |_, reply: QueryReply| {
+            let Answer::Lookup(mut answer) = reply.answer else { return Err(make_mismatch_error()) };
+            self.verify_receipts(&mut answer.receipts, members.len())?;
+            Ok(Verdict::Accept(answer.receipts))
+        };
+        self.query_nodes(self.get_min_height(), query, Some(first_choice), judge).await
+    }
+
+    fn verify_receipts(&self, receipts: &mut [BlockReceipt], id_count: usize) -> Result<(), NodeError> {
+        check_match(receipts.len() <= id_count)?;
+        for receipt in receipts {
+            receipt.check_inclusion()?;
+            self.get_cluster().verify_finality(&mut receipt.finality)?;
+        }
+        Ok(())
+    }
+
+    fn evaluate_evidence(&self, evidence: &Evidence) -> LookupResult {
+        let Evidence { receipt, absent_stake, pending_stake, is_reported_absent } = evidence;
+        match receipt {
+            Some(receipt) => LookupResult::Found(receipt.clone()),
+            None if self.get_genesis().is_blocking(*absent_stake) => LookupResult::Expired,
+            None if *is_reported_absent && self.is_confirmed(absent_stake + pending_stake) => {
+                LookupResult::Pending
+            }
+            None => LookupResult::Unconfirmed,
+        }
+    }
+
+    async fn collect_evidence(
+        &self,
+        ids: impl Iterator<Item = TransferId>,
+    ) -> Result<HashMap<TransferId, Evidence>, ReadError> {
+        let mut evidence: HashMap<_, _> = ids.map(|id| (id, Evidence::default())).collect();
         let query = Query::Lookup { ids: evidence.keys().copied().collect() };
         let genesis = self.get_genesis();
         let judge = |node, reply: QueryReply| {
@@ -82,20 +160,13 @@ impl Reader {
     fn add_evidence(
         &self,
         node: NodeIndex,
-        answer: LookupAnswer,
+        mut answer: LookupAnswer,
         evidence: &mut HashMap<TransferId, Evidence>,
     ) -> Result<(), NodeError> {
-        check_match(answer.receipts.len() <= evidence.len())?;
-        for mut receipt in answer.receipts {
-            receipt.check_inclusion()?;
-            self.get_cluster().verify_finality(&mut receipt.finality)?;
-            let receipt = Arc::new(receipt);
-            for (index, entry) in
-                receipt.entries.iter().enumerate().filter(|(_, entry)| entry.result.is_outcome())
-            {
-                if let Some(evidence) = evidence.get_mut(&entry.operation.id) {
-                    evidence.receipt = Some(Receipt::new(receipt.clone(), index));
-                }
+        self.verify_receipts(&mut answer.receipts, evidence.len())?;
+        for (id, receipt) in iter_outcomes(answer.receipts) {
+            if let Some(evidence) = evidence.get_mut(&id) {
+                evidence.receipt = Some(receipt);
             }
         }
         let mut absent_ids = HashSet::new();
@@ -163,4 +234,13 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Returns the entries of the verified `receipts` that are outcomes, with their ids.
+fn iter_outcomes(receipts: Vec<BlockReceipt>) -> impl Iterator<Item = (TransferId, Receipt)> {
+    let receipts = receipts.into_iter().map(Arc::new).flat_map(|receipt| {
+        (0..receipt.entries.len()).map(move |index| Receipt::new(receipt.clone(), index))
+    });
+    let outcomes = receipts.filter(|receipt| receipt.get_entry().result.is_outcome());
+    outcomes.map(|receipt| (receipt.get_entry().operation.id, receipt))
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::wire::MAX_LOOKUP_IDS;
 use attestlog_types::{Genesis, Operation, SignerIndex};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -15,6 +14,8 @@ use super::submission::{Part, SubmissionTable};
 use crate::{LookupResult, Outcome, PendingCause, Reader, get_unix_time_us};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+/// The ids of a batch share certificates and proofs, so a backlog of lookups gets cheaper as it grows.
+const MAX_BATCH_IDS: usize = 8192;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -140,7 +141,7 @@ impl Recovery {
         let mut id_count = 0;
         while !self.queued.is_empty() && self.running.len() < MAX_CONCURRENT_LOOKUPS {
             let (mut lookups, mut origins, mut ids) = (Vec::new(), Vec::new(), Vec::new());
-            while ids.len() < MAX_LOOKUP_IDS
+            while ids.len() < MAX_BATCH_IDS
                 && let Some(lookup) = self.queued.pop_front()
             {
                 for part in &lookup.parts {
