@@ -3,16 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use attestlog_storage::{LogReader, StorageError};
-use attestlog_types::{Block, Certificate, FinalityProof, Header};
+use attestlog_storage::{Cache, LogReader, StorageError};
+use attestlog_types::{Block, Certificate, FinalityProof, Header, ReceiptIndex};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 /// Blocks that the log already holds stay in memory up to these limits, for feeds and lagging peers.
 const MAX_RECENT_BLOCKS: usize = 512;
 const MAX_RECENT_ENTRIES: u64 = 1 << 17;
-/// Older blocks stay decoded for a while, because status checks after an outage hit the same ones.
-const MAX_CACHED_BLOCKS: usize = 16;
+/// About 3.5 million entries. Retries and status checks after an outage hit the same blocks many times.
+const RECEIPT_CACHE_BYTES: usize = 128 << 20;
+const MAX_RECEIPT_CACHE_BLOCKS: usize = 8192;
 
 struct RecentBlock {
     block: Arc<Block>,
@@ -61,13 +62,18 @@ impl Recent {
 pub struct FinalChain {
     reader: LogReader,
     recent: RwLock<Recent>,
-    cached_blocks: Mutex<VecDeque<Arc<Block>>>,
+    /// By height.
+    receipt_indexes: Mutex<Cache<u64, Arc<ReceiptIndex>>>,
 }
 
 impl FinalChain {
     pub(crate) fn new(reader: LogReader, head: Header, head_certificate: Option<Certificate>) -> Self {
         let recent = RwLock::new(Recent { head, head_certificate, blocks: VecDeque::new() });
-        Self { reader, recent, cached_blocks: Mutex::default() }
+        Self {
+            reader,
+            recent,
+            receipt_indexes: Mutex::new(Cache::new(RECEIPT_CACHE_BYTES, MAX_RECEIPT_CACHE_BLOCKS)),
+        }
     }
 
     pub fn get_reader(&self) -> &LogReader {
@@ -124,16 +130,24 @@ impl FinalChain {
     }
 
     pub fn read_block(&self, height: u64) -> Result<Arc<Block>, StorageError> {
-        let find_cached =
-            || self.cached_blocks.lock().iter().find(|block| block.get_height() == height).cloned();
-        if let Some(block) = self.find_recent_block(height)?.or_else(find_cached) {
-            return Ok(block);
+        self.find_recent_block(height)?.map_or_else(|| self.reader.read_block(height), Ok)
+    }
+
+    pub(crate) fn read_receipt_index(&self, height: u64) -> Result<Arc<ReceiptIndex>, StorageError> {
+        if let Some(index) = self.receipt_indexes.lock().get(&height) {
+            return Ok(index);
         }
-        let block = self.reader.read_block(height)?;
-        let mut cached_blocks = self.cached_blocks.lock();
-        cached_blocks.truncate(MAX_CACHED_BLOCKS - 1);
-        cached_blocks.push_front(block.clone());
-        Ok(block)
+        // The bytes may be a slice of a larger buffer, which the cache would retain uncounted.
+        let build_index = |bytes: &[u8]| ReceiptIndex::build(Bytes::copy_from_slice(bytes));
+        let index = match build_index(&self.read_block_bytes(height)?) {
+            Ok(index) => index,
+            // Decoding reports the damage and marks it for repair.
+            Err(_) => build_index(self.read_block(height)?.as_bytes())
+                .map_err(|_| StorageError::NotHeld { height })?,
+        };
+        let (size_bytes, index) = (index.estimate_memory_bytes(), Arc::new(index));
+        self.receipt_indexes.lock().insert(height, index.clone(), size_bytes);
+        Ok(index)
     }
 
     pub fn read_block_bytes(&self, height: u64) -> Result<Bytes, StorageError> {

@@ -64,12 +64,12 @@ impl Replica {
     /// Returns the receipt of the first position of `found` and of the others in its block.
     fn read_receipt(&self, found: &[(u64, TransferId)]) -> Result<Option<BlockReceipt>, StorageError> {
         let Some(height) = self.chain.find_height_by_position(found[0].0)? else { return Ok(None) };
-        let block = self.chain.read_block(height)?;
-        let header = block.get_header();
+        let receipt_index = self.chain.read_receipt_index(height)?;
+        let header = receipt_index.get_header();
         let positions = found.iter().map(|(position, _)| *position);
         let indexes = positions
             .take_while(|position| *position < header.get_end_position())
             .map(|position| (position - header.first_position) as u32);
-        Ok(Some(BlockReceipt::new(&block, indexes.collect(), self.chain.read_finality_proof(height)?)))
+        Ok(Some(receipt_index.create_receipt(indexes.collect(), self.chain.read_finality_proof(height)?)))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 /// Ordered maps keep eviction deterministic, which the simulator needs.
-pub(crate) struct Cache<K, V> {
+pub struct Cache<K, V> {
     entries: BTreeMap<K, CacheEntry<V>>,
     keys_by_last_use: BTreeMap<u64, K>,
     use_count: u64,

@@ -26,6 +26,7 @@ mod store;
 
 pub use archive::{open_archive, open_archive_on};
 pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use cache::Cache;
 pub use catalog::HeldRange;
 pub use config::{RetentionConfig, StorageConfig};
 pub use error::{Result, StorageError};

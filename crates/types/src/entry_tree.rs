@@ -70,7 +70,12 @@ pub struct EntryTree {
 
 impl EntryTree {
     pub fn build(entries: impl Iterator<Item = Entry>) -> Self {
-        let mut levels = vec![hash_leaves(entries)];
+        Self::from_hashes(hash_leaves(entries))
+    }
+
+    /// Builds the levels from `lowest_level` up.
+    pub(crate) fn from_hashes(lowest_level: Vec<Hash>) -> Self {
+        let mut levels = vec![lowest_level];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(hash_level(level));
         }
@@ -92,17 +97,41 @@ impl EntryTree {
     pub fn prove_ranges(&self, mut ranges: Vec<Range<usize>>) -> Vec<Hash> {
         let mut proof = Vec::new();
         for level in &self.levels {
-            for range in &ranges {
-                if range.start % 2 == 1 {
-                    proof.push(level[range.start - 1]);
-                }
-                if range.end % 2 == 1 {
-                    proof.extend(level.get(range.end));
-                }
-            }
+            append_siblings(level, &ranges, &mut proof);
             map_to_parents(&mut ranges);
         }
         proof
+    }
+}
+
+/// Returns the part of [`EntryTree::prove_ranges`] that lies in the lowest `height` levels.
+pub(crate) fn prove_within_subtrees(
+    entries: &[Entry],
+    mut ranges: Vec<Range<usize>>,
+    height: usize,
+) -> Vec<Hash> {
+    let (mut level, mut proof) = (hash_leaves(entries.iter().copied()), Vec::new());
+    for _ in 0..height {
+        append_siblings(&level, &ranges, &mut proof);
+        map_to_parents(&mut ranges);
+        level = hash_level(&level);
+    }
+    proof
+}
+
+/// Returns the level of the tree that is `height` levels above the leaves.
+pub(crate) fn compute_subtree_roots(entries: impl Iterator<Item = Entry>, height: usize) -> Vec<Hash> {
+    (0..height).fold(hash_leaves(entries), |level, _| hash_level(&level))
+}
+
+fn append_siblings(level: &[Hash], ranges: &[Range<usize>], proof: &mut Vec<Hash>) {
+    for range in ranges {
+        if range.start % 2 == 1 {
+            proof.push(level[range.start - 1]);
+        }
+        if range.end % 2 == 1 {
+            proof.extend(level.get(range.end));
+        }
     }
 }
 

@@ -93,16 +93,23 @@ pub(crate) fn take_envelope(
     input: &mut &[u8],
     operations: &mut Vec<Operation>,
 ) -> Result<SignerIndex, DecodeError> {
-    let signer = SignerIndex::from_le_bytes(take_array(input)?);
-    let operation_count = usize::from(u16::from_le_bytes(take_array(input)?));
-    check_operation_count(operation_count)?;
-    operations.reserve(operation_count.min(input.len() / Operation::MIN_ENCODED_BYTES));
+    let (signer, operation_count) = take_envelope_prefix(input)?;
+    operations.reserve(usize::from(operation_count).min(input.len() / Operation::MIN_ENCODED_BYTES));
     for _ in 0..operation_count {
         operations.push(Operation::decode(input)?);
     }
     check_last_group(operations)?;
     take_array::<SIGNATURE_BYTES>(input)?;
     Ok(signer)
+}
+
+/// Removes an envelope's signer and operation count from the front of `input`.
+#[inline]
+pub(crate) fn take_envelope_prefix(input: &mut &[u8]) -> Result<(SignerIndex, u16), DecodeError> {
+    let signer = SignerIndex::from_le_bytes(take_array(input)?);
+    let operation_count = u16::from_le_bytes(take_array(input)?);
+    check_operation_count(operation_count.into())?;
+    Ok((signer, operation_count))
 }
 
 fn check_operation_count(count: usize) -> Result<(), DecodeError> {

@@ -119,7 +119,7 @@ impl ReceiptSplitter<'_> {
 }
 
 /// Returns one range for each run of consecutive `indexes`.
-fn collect_ranges(indexes: &[u32]) -> Vec<Range<usize>> {
+pub(crate) fn collect_ranges(indexes: &[u32]) -> Vec<Range<usize>> {
     let runs = indexes.chunk_by(|previous, next| previous.checked_add(1) == Some(*next));
     runs.map(|run| run[0] as usize..run[0] as usize + run.len()).collect()
 }

@@ -175,6 +175,35 @@ fn every_subset_of_a_block_has_a_valid_receipt() {
 }
 
 #[test]
+fn receipt_index_builds_the_same_receipts_as_the_decoded_block() {
+    let cluster = TestCluster::new(&[1], 1, 0);
+    for entry_count in [1, 2, 15, 16, 17, 33, 80, 1023, 1024, 1025, 2100u32] {
+        let block = create_block(&cluster, entry_count.into());
+        let finality = prove_finality(&cluster, &block);
+        let receipt_index = ReceiptIndex::build(block.as_bytes().clone()).unwrap();
+        for (start, step) in [0, 1, 15, entry_count - 1]
+            .into_iter()
+            .flat_map(|start| [1, 2, 7, 16, 17, 49, 5000].map(|step| (start.min(entry_count - 1), step)))
+        {
+            let indexes: Vec<_> = (start..entry_count).step_by(step).collect();
+            let expected = BlockReceipt::new(&block, indexes.clone(), finality.clone());
+            assert_eq!(receipt_index.create_receipt(indexes, finality.clone()), expected);
+        }
+    }
+}
+
+#[test]
+fn receipt_index_rejects_a_truncated_block_and_a_changed_entry() {
+    let bytes = create_block(&TestCluster::new(&[1], 1, 0), 40).as_bytes().clone();
+    for length in 0..bytes.len() {
+        assert!(ReceiptIndex::build(bytes.slice(..length)).is_err(), "length {length}");
+    }
+    let mut changed = bytes.to_vec();
+    *changed.last_mut().unwrap() = ResultCode::Overflow as u8;
+    assert!(ReceiptIndex::build(changed.into()).is_err());
+}
+
+#[test]
 fn altered_block_receipt_is_invalid() {
     let cluster = TestCluster::new(&[1], 1, 0);
     let block = create_block(&cluster, 21);
