@@ -70,7 +70,7 @@ fn seal_journal_blocks(source: &LogReader, segment_directory: Directory) -> Resu
     let mut writer = SegmentWriter::new(segment_directory, "seal", Arc::new(StorageConfig::default()));
     for entry in entries {
         if entry.source.is_some() && copied.find_segment(entry.header.height).is_none() {
-            writer.add_block(source.read_block(entry.header.height)?, entry.certificate)?;
+            writer.add_block(source.read_block(entry.header.height)?.as_ref().into(), entry.certificate)?;
         }
     }
     writer.finish_segment()

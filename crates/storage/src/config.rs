@@ -11,11 +11,11 @@ pub struct StorageConfig {
     pub journal_file_bytes: u64,
     /// The uncompressed size at which a frame of blocks is closed. A random read decompresses one frame.
     pub frame_bytes: usize,
-    /// The approximate size at which a segment is closed.
+    /// The approximate largest size of a segment. Sealing closes one at 5/8 of this or more, depending on `seed`.
     pub segment_bytes: u64,
     /// The mean span of block timestamps after which a smaller segment is closed, which frees the journal.
     pub seal_interval: Duration,
-    /// The total size of the read caches.
+    /// The total size of the read caches, and also the limit on the blocks that wait in memory to be sealed.
     pub cache_bytes: usize,
     /// The limit on each of pre-zeroing, merging and copying to the archive directory.
     pub background_bytes_per_second: u64,

@@ -20,6 +20,7 @@ mod log;
 mod maintenance;
 mod manifest;
 mod reader;
+mod seal_queue;
 mod segment;
 mod snapshot;
 mod store;

@@ -15,6 +15,7 @@ use crate::chain::{BlockSource, Chain};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Manifest};
+use crate::seal_queue::SealQueue;
 use crate::segment::{FrameHeaders, SegmentFile};
 
 /// The caches of sealed data hold one frame and one open file for this share of `cache_bytes`: 32 on a node.
@@ -62,7 +63,8 @@ pub(crate) struct Log {
     pub state: RwLock<LogState>,
     /// `None` for a read-only view, whose files another process may change.
     lock: Option<DirectoryLock>,
-    /// Apart from `sealed_blocks`, so that a scan of the history cannot evict what sealing needs next.
+    pub seal_queue: Mutex<SealQueue>,
+    /// Apart from `sealed_blocks`, so that a scan of the history cannot evict the newest blocks.
     recent_blocks: Mutex<Cache<Hash, Arc<Block>>>,
     sealed_blocks: Mutex<Cache<u64, Arc<Block>>>,
     open_segments: Mutex<Cache<u64, Arc<SegmentFile>>>,
@@ -201,6 +203,7 @@ impl Log {
             directory,
             state: RwLock::new(state),
             lock,
+            seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
             sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * frame_count)),
             open_segments: Mutex::new(Cache::new(cache_bytes / 8, frame_count)),
@@ -210,6 +213,7 @@ impl Log {
     }
 
     pub fn cache_recent_block(&self, block: &Arc<Block>) {
+        self.seal_queue.lock().push_block(block);
         self.recent_blocks.lock().insert(block.get_hash(), block.clone(), estimate_block_bytes(block));
     }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use zerocopy::{IntoBytes, TryFromBytes};
+use zerocopy::IntoBytes;
 
+use crate::encoded_block::split_contents;
 use crate::entry_tree::compute_entries_root;
 use crate::envelope::{compute_envelope_hash, get_signed_digest, take_envelope};
 use crate::wire::LoggedEntry;
@@ -185,13 +186,9 @@ impl Block {
             )));
         }
         let entry_count = header.entry_count as usize;
-        let body_end = (bytes.len().checked_sub(entry_count))
-            .filter(|end| *end >= Header::ENCODED_BYTES)
-            .ok_or_else(|| DecodeError::new("results are truncated"))?;
-        let body = BlockBody::decode(bytes.slice(Header::ENCODED_BYTES..body_end), entry_count)?;
-        let results = <[ResultCode]>::try_ref_from_bytes(&bytes[body_end..])
-            .map_err(|_| DecodeError::new("a result code is unknown"))?
-            .to_vec();
+        let (body_bytes, results) = split_contents(&header, &bytes)?;
+        let (body, results) =
+            (BlockBody::decode(bytes.slice_ref(body_bytes), entry_count)?, results.to_vec());
         if Domain::BODY.hash_bytes(&body.bytes) != header.body_hash {
             return Err(DecodeError::new("the body does not match body_hash"));
         }

@@ -94,7 +94,7 @@ fn store_blocks(
             let height = block.header.height;
             let is_sealing = sealing_range.is_some_and(|range| range.get_heights().contains(&height));
             if height > 0 && !is_sealing && !context.log.state.read().holds_block(height) {
-                writer.add_block(block.decode_block()?, certificate.cloned())?;
+                writer.add_block(block.decode_block()?.as_ref().into(), certificate.cloned())?;
             }
         }
         writer.finish_segment()

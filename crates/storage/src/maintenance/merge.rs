@@ -79,7 +79,7 @@ pub(super) fn copy_frame(file: &SegmentFile, frame_index: usize, writer: &mut Se
         headers.headers.iter().zip(encoded).map(|(header, bytes)| file.decode_block(header.height, bytes));
     for block in blocks.collect::<Result<Vec<_>>>()? {
         let certificate = headers.find_certificate(block.get_height()).cloned();
-        writer.add_block(block.into(), certificate)?;
+        writer.add_block((&block).into(), certificate)?;
     }
     Ok(byte_count)
 }

@@ -16,14 +16,17 @@ pub(super) struct Sealer {
     /// The final entries up to this height are in a segment, in `writer`, or have no block.
     handled_height: u64,
     interval_us: u64,
+    segment_bytes: u64,
 }
 
 impl Sealer {
     pub fn new(context: &Context) -> Self {
-        // Every node sees the same timestamps. With equal intervals, all would sync a segment at
+        // Every node sees the same blocks. With equal limits, all would sync a segment at
         // the same moment, and slow a quorum of the votes.
         let mean_us = u64::try_from(context.config.seal_interval.as_micros()).unwrap_or(u64::MAX / 2);
+        let max_bytes = context.config.segment_bytes;
         Self {
+            segment_bytes: max_bytes - context.config.seed[1] % (max_bytes / 8 * 3 + 1),
             writer: context.create_segment_writer("seal"),
             handled_height: context.reader.get_sealed_until().height,
             interval_us: mean_us / 4 * 3 + context.config.seed[0] % (mean_us / 2 + 1),
@@ -66,10 +69,13 @@ impl Sealer {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES {
             let Some((entry, is_sealed)) = self.find_next_entry(context) else { return Ok(false) };
+            let queued = context.log.seal_queue.lock().take_block(entry.header.height, entry.hash);
             if is_sealed || entry.source.is_none() {
                 self.writer.finish_segment()?;
             } else {
-                match context.reader.read_block(entry.header.height) {
+                let read_block =
+                    || context.reader.read_block(entry.header.height).map(|block| block.as_ref().into());
+                match queued.map_or_else(read_block, Ok) {
                     // The entry has lost its source now. A backfill will replace the block.
                     Err(error) if error.is_damage() => continue,
                     result => {
@@ -102,7 +108,7 @@ impl Sealer {
         let restored_height = context.log.state.read().restored_height;
         self.get_open_range().is_some_and(|range| {
             range.get_heights().contains(&restored_height)
-                || range.estimate_sealed_bytes() >= context.config.segment_bytes
+                || range.estimate_sealed_bytes() >= self.segment_bytes
                 || range.last_timestamp_us - range.first_timestamp_us >= self.interval_us
         })
     }

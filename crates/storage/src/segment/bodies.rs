@@ -5,9 +5,10 @@
 //! operation is canonical, so encoding the entries again gives the exact bytes of the block.
 
 use std::io;
-use std::sync::Arc;
 
-use attestlog_types::{Block, Entry, Header, MAX_BLOCK_ENTRIES, Operation, Signature};
+use attestlog_types::{
+    DecodeError, EncodedBlock, Entry, EnvelopeEntries, Header, MAX_BLOCK_ENTRIES, Operation, Signature,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -34,37 +35,73 @@ struct Bodies {
     signatures: Vec<u8>,
 }
 
-pub(super) fn encode_bodies(blocks: &[Arc<Block>]) -> Vec<u8> {
-    let (mut envelope_lengths, mut signatures) = (Vec::new(), Vec::new());
-    for body in blocks.iter().map(|block| block.get_body()) {
-        for envelope in body.get_envelopes() {
-            envelope_lengths.extend((envelope.operations.len() as u16).to_le_bytes());
-            signatures
-                .extend(&body.as_bytes()[envelope.bytes.end - size_of::<Signature>()..envelope.bytes.end]);
-        }
-    }
-    let columns = split_columns(blocks).map(|column| compress_column(&column));
-    encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures })
+/// Encodes body sections. It keeps its buffer from frame to frame.
+#[derive(Default)]
+pub(super) struct BodyEncoder {
+    /// One column after the other, each as a run of tile rows.
+    columns: Vec<[u8; TILE_ROWS]>,
 }
 
-fn split_columns(blocks: &[Arc<Block>]) -> [Vec<u8>; ROW_BYTES] {
-    let row_count: usize = blocks.iter().map(|block| block.get_results().len()).sum();
-    let mut columns = std::array::from_fn(|_| Vec::with_capacity(row_count + TILE_ROWS));
-    let mut append_tile = |tile: &mut Tile| {
-        transpose_tile(tile);
-        columns.iter_mut().zip(tile).for_each(|(column, bytes)| column.extend_from_slice(bytes));
-    };
-    let (mut tile, mut row_index) = ([[0; ROW_BYTES]; TILE_ROWS], 0);
-    blocks.iter().flat_map(|block| block.iter_entries()).for_each(|entry| {
-        tile[row_index] = entry.encode_leaf();
-        row_index = (row_index + 1) % TILE_ROWS;
-        if row_index == 0 {
-            append_tile(&mut tile);
+impl BodyEncoder {
+    /// Also passes each envelope to `visit`, so that the caller need not decode the blocks again.
+    pub fn encode_bodies(
+        &mut self,
+        blocks: &[EncodedBlock],
+        mut visit: impl FnMut(&EnvelopeEntries),
+    ) -> Result<Vec<u8>, DecodeError> {
+        let row_count: usize = blocks.iter().map(|block| block.get_header().entry_count as usize).sum();
+        let mut splitter = ColumnSplitter::new(&mut self.columns, row_count);
+        let (mut envelope_lengths, mut signatures) = (Vec::new(), Vec::new());
+        for block in blocks {
+            block.visit_envelopes(|envelope| {
+                envelope_lengths.extend((envelope.operations.len() as u16).to_le_bytes());
+                signatures.extend(envelope.signature);
+                splitter.add_rows(&envelope);
+                visit(&envelope);
+            })?;
         }
-    });
-    append_tile(&mut tile);
-    columns.iter_mut().for_each(|column| column.truncate(row_count));
-    columns
+        let columns = splitter.finish_columns().map(compress_column);
+        Ok(encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures }))
+    }
+}
+
+struct ColumnSplitter<'a> {
+    columns: &'a mut [[u8; TILE_ROWS]],
+    /// The elements of `columns` that each column takes. It is odd, so that they use different cache sets.
+    stride: usize,
+    tile: Tile,
+    row_count: usize,
+}
+
+impl<'a> ColumnSplitter<'a> {
+    fn new(columns: &'a mut Vec<[u8; TILE_ROWS]>, max_row_count: usize) -> Self {
+        let stride = (max_row_count / TILE_ROWS + 1) | 1;
+        columns.resize(columns.len().max(stride * ROW_BYTES), [0; TILE_ROWS]);
+        Self { columns, stride, tile: [[0; ROW_BYTES]; TILE_ROWS], row_count: 0 }
+    }
+
+    fn add_rows(&mut self, envelope: &EnvelopeEntries) {
+        for (&operation, &result) in envelope.operations.iter().zip(envelope.results) {
+            let entry = Entry { operation, signer: envelope.signer, result };
+            self.tile[self.row_count % TILE_ROWS] = entry.encode_leaf();
+            self.row_count += 1;
+            if self.row_count.is_multiple_of(TILE_ROWS) {
+                self.store_tile(self.row_count / TILE_ROWS - 1);
+            }
+        }
+    }
+
+    fn store_tile(&mut self, tile_index: usize) {
+        transpose_tile(&mut self.tile);
+        let targets = self.columns[tile_index..].iter_mut().step_by(self.stride);
+        targets.zip(&self.tile).for_each(|(target, bytes)| *target = *bytes);
+    }
+
+    fn finish_columns(mut self) -> [&'a [u8]; ROW_BYTES] {
+        self.store_tile(self.row_count / TILE_ROWS);
+        let columns = &*self.columns;
+        std::array::from_fn(|index| &columns[index * self.stride..].as_flattened()[..self.row_count])
+    }
 }
 
 /// Each round interleaves the two halves of the tile, which rotates the 12 bits of a byte's index by one and

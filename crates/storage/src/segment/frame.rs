@@ -3,9 +3,8 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::Arc;
 
-use attestlog_types::{Block, Certificate, Hash, Header};
+use attestlog_types::{Certificate, EncodedBlock, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{CParameter, ParamSwitch};
@@ -99,7 +98,7 @@ pub(crate) struct FrameHeaders {
 
 impl FrameHeaders {
     /// `blocks` is not empty, and each block follows from the one before it.
-    pub(super) fn encode(blocks: &[Arc<Block>], certificates: &[Certificate]) -> Vec<u8> {
+    pub(super) fn encode(blocks: &[EncodedBlock], certificates: &[Certificate]) -> Vec<u8> {
         let deltas: Vec<_> = blocks
             .windows(2)
             .map(|pair| HeaderDelta::new(pair[0].get_header(), pair[1].get_header()))

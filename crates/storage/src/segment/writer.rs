@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, Certificate, Header, MAX_BLOCK_ENTRIES};
+use attestlog_types::{Certificate, EncodedBlock, Header, MAX_BLOCK_ENTRIES};
 
 use super::FrameHeaders;
-use super::bodies::encode_bodies;
+use super::bodies::BodyEncoder;
 use super::file::{Frame, SegmentFooter};
 use super::frame::MAX_FRAME_BYTES;
 use super::id_index::{IdIndexBuilder, MAX_ENTRY_COUNT};
@@ -39,10 +39,10 @@ impl SegmentWriter {
         self.open_segment.as_ref().map(|segment| segment.range)
     }
 
-    pub fn add_block(&mut self, block: Arc<Block>, certificate: Option<Certificate>) -> Result<()> {
+    pub fn add_block(&mut self, block: EncodedBlock, certificate: Option<Certificate>) -> Result<()> {
         if self.get_open_range().is_some_and(|range| {
             let entry_count = range.end_position - range.first_position;
-            range.last_height + 1 != block.get_height()
+            range.last_height + 1 != block.get_header().height
                 || entry_count + MAX_BLOCK_ENTRIES as u64 > MAX_ENTRY_COUNT
         }) {
             self.finish_segment()?;
@@ -75,6 +75,7 @@ impl SegmentWriter {
             range: HeldRange::from_header(first),
             frames: Vec::new(),
             id_index: IdIndexBuilder::new(self.config.seed),
+            body_encoder: BodyEncoder::default(),
             blocks: Vec::new(),
             block_bytes: 0,
             certificates: Vec::new(),
@@ -89,8 +90,9 @@ struct SegmentBuilder {
     range: HeldRange,
     frames: Vec<Frame>,
     id_index: IdIndexBuilder,
+    body_encoder: BodyEncoder,
     /// The open frame. It is closed only when another block arrives, so it holds the last block.
-    blocks: Vec<Arc<Block>>,
+    blocks: Vec<EncodedBlock>,
     block_bytes: usize,
     certificates: Vec<Certificate>,
     /// The latest certificate, if it was not kept. It is kept after all if the segment ends first.
@@ -101,23 +103,16 @@ struct SegmentBuilder {
 impl SegmentBuilder {
     fn add_block(
         &mut self,
-        block: Arc<Block>,
+        block: EncodedBlock,
         certificate: Option<Certificate>,
         frame_bytes: usize,
     ) -> Result<()> {
         let header = block.get_header();
         if let Some(parent) = self.blocks.last() {
-            let check = header.check_parent(parent.get_header(), &parent.get_hash());
-            check.map_err(|error| StorageError::InvalidArgument(format!("cannot seal a block: {error}")))?;
+            let parent = parent.get_header();
+            header.check_parent(parent, &parent.compute_hash()).map_err(create_seal_error)?;
             if self.block_bytes >= frame_bytes {
                 self.write_frame()?;
-            }
-        }
-        let first_offset = header.first_position - self.range.first_position;
-        let entries = block.get_body().get_operations().iter().zip(block.get_results());
-        for ((operation, result), offset) in entries.zip(first_offset..) {
-            if result.is_outcome() {
-                self.id_index.add_id(operation.id.as_bytes(), offset);
             }
         }
         if let Some(certificate) = certificate {
@@ -145,7 +140,16 @@ impl SegmentBuilder {
         let mut range = HeldRange::from_header(blocks[0].get_header());
         range.extend_to(&self.range);
         let headers = self.file.append_section(&FrameHeaders::encode(&blocks, &self.certificates))?;
-        let bodies = self.file.append_section(&encode_bodies(&blocks))?;
+        let mut entry_offset = range.first_position - self.range.first_position;
+        let bodies = self.body_encoder.encode_bodies(&blocks, |envelope| {
+            for (operation, result) in envelope.operations.iter().zip(envelope.results) {
+                if result.is_outcome() {
+                    self.id_index.add_id(operation.id.as_bytes(), entry_offset);
+                }
+                entry_offset += 1;
+            }
+        });
+        let bodies = self.file.append_section(&bodies.map_err(create_seal_error)?)?;
         self.frames.push(Frame { range, headers, bodies });
         self.certificates.clear();
         self.block_bytes = 0;
@@ -153,7 +157,7 @@ impl SegmentBuilder {
     }
 
     fn commit(mut self) -> Result<HeldRange> {
-        let first_open_height = self.blocks[0].get_height();
+        let first_open_height = self.blocks[0].get_header().height;
         self.certificates
             .extend(self.skipped_certificate.take().filter(|last| last.vote.height >= first_open_height));
         self.write_frame()?;
@@ -161,4 +165,8 @@ impl SegmentBuilder {
         self.file.commit(&self.range.format_file_name(), &SegmentFooter { frames: self.frames, id_index })?;
         Ok(self.range)
     }
+}
+
+fn create_seal_error(cause: impl std::fmt::Display) -> StorageError {
+    StorageError::InvalidArgument(format!("cannot seal a block: {cause}"))
 }
