@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, BlockBody, Envelope, Genesis, Hash, Header, TransferId, VerifyError};
+use attestlog_types::{
+    Block, BlockBody, BlockContents, Envelope, Genesis, Hash, Header, TransferId, VerifyError,
+};
 
 use crate::accounts::Accounts;
 use crate::executor::Scratch;
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
 use crate::tree::StateTree;
-use crate::{ExecutionError, ExecutionPath, LedgerConfig, SignerTable};
+use crate::{ExecutionError, ExecutionPath, LedgerConfig, SignerTable, run_concurrently};
+
+/// Hashing the contents of a smaller block takes less time than waking a thread.
+const MIN_CONCURRENT_ENTRY_COUNT: usize = 2048;
 
 /// The state after one chain of blocks. Blocks above the final height are speculative and can be rolled back.
 ///
@@ -45,16 +50,15 @@ impl Ledger {
         self.verify_state_root()?;
         self.rollback_to(parent_hash)?;
         let signers = self.apply_body(&body, timestamp_us, path)?;
-        let commitment = self.commit_body(&signers, path);
         let results = self.scratch.results.clone();
-        let block = Block::assemble(
-            &parent,
-            timestamp_us,
-            body,
-            results,
-            commitment.delta_hash,
-            commitment.state_root,
+        let pool = self.config.thread_pool.clone().filter(|_| results.len() >= MIN_CONCURRENT_ENTRY_COUNT);
+        let (commitment, contents) = run_concurrently(
+            pool.as_deref(),
+            results.len(),
+            || self.commit_body(&signers, path),
+            || BlockContents::new(body, results),
         );
+        let block = contents.into_block(&parent, timestamp_us, commitment.delta_hash, commitment.state_root);
         self.history.push_version(self.create_version(&block, signers), commitment.undo);
         Ok(block)
     }

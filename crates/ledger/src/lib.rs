@@ -8,6 +8,7 @@
 mod account_index;
 mod accounts;
 mod builder;
+mod concurrency;
 mod config;
 mod delta;
 mod error;
@@ -31,6 +32,7 @@ mod tree_update;
 mod undo;
 
 pub use builder::{StateBuilder, compute_manifest};
+pub use concurrency::run_concurrently;
 pub use config::{ExecutionPath, LedgerConfig, Stage, StageObserver};
 pub use error::{ExecutionError, ReadError, StateError};
 #[cfg(feature = "fault-injection")]

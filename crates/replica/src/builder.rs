@@ -1,6 +1,6 @@
 //! Turns pooled envelopes into a block, leaving out those that a verifier would reject.
 
-use attestlog_ledger::{Ledger, find_invalid_signatures};
+use attestlog_ledger::{Ledger, find_invalid_signatures, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
@@ -40,7 +40,8 @@ impl Executor {
             let envelope = &included[index].envelope;
             (envelope.get_signer(), envelope.get_signed_digest(&replica.genesis))
         };
-        let (mut block, forged_indexes) = self.run_concurrently(
+        let (mut block, forged_indexes) = run_concurrently(
+            self.thread_pool.as_deref(),
             included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum(),
             || self.execute_selection(request, &selection),
             || find_invalid_signatures(&signers, included.len(), get_signature, self.thread_pool.as_deref()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use attestlog_consensus::{
     ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
 };
-use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, verify_block_signatures};
+use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, run_concurrently, verify_block_signatures};
 use attestlog_types::Block;
 use attestlog_types::entry_tree::compute_entries_root;
 use rayon::ThreadPool;
@@ -18,8 +18,6 @@ use crate::builder::BlockRequest;
 const RETAINED_STATE_US: u64 = 1_000_000;
 /// Undo logs of large blocks are released sooner, down to a few blocks.
 const MAX_RETAINED_ENTRIES: u64 = 1 << 18;
-/// Executing fewer takes less time than waking a thread.
-const MIN_CONCURRENT_OPERATIONS: usize = 128;
 
 pub struct Executor {
     pub(crate) replica: Arc<Replica>,
@@ -73,25 +71,6 @@ impl Executor {
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
     }
 
-    /// Runs `verify` on the pool while this thread runs `execute`, if the block is large enough to gain.
-    pub(crate) fn run_concurrently<E, V: Send>(
-        &self,
-        operation_count: usize,
-        execute: impl FnOnce() -> E,
-        verify: impl FnOnce() -> V + Send,
-    ) -> (E, V) {
-        let Some(pool) = self.thread_pool.as_deref().filter(|_| operation_count >= MIN_CONCURRENT_OPERATIONS)
-        else {
-            return (execute(), verify());
-        };
-        let mut verdict = None;
-        let output = pool.in_place_scope(|scope| {
-            scope.spawn(|_| verdict = Some(verify()));
-            execute()
-        });
-        (output, verdict.expect("the scope waits for its task"))
-    }
-
     fn execute_block(
         &mut self,
         block: &Block,
@@ -104,7 +83,7 @@ impl Executor {
         let execute = || ledger.write().as_mut().map(|ledger| try_execution(ledger, block, self.path));
         let verify = || verify_block_signatures(genesis, &signers, block, self.thread_pool.as_deref());
         let (has_matched, signature_verdict) = if check_signatures {
-            self.run_concurrently(block.get_results().len(), execute, verify)
+            run_concurrently(self.thread_pool.as_deref(), block.get_results().len(), execute, verify)
         } else {
             (execute(), Ok(()))
         };

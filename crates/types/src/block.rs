@@ -139,18 +139,31 @@ pub struct Block {
     entry_tree: OnceLock<EntryTree>,
 }
 
-impl Block {
-    /// Builds the child of `parent` from the outputs of executing `body`.
-    pub fn assemble(
-        parent: &Header,
-        timestamp_us: u64,
-        mut body: BlockBody,
-        results: Vec<ResultCode>,
-        delta_hash: Hash,
-        state_root: Hash,
-    ) -> Self {
+/// The part of a new block that does not depend on the state, so it can be hashed while the state tree is.
+pub struct BlockContents {
+    /// The encoding of the block, with zeros for the header.
+    bytes: Vec<u8>,
+    body: BlockBody,
+    body_hash: Hash,
+    results: Vec<ResultCode>,
+    entry_tree: EntryTree,
+}
+
+impl BlockContents {
+    pub fn new(body: BlockBody, results: Vec<ResultCode>) -> Self {
         assert_eq!(results.len(), body.operations.len(), "one result for each operation");
-        let entry_tree = EntryTree::build(body.iter_entries(&results, 0..results.len()));
+        Self {
+            bytes: [&[0; Header::ENCODED_BYTES][..], &body.bytes, results.as_bytes()].concat(),
+            body_hash: Domain::BODY.hash_bytes(&body.bytes),
+            entry_tree: EntryTree::build(body.iter_entries(&results, 0..results.len())),
+            body,
+            results,
+        }
+    }
+
+    /// Returns the child of `parent` with these contents.
+    pub fn into_block(self, parent: &Header, timestamp_us: u64, delta_hash: Hash, state_root: Hash) -> Block {
+        let Self { mut bytes, mut body, body_hash, results, entry_tree } = self;
         let header = Header {
             version: FORMAT_VERSION,
             cluster_id: parent.cluster_id,
@@ -160,14 +173,29 @@ impl Block {
             timestamp_us,
             first_position: parent.get_end_position(),
             entry_count: results.len() as u32,
-            body_hash: Domain::BODY.hash_bytes(&body.bytes),
+            body_hash,
             entries_root: entry_tree.get_root(),
             delta_hash,
             state_root,
         };
-        let bytes = Bytes::from([&header.encode()[..], &body.bytes, results.as_bytes()].concat());
+        bytes[..Header::ENCODED_BYTES].copy_from_slice(&header.encode());
+        let bytes = Bytes::from(bytes);
         body.bytes = bytes.slice(Header::ENCODED_BYTES..bytes.len() - results.len());
-        Self { bytes, header, hash: header.compute_hash(), body, results, entry_tree: entry_tree.into() }
+        Block { bytes, header, hash: header.compute_hash(), body, results, entry_tree: entry_tree.into() }
+    }
+}
+
+impl Block {
+    /// Builds the child of `parent` from the outputs of executing `body`.
+    pub fn assemble(
+        parent: &Header,
+        timestamp_us: u64,
+        body: BlockBody,
+        results: Vec<ResultCode>,
+        delta_hash: Hash,
+        state_root: Hash,
+    ) -> Self {
+        BlockContents::new(body, results).into_block(parent, timestamp_us, delta_hash, state_root)
     }
 
     /// Decodes `header || body || results`, and checks `body_hash` and `entries_root`.

@@ -31,7 +31,9 @@ pub mod transfer_id;
 pub mod wire;
 
 pub use account::{Account, AccountKind, Currency};
-pub use block::{Block, BlockBody, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+pub use block::{
+    Block, BlockBody, BlockContents, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
+};
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
 pub use encoded_block::{EncodedBlock, EnvelopeEntries};
 pub use entry_tree::{Entry, EntryTree};
