@@ -11,7 +11,7 @@ pub(crate) fn take_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], D
 }
 
 #[cold]
-fn create_truncation_error() -> DecodeError {
+pub(crate) fn create_truncation_error() -> DecodeError {
     DecodeError::new("input is truncated")
 }
 
@@ -29,20 +29,45 @@ pub(crate) fn put_trimmed(output: &mut Vec<u8>, value: u64) {
     output.truncate(end);
 }
 
-/// Removes an integer of `length` bytes from `input`, rejecting high zero bytes.
+/// Returns the integer in the first `length` bytes of `word`, and whether `length` is its trimmed length.
+/// `length` is a nibble.
+#[inline(always)]
+pub(crate) fn read_trimmed(word: [u8; 8], length: usize) -> (u64, bool) {
+    /// By length: the mask of the value, and its minimum. No value reaches the minimum of a length above 8.
+    const LIMITS: [(u64, u64); 16] = {
+        let (mut limits, mut length) = ([(0, 1); 16], 1);
+        limits[0] = (0, 0);
+        while length <= 8 {
+            limits[length] = (u64::MAX >> (64 - 8 * length), 1 << (8 * length - 8));
+            length += 1;
+        }
+        limits
+    };
+    let (mask, minimum) = LIMITS[length];
+    let value = u64::from_le_bytes(word) & mask;
+    (value, value >= minimum)
+}
+
+/// Removes an integer of `length` bytes from `input`, rejecting high zero bytes. `length` is a nibble.
 #[inline]
 pub(crate) fn take_trimmed(input: &mut &[u8], length: u8) -> Result<u64, DecodeError> {
-    let byte_count = usize::from(length.min(8));
-    let (head, tail) = input.split_at_checked(byte_count).ok_or_else(create_truncation_error)?;
-    let value = match input.first_chunk::<8>() {
-        Some(word) => u64::from_le_bytes(*word) & ((1u128 << (8 * byte_count)) - 1) as u64,
-        None => head.iter().rev().fold(0, |value, byte| value << 8 | u64::from(*byte)),
-    };
-    if get_trimmed_length(value) != length {
-        return Err(DecodeError::new("integer is not in its shortest form"));
-    }
-    *input = tail;
-    Ok(value)
+    let word = input.first_chunk().copied().unwrap_or_else(|| pad_with_zeros(input));
+    *input = input.get(length.into()..).ok_or_else(create_truncation_error)?;
+    let (value, is_trimmed) = read_trimmed(word, length.into());
+    is_trimmed.then_some(value).ok_or_else(create_untrimmed_error)
+}
+
+#[cold]
+pub(crate) fn create_untrimmed_error() -> DecodeError {
+    DecodeError::new("integer is not in its shortest form")
+}
+
+/// `input` has at most `N` bytes.
+#[cold]
+pub(crate) fn pad_with_zeros<const N: usize>(input: &[u8]) -> [u8; N] {
+    let mut padded = [0; N];
+    padded[..input.len()].copy_from_slice(input);
+    padded
 }
 
 /// Implements serde through `Display` and `FromStr`.

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zerocopy::TryFromBytes;
 
-use crate::codec::{get_trimmed_length, put_trimmed, take_array, take_trimmed};
+use crate::codec::{
+    create_truncation_error, create_untrimmed_error, get_trimmed_length, pad_with_zeros, put_trimmed,
+    read_trimmed,
+};
 use crate::{AccountKind, Currency, DecodeError, Permissions, PublicKey, SignerIndex, TransferId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, TryFromBytes)]
@@ -52,6 +55,8 @@ pub struct Operation {
 const KIND_MASK: u8 = 0x0f;
 const LINKED: u8 = 0x10;
 const HAS_REFERENCE: u8 = 0x20;
+/// The longest encoding that four length nibbles can state, valid or not.
+const WINDOW_BYTES: usize = Operation::MIN_ENCODED_BYTES + 4 * 15 + 16;
 
 impl Operation {
     pub const MIN_ENCODED_BYTES: usize = 19;
@@ -187,24 +192,50 @@ impl Operation {
     // Returning through the stack stalls on store forwarding, which was half of the time to decode a body.
     #[inline(always)]
     pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
-        let [tag, account_lengths, value_lengths] = take_array(input)?;
+        // A window of fixed size needs no bounds checks, and no branch depends on the unpredictable lengths.
+        let padded;
+        let window = match input.first_chunk::<WINDOW_BYTES>() {
+            Some(window) => window,
+            None => {
+                padded = pad_with_zeros(input);
+                &padded
+            }
+        };
+        let [tag, account_lengths, value_lengths] = read_array(window, 0);
+        let (mut offset, mut are_trimmed) = (Self::MIN_ENCODED_BYTES, true);
+        let mut read_integer = |length: u8| {
+            let (value, is_trimmed) = read_trimmed(read_array(window, offset), length.into());
+            offset += usize::from(length);
+            are_trimmed &= is_trimmed;
+            value
+        };
+        let (debit, credit) = (read_integer(account_lengths & 0x0f), read_integer(account_lengths >> 4));
+        let (amount, code) = (read_integer(value_lengths & 0x0f), read_integer(value_lengths >> 4));
+        let has_reference = tag & HAS_REFERENCE != 0;
+        let reference =
+            u128::from_le_bytes(read_array(window, offset)) & u128::from(has_reference).wrapping_neg();
+        *input = input.get(offset + 16 * usize::from(has_reference)..).ok_or_else(create_truncation_error)?;
+
         let kind = OperationKind::try_read_from_bytes(&[tag & KIND_MASK])
             .ok()
             .filter(|_| tag & !(KIND_MASK | LINKED | HAS_REFERENCE) == 0)
-            .ok_or_else(|| DecodeError::new(format!("operation tag {tag:#04x} is unknown")))?;
-        let id = TransferId::from_bytes(take_array(input)?)?;
-        let debit = take_trimmed(input, account_lengths & 0x0f)?;
-        let credit = take_trimmed(input, account_lengths >> 4)?;
-        let amount = take_trimmed(input, value_lengths & 0x0f)?;
-        let code = u16::try_from(take_trimmed(input, value_lengths >> 4)?)
-            .map_err(|_| DecodeError::new("operation code exceeds 65535"))?;
-        let has_reference = tag & HAS_REFERENCE != 0;
-        let reference = if has_reference { take_array(input)? } else { [0; 16] };
-        if has_reference && reference == [0; 16] {
+            .ok_or_else(move || DecodeError::new(format!("operation tag {tag:#04x} is unknown")))?;
+        let id = TransferId::from_bytes(read_array(window, 3))?;
+        if !are_trimmed {
+            return Err(create_untrimmed_error());
+        }
+        let code = u16::try_from(code).map_err(|_| DecodeError::new("operation code exceeds 65535"))?;
+        if has_reference != (reference != 0) {
             return Err(DecodeError::new("a zero reference must be omitted"));
         }
-        let operation = Self { id, debit, credit, amount, reference, code, kind, linked: tag & LINKED != 0 };
+        let (reference, linked) = (reference.to_le_bytes(), tag & LINKED != 0);
+        let operation = Self { id, debit, credit, amount, reference, code, kind, linked };
         operation.check_fields()?;
         Ok(operation)
     }
+}
+
+#[inline(always)]
+fn read_array<const N: usize>(window: &[u8; WINDOW_BYTES], offset: usize) -> [u8; N] {
+    *window[offset..].first_chunk().expect("the window covers every offset that the lengths can state")
 }
