@@ -11,6 +11,7 @@ use attestlog_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use wide::u8x16;
 
 use super::frame::{MAX_FRAME_BYTES, compress_bytes, compress_column, decompress_bytes};
 use crate::container::encode_value;
@@ -19,6 +20,8 @@ use crate::container::encode_value;
 const ROW_BYTES: usize = 64;
 /// Rows are transposed in square tiles.
 const TILE_ROWS: usize = ROW_BYTES;
+/// A square of this many vectors, of as many bytes each, is transposed in registers.
+const LANE_COUNT: usize = 16;
 
 const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
 
@@ -35,11 +38,15 @@ struct Bodies {
     signatures: Vec<u8>,
 }
 
-/// Encodes body sections. It keeps its buffer from frame to frame.
+/// Encodes body sections. It keeps its buffers from frame to frame.
 #[derive(Default)]
 pub(super) struct BodyEncoder {
-    /// One column after the other, each as a run of tile rows.
-    columns: Vec<[u8; TILE_ROWS]>,
+    /// The rows that do not fill a tile yet.
+    rows: Vec<Row>,
+    /// Transposed, so element `i` of each is a part of column `i`. Appending to 64 columns instead would
+    /// miss the cache on every write, because the hardware prefetches only a few streams.
+    tiles: Vec<Tile>,
+    column: Vec<Row>,
 }
 
 impl BodyEncoder {
@@ -49,77 +56,72 @@ impl BodyEncoder {
         blocks: &[EncodedBlock],
         mut visit: impl FnMut(&EnvelopeEntries),
     ) -> Result<Vec<u8>, DecodeError> {
-        let row_count: usize = blocks.iter().map(|block| block.get_header().entry_count as usize).sum();
-        let mut splitter = ColumnSplitter::new(&mut self.columns, row_count);
+        self.rows.clear();
+        self.tiles.clear();
         let (mut envelope_lengths, mut signatures) = (Vec::new(), Vec::new());
         for block in blocks {
             block.visit_envelopes(|envelope| {
                 envelope_lengths.extend((envelope.operations.len() as u16).to_le_bytes());
                 signatures.extend(envelope.signature);
-                splitter.add_rows(&envelope);
+                self.add_rows(&envelope);
                 visit(&envelope);
             })?;
         }
-        let columns = splitter.finish_columns().map(compress_column);
+        let columns = self.compress_columns();
         Ok(encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures }))
-    }
-}
-
-struct ColumnSplitter<'a> {
-    columns: &'a mut [[u8; TILE_ROWS]],
-    /// The elements of `columns` that each column takes. It is odd, so that they use different cache sets.
-    stride: usize,
-    tile: Tile,
-    row_count: usize,
-}
-
-impl<'a> ColumnSplitter<'a> {
-    fn new(columns: &'a mut Vec<[u8; TILE_ROWS]>, max_row_count: usize) -> Self {
-        let stride = (max_row_count / TILE_ROWS + 1) | 1;
-        columns.resize(columns.len().max(stride * ROW_BYTES), [0; TILE_ROWS]);
-        Self { columns, stride, tile: [[0; ROW_BYTES]; TILE_ROWS], row_count: 0 }
     }
 
     fn add_rows(&mut self, envelope: &EnvelopeEntries) {
         for (&operation, &result) in envelope.operations.iter().zip(envelope.results) {
-            let entry = Entry { operation, signer: envelope.signer, result };
-            self.tile[self.row_count % TILE_ROWS] = entry.encode_leaf();
-            self.row_count += 1;
-            if self.row_count.is_multiple_of(TILE_ROWS) {
-                self.store_tile(self.row_count / TILE_ROWS - 1);
+            self.rows.push(Entry { operation, signer: envelope.signer, result }.encode_leaf());
+            if self.rows.len() == TILE_ROWS {
+                self.finish_tile();
             }
         }
     }
 
-    fn store_tile(&mut self, tile_index: usize) {
-        transpose_tile(&mut self.tile);
-        let targets = self.columns[tile_index..].iter_mut().step_by(self.stride);
-        targets.zip(&self.tile).for_each(|(target, bytes)| *target = *bytes);
+    fn finish_tile(&mut self) {
+        self.rows.resize(TILE_ROWS, [0; ROW_BYTES]);
+        self.tiles.push(transpose_tile(&self.rows.as_chunks().0[0]));
+        self.rows.clear();
     }
 
-    fn finish_columns(mut self) -> [&'a [u8]; ROW_BYTES] {
-        self.store_tile(self.row_count / TILE_ROWS);
-        let columns = &*self.columns;
-        std::array::from_fn(|index| &columns[index * self.stride..].as_flattened()[..self.row_count])
+    fn compress_columns(&mut self) -> [Vec<u8>; ROW_BYTES] {
+        let row_count = self.tiles.len() * TILE_ROWS + self.rows.len();
+        self.finish_tile();
+        std::array::from_fn(|index| {
+            self.column.clear();
+            self.column.extend(self.tiles.iter().map(|tile| tile[index]));
+            compress_column(&self.column.as_flattened()[..row_count])
+        })
     }
 }
 
-/// Each round interleaves the two halves of the tile, which rotates the 12 bits of a byte's index by one and
-/// compiles to vector shuffles. Six rounds exchange the row and column bits.
-fn transpose_tile(tile: &mut Tile) {
-    fn interleave_halves(input: &Tile, output: &mut Tile) {
-        let (low, high) = input.as_flattened().split_at(size_of::<Tile>() / 2);
-        for (pair, (low, high)) in
-            output.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(low.iter().zip(high))
-        {
-            *pair = [*low, *high];
+fn transpose_tile(tile: &Tile) -> Tile {
+    let mut output = [[0; ROW_BYTES]; TILE_ROWS];
+    for (column_group, columns) in output.as_chunks_mut::<LANE_COUNT>().0.iter_mut().enumerate() {
+        for (row_group, rows) in tile.as_chunks::<LANE_COUNT>().0.iter().enumerate() {
+            let square = std::array::from_fn(|row| u8x16::from_array(rows[row].as_chunks().0[column_group]));
+            // A loop over the rounds would not be unrolled, and would pass the square through memory.
+            let square =
+                interleave_halves(&interleave_halves(&interleave_halves(&interleave_halves(&square))));
+            for (column, bytes) in columns.iter_mut().zip(square) {
+                column.as_chunks_mut().0[row_group] = bytes.to_array();
+            }
         }
     }
-    let mut scratch = [[0; ROW_BYTES]; TILE_ROWS];
-    for _ in 0..TILE_ROWS.ilog2() / 2 {
-        interleave_halves(tile, &mut scratch);
-        interleave_halves(&scratch, tile);
+    output
+}
+
+/// Rotates the 8 bits of each byte's index by one, so four rounds exchange the row and column bits.
+#[inline(always)]
+fn interleave_halves(square: &[u8x16; LANE_COUNT]) -> [u8x16; LANE_COUNT] {
+    let mut output = *square;
+    let (low, high) = square.split_at(LANE_COUNT / 2);
+    for (pair, (&low, &high)) in output.as_chunks_mut().0.iter_mut().zip(low.iter().zip(high)) {
+        *pair = [u8x16::interleave_low(low, high), u8x16::interleave_high(low, high)];
     }
+    output
 }
 
 /// Returns the bytes of each block.
@@ -157,8 +159,7 @@ fn join_columns(compressed_columns: &[Vec<u8>; ROW_BYTES], row_count: usize) -> 
         for (bytes, column) in tile.iter_mut().zip(&columns) {
             bytes[..rows.len()].copy_from_slice(&column[first_row..][..rows.len()]);
         }
-        transpose_tile(&mut tile);
-        rows.copy_from_slice(&tile[..rows.len()]);
+        rows.copy_from_slice(&transpose_tile(&tile)[..rows.len()]);
     }
     Ok(rows)
 }
