@@ -8,6 +8,7 @@ mod assembly;
 mod erasure;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod groups;
 mod message;
 mod origin;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use assembly::AssemblyWindow;
 use erasure::CompleteShards;
+pub(crate) use groups::RelayGroups;
 pub(crate) use message::{MAX_PAYLOAD_BYTES, SessionId};
 use message::{Message, MessageError};
 use origin::Origin;
@@ -35,7 +37,7 @@ pub enum DisseminationMethod {
     Automatic,
     /// The origin sends the payload to every node.
     Direct,
-    /// The origin sends one Reed-Solomon shard to each relay, which sends it to every node.
+    /// The origin sends one Reed-Solomon shard to each relay, which sends it to every node of its group.
     Stripes,
 }
 
@@ -94,6 +96,8 @@ pub(crate) struct Transmission {
     pub actions: Vec<Action>,
     /// Sends the recovery shards, which may be delayed.
     pub recovery_actions: Vec<Action>,
+    /// The members of groups with too few relays, which need the whole payload.
+    pub direct_recipients: Vec<NodeIndex>,
 }
 
 /// One node's part as origin, relay and receiver.
@@ -119,7 +123,7 @@ impl Disseminator {
         }
     }
 
-    /// Picks relays from `candidates`. Returns `None` if they are too few.
+    /// Picks relays from `candidates`. Returns `None` if they are too few in every group.
     pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
         self.origin.send_stripes(payload, candidates)
     }
@@ -165,10 +169,12 @@ impl Disseminator {
     }
 
     fn relay_shard(&self, origin: NodeIndex, encoded: &Bytes, actions: &mut Vec<Action>) {
-        let node_count = self.genesis.nodes.len() as NodeIndex;
+        let groups = RelayGroups::new(&self.genesis);
+        let members = groups.iter_members(groups.get_group(self.node));
+        let mut recipients: Vec<_> = members.filter(|&to| to != origin && to != self.node).collect();
         // Each relay starts after its own index, so that they do not all send to the same node first.
-        let recipients = (self.node + 1..node_count).chain(0..self.node).filter(|&to| to != origin);
-        actions.extend(recipients.map(|to| Action::Send { to, message: encoded.clone() }));
+        recipients.sort_by_key(|&to| to < self.node);
+        actions.extend(recipients.into_iter().map(|to| Action::Send { to, message: encoded.clone() }));
     }
 }
 

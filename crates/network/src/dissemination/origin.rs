@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::erasure::encode_shards;
 use super::message::{MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, hash_shard};
-use super::{Action, Transmission};
+use super::{Action, RelayGroups, Transmission};
 
 /// With fewer relays, stripes would have no recovery shard to spare or save no egress.
 const MIN_CANDIDATE_COUNT: usize = 4;
@@ -44,11 +44,15 @@ impl Origin {
     }
 
     pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
-        let relay_count = (payload.len() / PAYLOAD_BYTES_PER_RELAY).clamp(MIN_RELAY_COUNT, MAX_RELAY_COUNT);
-        let relays = self.choose_relays(candidates, relay_count)?;
+        let (relay_groups, direct_recipients) = self.group_candidates(candidates);
+        // Every group gets the same shards, so the smallest one limits their number.
+        let candidate_count = relay_groups.iter().map(Vec::len).min()?;
+        let relay_count = (payload.len() / PAYLOAD_BYTES_PER_RELAY)
+            .clamp(MIN_RELAY_COUNT, MAX_RELAY_COUNT)
+            .min(candidate_count);
         // Up to a third of the candidates are faulty, and a sample of them may hold a larger share.
-        let recovery_count = (candidates.len() / 3).min(relays.len() / 2);
-        let data_count = relays.len() - recovery_count;
+        let recovery_count = (candidates.len() / 3).min(relay_count / 2);
+        let data_count = relay_count - recovery_count;
         let shards = encode_shards(payload, data_count, recovery_count).ok()?;
         let manifest = Manifest {
             origin: self.node,
@@ -58,12 +62,17 @@ impl Origin {
             shard_hashes: shards.iter().map(|shard| hash_shard(shard)).collect(),
         };
         let signed = manifest.sign(&self.genesis, &self.key);
-        let actions = std::iter::zip(relays, shards).zip(0..).map(|((to, shard), index)| Action::Send {
-            to,
-            message: Message::Shard { signed: signed.clone(), index }.encode(&shard),
-        });
-        let mut actions: Vec<Action> = actions.collect();
-        Some(Transmission { recovery_actions: actions.split_off(data_count), actions })
+        let mut actions = Vec::new();
+        for (index, shard) in shards.iter().enumerate() {
+            let message = Message::Shard { signed: signed.clone(), index: index as u8 }.encode(shard);
+            actions.extend(relay_groups.iter().map(|group| {
+                // Relays are evenly spaced in case the group spans sites, and shift by one for each payload.
+                let position = signed.manifest.id.sequence as usize + index * group.len() / relay_count;
+                Action::Send { to: group[position % group.len()], message: message.clone() }
+            }));
+        }
+        let recovery_actions = actions.split_off(data_count * relay_groups.len());
+        Some(Transmission { actions, recovery_actions, direct_recipients })
     }
 
     pub fn serve_repair(&mut self, to: NodeIndex, id: PayloadId) -> Option<Action> {
@@ -76,22 +85,17 @@ impl Origin {
         Some(Action::Send { to, message: message.clone() })
     }
 
-    /// Picks up to `relay_count` evenly spaced candidates, because nodes with adjacent indexes tend to
-    /// share a site. The choice shifts by one for each payload.
-    fn choose_relays(&self, candidates: &[NodeIndex], relay_count: usize) -> Option<Vec<NodeIndex>> {
-        // Every relay connects to every node, so a large cluster uses only the first candidate in each of
-        // `MAX_RELAY_COUNT` index ranges. Rotating over all of them would build a full mesh.
-        let verifier_count = self.genesis.get_verifiers().len();
-        let mut candidates = candidates.to_vec();
-        candidates.dedup_by_key(|candidate| usize::from(*candidate) * MAX_RELAY_COUNT / verifier_count);
-        let candidate_count = candidates.len();
-        if candidate_count < MIN_CANDIDATE_COUNT {
-            return None;
-        }
-        let relay_count = relay_count.min(candidate_count);
-        let offset = (self.next_id.sequence % candidate_count as u64) as usize;
-        let pick = |index| candidates[(offset + index * candidate_count / relay_count) % candidate_count];
-        Some((0..relay_count).map(pick).collect())
+    /// Returns the candidates of each group that has enough of them, and the members of the other groups.
+    fn group_candidates(&self, candidates: &[NodeIndex]) -> (Vec<Vec<NodeIndex>>, Vec<NodeIndex>) {
+        let groups = RelayGroups::new(&self.genesis);
+        let mut relay_groups = vec![Vec::new(); groups.get_group_count()];
+        candidates.iter().for_each(|&candidate| relay_groups[groups.get_group(candidate)].push(candidate));
+        let lacks_relays = |node: &NodeIndex| {
+            *node != self.node && relay_groups[groups.get_group(*node)].len() < MIN_CANDIDATE_COUNT
+        };
+        let direct_recipients = self.genesis.get_nodes().filter(lacks_relays).collect();
+        relay_groups.retain(|group| group.len() >= MIN_CANDIDATE_COUNT);
+        (relay_groups, direct_recipients)
     }
 
     /// Assigns the next id to `payload`, and retains it for repairs.

@@ -87,7 +87,7 @@ impl Simulation {
         let mut payload = vec![0; length];
         self.random.fill_bytes(&mut payload);
         let (payload, candidates) = (Bytes::from(payload), Vec::from_iter(0..self.origin));
-        let Transmission { actions, recovery_actions } =
+        let Transmission { actions, recovery_actions, .. } =
             self.nodes[usize::from(self.origin)].send_stripes(&payload, &candidates).unwrap();
         self.apply_actions(self.origin, actions);
         self.apply_actions(self.origin, recovery_actions);
@@ -263,6 +263,28 @@ fn relays_rotate_over_the_candidates_only() {
     }
     assert_eq!(Vec::from_iter(relays), candidates);
     assert!(simulation.nodes[31].send_stripes(&Bytes::new(), &[1, 2, 3]).is_none());
+}
+
+#[test]
+fn relay_of_a_large_cluster_serves_only_its_group() {
+    let mut simulation = Simulation::new(301, 1);
+    let payload = simulation.send_payload(40_000);
+    assert_eq!(simulation.in_flight.len(), 7 * 12);
+    let (origin, relay, shard) = simulation.in_flight.pop().unwrap();
+    simulation.deliver_message(origin, relay, shard).unwrap();
+    let relayed_count = simulation.in_flight.iter().filter(|(from, ..)| *from == relay).count();
+    assert!((42..=43).contains(&relayed_count), "{relayed_count} messages");
+    simulation.deliver_in_flight();
+    simulation.assert_delivered_once(&payload);
+}
+
+#[test]
+fn group_with_too_few_relays_gets_the_payload_directly() {
+    let mut simulation = Simulation::new(96, 1);
+    let candidates = Vec::from_iter(0..51);
+    let transmission = simulation.nodes[96].send_stripes(&vec![0; 5000].into(), &candidates).unwrap();
+    assert_eq!(transmission.direct_recipients, Vec::from_iter((48..96).chain([97, 99])));
+    assert_eq!(transmission.actions.len() + transmission.recovery_actions.len(), 12);
 }
 
 #[test]

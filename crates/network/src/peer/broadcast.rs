@@ -27,7 +27,7 @@ const MAX_CONTROL_EGRESS_BYTES: usize = 2 << 20;
 
 pub(super) struct Broadcaster {
     config: DisseminationConfig,
-    is_relayed: bool,
+    pub is_relayed: bool,
     /// Payloads that wait to be encoded, which would stall the caller's thread for milliseconds.
     payloads: FrameQueue,
     /// Locked only on the background runtime.
@@ -49,7 +49,7 @@ impl Broadcaster {
             Disseminator::new(config.genesis.clone(), config.node, config.key.clone(), session);
         Self {
             config: config.dissemination,
-            is_relayed: is_relayed && config.genesis.is_sequencer(config.node),
+            is_relayed,
             payloads: FrameQueue::new(MAX_PAYLOAD_BYTES, Lane::Bulk.get_max_queued_bytes()),
             disseminator: Mutex::new(disseminator),
             repair_scheduled: Notify::new(),
@@ -66,19 +66,32 @@ fn is_loopback(address: &str) -> bool {
         || address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_loopback())
 }
 
-pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
+#[derive(PartialEq, Eq)]
+pub(super) enum Route {
+    Direct(Lane),
+    Relayed,
+}
+
+pub(super) fn select_route(mesh: &Mesh, payload_bytes: usize) -> Route {
     let broadcaster = &mesh.broadcaster;
-    let egress_bytes = payload.len().saturating_mul(mesh.genesis.nodes.len() - 1);
+    let egress_bytes = payload_bytes.saturating_mul(mesh.genesis.nodes.len() - 1);
+    let can_relay = broadcaster.is_relayed && mesh.genesis.is_sequencer(mesh.node);
     let is_large = egress_bytes > broadcaster.config.max_direct_egress_bytes;
-    if broadcaster.is_relayed && is_large && payload.len() <= MAX_PAYLOAD_BYTES {
-        if let Err(error) = broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
-            tracing::warn!("cannot disseminate a payload: {error}");
-            mesh.get_counters(Lane::Bulk).dropped_frames.add(1);
-        }
-    } else if payload.len() <= MAX_CONTROL_PAYLOAD_BYTES && egress_bytes <= MAX_CONTROL_EGRESS_BYTES {
-        send_directly(mesh, Lane::Control, &payload);
+    if can_relay && is_large && payload_bytes <= MAX_PAYLOAD_BYTES {
+        Route::Relayed
+    } else if payload_bytes <= MAX_CONTROL_PAYLOAD_BYTES && egress_bytes <= MAX_CONTROL_EGRESS_BYTES {
+        Route::Direct(Lane::Control)
     } else {
-        send_directly(mesh, Lane::Bulk, &payload);
+        Route::Direct(Lane::Bulk)
+    }
+}
+
+pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
+    if let Route::Direct(lane) = select_route(mesh, payload.len()) {
+        send_directly(mesh, lane, &payload);
+    } else if let Err(error) = mesh.broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
+        tracing::warn!("cannot disseminate a payload: {error}");
+        mesh.get_counters(Lane::Bulk).dropped_frames.add(1);
     }
 }
 
@@ -103,10 +116,13 @@ fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
     let candidates: Vec<NodeIndex> =
         mesh.genesis.get_verifiers().filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk)).collect();
     let transmission = disseminator.lock().send_stripes(payload, &candidates);
-    let Some(Transmission { actions, recovery_actions }) = transmission else {
+    let Some(Transmission { actions, recovery_actions, direct_recipients }) = transmission else {
         return send_directly(mesh, Lane::Bulk, payload);
     };
     apply_actions(mesh, actions);
+    for peer in direct_recipients {
+        mesh.send_frame(peer, Lane::Bulk, Frame::from_payload(payload.clone()));
+    }
     let delay = config.get_recovery_delay(payload.len());
     if delay.is_zero() {
         return apply_actions(mesh, recovery_actions);

@@ -14,7 +14,7 @@ use super::broadcast::Broadcaster;
 use super::lane::{Lane, LaneCounters};
 use super::link::Link;
 use super::{PeerConfig, PeerHandler, Runtimes};
-use crate::dissemination::SessionId;
+use crate::dissemination::{RelayGroups, SessionId};
 use crate::error::{ConnectError, Rejection, StartError};
 use crate::frame::Frame;
 use crate::handshake::{Dialer, SecureStream, accept_connection};
@@ -98,9 +98,16 @@ impl Mesh {
         self.get_link(peer, lane).is_some_and(|link| link.is_connected.load(Relaxed))
     }
 
-    /// Whether both ends dial the link even while it has nothing to send. A sequencer's Bulk links
-    /// qualify too, so that its first large block waits for no handshake.
+    /// Whether both ends dial the link even while it has nothing to send. The Bulk links of sequencers and
+    /// relays qualify too, so that the first large block waits for no handshake.
     pub fn is_persistent(&self, peer: NodeIndex, lane: Lane) -> bool {
+        let groups = RelayGroups::new(&self.genesis);
+        let shares_group = groups.get_group(peer) == groups.get_group(self.node);
+        self.is_sequencer_link(peer, lane)
+            || (lane == Lane::Bulk && self.broadcaster.is_relayed && shares_group)
+    }
+
+    fn is_sequencer_link(&self, peer: NodeIndex, lane: Lane) -> bool {
         lane != Lane::Sync && (self.genesis.is_sequencer(self.node) || self.genesis.is_sequencer(peer))
     }
 
@@ -169,11 +176,8 @@ impl Mesh {
         lane: Lane,
     ) -> Result<SecureStream, ConnectError> {
         let socket = stream.get_mut().0.get_mut();
-        let is_persistent = self.is_persistent(peer, lane);
-        configure_socket(
-            socket,
-            if is_persistent { FailureDetection::FAST } else { FailureDetection::IDLE },
-        )?;
+        let is_critical = self.is_sequencer_link(peer, lane);
+        configure_socket(socket, if is_critical { FailureDetection::FAST } else { FailureDetection::IDLE })?;
         if lane == Lane::Control {
             move_to_runtime(socket, &self.runtimes.control)?;
         }

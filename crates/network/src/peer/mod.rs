@@ -102,6 +102,11 @@ impl PeerNetwork {
         broadcast::disseminate_payload(&self.mesh, payload);
     }
 
+    /// Whether `disseminate` sends a payload of this size to every node on the Control lane.
+    pub fn uses_control_lane(&self, payload_bytes: usize) -> bool {
+        broadcast::select_route(&self.mesh, payload_bytes) == broadcast::Route::Direct(Lane::Control)
+    }
+
     pub fn is_connected(&self, peer: NodeIndex, lane: Lane) -> bool {
         self.mesh.is_connected(peer, lane)
     }
