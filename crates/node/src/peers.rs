@@ -25,8 +25,9 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 /// A smaller block delays a vote by less than a second connection's wake-ups would.
 const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
-/// How long a finality certificate for verifiers waits for another broadcast to share a packet with.
-const MAX_FINALITY_DELAY: Duration = Duration::from_millis(6);
+/// How long a finality certificate for verifiers waits for another broadcast to share a packet with. Half of
+/// the finality spacing applies if that is longer.
+const MIN_FINALITY_DELAY: Duration = Duration::from_millis(6);
 /// A certificate's size and its recipients both grow with the verifiers: 4 MB in all for 301 of them.
 const FINALITY_SPACING_PER_VERIFIER: Duration = Duration::from_micros(300);
 const MAX_FINALITY_SPACING: Duration = Duration::from_millis(100);
@@ -102,11 +103,20 @@ pub struct PeerSender {
     deferred_finality: Option<(Bytes, Instant)>,
     /// The earliest time at which verifiers get another finality certificate.
     next_finality_time: Instant,
+    finality_spacing: Duration,
 }
 
 impl PeerSender {
     pub fn new(shared: Arc<Shared>, network: PeerNetwork) -> Self {
-        Self { shared, network, deferred_finality: None, next_finality_time: Instant::now() }
+        let verifier_count = u32::from(shared.replica.genesis.get_verifiers().end);
+        let finality_spacing = (FINALITY_SPACING_PER_VERIFIER * verifier_count).min(MAX_FINALITY_SPACING);
+        Self {
+            shared,
+            network,
+            finality_spacing,
+            deferred_finality: None,
+            next_finality_time: Instant::now(),
+        }
     }
 
     pub fn get_network(&self) -> &PeerNetwork {
@@ -123,7 +133,8 @@ impl PeerSender {
             // packet of the next broadcast, and receipts do not queue behind it. It covers an earlier one.
             recipients.start = genesis.get_verifiers().end;
             let earliest = self.next_finality_time.max(Instant::now());
-            let deadline = self.get_deadline().unwrap_or(earliest + MAX_FINALITY_DELAY);
+            let deadline =
+                self.get_deadline().unwrap_or(earliest + MIN_FINALITY_DELAY.max(self.finality_spacing / 2));
             self.deferred_finality = Some((frame.clone(), deadline));
         } else if matches!(to, Recipients::All | Recipients::Verifiers) {
             self.flush_finality_if_due();
@@ -132,8 +143,11 @@ impl PeerSender {
     }
 
     pub fn disseminate_message(&mut self, message: &Message) {
-        self.flush_finality_if_due();
-        self.network.disseminate(message.encode());
+        let payload = message.encode();
+        if self.network.uses_control_lane(payload.len()) {
+            self.flush_finality_if_due();
+        }
+        self.network.disseminate(payload);
     }
 
     /// Returns when `flush_finality_if_due` must be called.
@@ -145,8 +159,7 @@ impl PeerSender {
         let now = Instant::now();
         if let Some((frame, _)) = self.deferred_finality.take_if(|_| now >= self.next_finality_time) {
             let verifiers = self.shared.replica.genesis.get_verifiers();
-            let spacing = FINALITY_SPACING_PER_VERIFIER * u32::from(verifiers.end);
-            self.next_finality_time = now + spacing.min(MAX_FINALITY_SPACING);
+            self.next_finality_time = now + self.finality_spacing;
             self.send_frame(verifiers, Lane::Control, &frame, "deferred_finality");
         }
     }

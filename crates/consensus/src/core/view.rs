@@ -148,6 +148,13 @@ impl Core {
         }
     }
 
+    /// A broadcast certificate of the current view tells every node as much as a heartbeat would.
+    pub(super) fn postpone_heartbeat(&mut self, certificate_view: u64) {
+        if certificate_view == self.rules.get_view() {
+            self.view.heartbeat_us = self.clock.get_now_us() + self.config.heartbeat_interval_us;
+        }
+    }
+
     pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
         if self.genesis.is_sequencer(from) {
             let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };

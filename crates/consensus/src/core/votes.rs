@@ -83,7 +83,10 @@ impl Core {
                 self.votes.open_tally(Vote { phase: Phase::Commit, ..vote });
                 self.record_own_lock(certificate);
             }
-            Phase::Commit => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
+            Phase::Commit => {
+                self.outbox.send(Recipients::All, Message::Certificate(certificate));
+                self.postpone_heartbeat(vote.view);
+            }
         }
     }
 }
