@@ -99,9 +99,12 @@ pub struct LoadOptions {
     /// A file with an API token that has the scopes submit and read [default: client/token in --dir].
     #[arg(long, requires = "gateway", value_name = "FILE", help_heading = "Sending")]
     pub gateway_token_file: Option<PathBuf>,
-    /// The most concurrent HTTP requests for transfers, and again for reads.
+    /// The most concurrent HTTP requests for transfers.
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..=16_384), help_heading = "Sending")]
     pub gateway_connections: u32,
+    /// The most concurrent HTTP requests for reads. Beyond it sending waits, and the wait counts as latency.
+    #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=16_384), help_heading = "Sending")]
+    pub gateway_read_connections: u32,
     /// The most unresolved transfers. Beyond it sending waits, and the wait counts as latency.
     #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u32).range(1..=1 << 30))]
     #[arg(help_heading = "Sending")]

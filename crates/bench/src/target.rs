@@ -2,6 +2,7 @@
 
 mod direct;
 mod gateway;
+mod http_client;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,7 +60,7 @@ impl Target {
         let (route, read_slot_count) = if options.gateway {
             (
                 Route::Gateway(GatewayTarget::connect(directory, options).await?),
-                options.gateway_connections as usize,
+                options.gateway_read_connections as usize,
             )
         } else {
             (

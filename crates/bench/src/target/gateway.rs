@@ -7,19 +7,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
 use attestlog_types::{Operation, ResultCode, TransferId};
+use hyper::StatusCode;
 use parking_lot::Mutex;
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Client, StatusCode, Url};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
-use super::CONNECT_TIMEOUT;
+use super::http_client::HttpClient;
 use crate::LoadOptions;
 use crate::measurement::Counts;
 use crate::recorder::{Recorder, Status, TransferResult};
@@ -27,7 +26,6 @@ use crate::workload::{Batch, Ticket};
 
 /// A request stops taking groups at this size.
 const REQUEST_TRANSFERS: usize = 500;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -127,9 +125,7 @@ impl ResultReply<'_> {
 }
 
 pub(super) struct GatewayTarget {
-    client: Client,
-    base_url: String,
-    transfers_url: Url,
+    client: HttpClient,
     runtime: Handle,
     connections: Arc<Semaphore>,
     /// Transfers that wait for a connection. It is not empty only while all connections are taken.
@@ -143,21 +139,15 @@ impl GatewayTarget {
         let token =
             options.gateway_token_file.as_deref().map_or_else(|| directory.load_token(), read_secret)?;
         let target = Arc::new(Self {
-            client: build_client(&token, options)?,
-            transfers_url: format!("{base_url}/v1/transfers")
-                .parse()
-                .with_context(|| format!("invalid URL {base_url}"))?,
-            base_url,
+            client: HttpClient::new(&base_url, &token, options.gateway_ca.as_deref())?,
             runtime: Handle::current(),
             connections: Semaphore::new(options.gateway_connections as usize).into(),
             queue: Mutex::default(),
             counts: Mutex::default(),
         });
         // Concurrent requests check the URL and the token, and open the connections.
-        let status_url = format!("{}/v1/status", target.base_url);
-        let requests = (0..options.gateway_connections).map(|_| target.client.get(&status_url).send());
         let requests: JoinSet<_> =
-            requests.map(|request| async { request.await?.error_for_status()?.bytes().await }).collect();
+            (0..options.gateway_connections).map(|_| target.clone().check_status()).collect();
         if let Some(error) = requests.join_all().await.into_iter().find_map(Result::err) {
             return Err(error).context(
                 "cannot reach the gateway (see --gateway-url, --gateway-ca and --gateway-token-file)",
@@ -179,11 +169,8 @@ impl GatewayTarget {
     }
 
     pub async fn read_account(&self, account: u64) -> bool {
-        let Ok(response) = self.client.get(format!("{}/v1/accounts/{account}", self.base_url)).send().await
-        else {
-            return false;
-        };
-        matches!(response.status(), StatusCode::OK | StatusCode::NOT_FOUND) && response.bytes().await.is_ok()
+        let response = self.client.send_request(&format!("/v1/accounts/{account}"), None).await;
+        matches!(response, Ok((StatusCode::OK | StatusCode::NOT_FOUND, _)))
     }
 
     pub fn get_counts(&self) -> Counts {
@@ -208,16 +195,14 @@ impl GatewayTarget {
     async fn send_until_final(&self, transfers: &mut Transfers) -> Result<()> {
         let mut delay = MIN_RETRY_DELAY;
         loop {
-            match self.post_transfers(transfers.encode_request()).await {
+            match self.client.send_request("/v1/transfers", Some(transfers.encode_request())).await {
                 Ok((StatusCode::OK, body)) => {
                     transfers.apply_reply(&body).context("the gateway's reply is invalid")?
                 }
                 Ok((StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _)) | Err(_) => {
                     self.counts.lock().refused_count += transfers.items.len() as u64;
                 }
-                Ok((status, body)) => {
-                    bail!("the gateway answered {status}: {}", String::from_utf8_lossy(&body))
-                }
+                Ok((status, body)) => return Err(describe_refusal(status, &body)),
             }
             if transfers.items.is_empty() {
                 return Ok(());
@@ -228,16 +213,17 @@ impl GatewayTarget {
         }
     }
 
-    async fn post_transfers(&self, body: Vec<u8>) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
-        let request = self.client.post(self.transfers_url.clone()).header(CONTENT_TYPE, "application/json");
-        let response = request.body(body).send().await?;
-        Ok((response.status(), response.bytes().await?))
+    async fn check_status(self: Arc<Self>) -> Result<()> {
+        match self.client.send_request("/v1/status", None).await? {
+            (StatusCode::OK, _) => Ok(()),
+            (status, body) => Err(describe_refusal(status, &body)),
+        }
     }
 }
 
 fn load_base_url(directory: &ClusterDirectory, options: &LoadOptions) -> Result<String> {
     if let Some(url) = &options.gateway_url {
-        return Ok(url.trim_end_matches('/').to_owned());
+        return Ok(url.clone());
     }
     let address = directory.load_addresses()?.gateway;
     // Only the gateway's own machine has gateway.toml.
@@ -247,18 +233,6 @@ fn load_base_url(directory: &ClusterDirectory, options: &LoadOptions) -> Result<
     Ok(directory.load_gateway_config()?.http.format_url(&address))
 }
 
-fn build_client(token: &str, options: &LoadOptions) -> Result<Client> {
-    let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).context("invalid token")?;
-    authorization.set_sensitive(true);
-    let mut builder = Client::builder()
-        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(CONNECT_TIMEOUT)
-        .timeout(REQUEST_TIMEOUT);
-    if let Some(path) = &options.gateway_ca {
-        let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        builder = builder.add_root_certificate(Certificate::from_pem(&pem)?);
-    }
-    Ok(builder.build()?)
+fn describe_refusal(status: StatusCode, body: &[u8]) -> anyhow::Error {
+    anyhow!("the gateway answered {status}: {}", String::from_utf8_lossy(body))
 }
