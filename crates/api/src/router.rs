@@ -6,10 +6,11 @@ use attestlog_types::Genesis;
 use attestlog_types::wire::Scopes;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri, header};
-use axum::middleware::map_response_with_state;
+use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
+use tower::util::MapResponseLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -78,19 +79,31 @@ struct BaseDescription;
 
 /// Returns the reads, the status page and `/openapi.json`.
 pub fn create_router(state: ApiState) -> Router {
-    create_extended_router(state, OpenApiRouter::new())
+    create_extended_router(state, OpenApiRouter::new(), |_| {})
 }
 
 /// Returns the routes of [`create_router`] and `extra_routes`, with one description of both.
-pub fn create_extended_router(state: ApiState, extra_routes: OpenApiRouter) -> Router {
+/// `observe_status` is called for each response.
+pub fn create_extended_router(
+    state: ApiState,
+    extra_routes: OpenApiRouter,
+    observe_status: impl Fn(StatusCode) + Send + Sync + 'static,
+) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(BaseDescription::openapi())
         .merge(create_read_routes().with_state(state))
         .merge(extra_routes)
         .split_for_parts();
     describe_tokens_and_errors(&mut description);
     let description = Bytes::from(description.to_json().expect("the description has only string keys"));
+    // One synchronous layer for both jobs: axum clones and boxes every layer for each request.
+    let shared = Arc::new((Arc::new(Semaphore::new(MAX_UNREAD_BYTES)), observe_status));
+    let finish_response = move |response: Response| {
+        let (reply_budget, observe_status) = &*shared;
+        let response = charge_response(reply_budget, response);
+        observe_status(response.status());
+        response
+    };
     router
-        .layer(map_response_with_state(Arc::new(Semaphore::new(MAX_UNREAD_BYTES)), charge_response))
         .route(
             "/openapi.json",
             get(async move || ([(header::CONTENT_TYPE, "application/json")], description)),
@@ -108,6 +121,7 @@ pub fn create_extended_router(state: ApiState, extra_routes: OpenApiRouter) -> R
                 format!("path {} does not take {method}", uri.path()),
             )
         })
+        .layer(MapResponseLayer::new(finish_response))
 }
 
 /// Adds what every operation has in common.

@@ -27,6 +27,5 @@ pub fn create_gateway_router(
     let metrics = Arc::new(Metrics::new(submitter.clone()));
     let api_state = ApiState::new(genesis, VerifiedReads::start(reader, metrics.clone()), authorizer);
     let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, metrics.clone());
-    create_extended_router(api_state, submit_routes)
-        .layer(axum::middleware::map_response_with_state(metrics, metrics::count_response))
+    create_extended_router(api_state, submit_routes, move |status| metrics.count_response(status))
 }

@@ -1,11 +1,9 @@
 //! Prometheus metrics.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{Outcome, Submitter};
-use axum::extract::State;
-use axum::response::Response;
+use axum::http::StatusCode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -24,6 +22,10 @@ impl Metrics {
         // 1 ms to 11.6 s, which is past the submitter's timeout.
         let submit_duration = Histogram::new(exponential_buckets(0.001, std::f64::consts::SQRT_2, 28));
         Self { submitter, responses: Family::default(), results: Family::default(), submit_duration }
+    }
+
+    pub fn count_response(&self, status: StatusCode) {
+        self.responses.get_or_create(&[("code", status.as_u16())]).inc();
     }
 
     pub fn record_submission(&self, outcomes: &[Outcome], duration: Duration) {
@@ -71,9 +73,4 @@ impl Metrics {
             .expect("a string accepts every write");
         text
     }
-}
-
-pub(crate) async fn count_response(State(metrics): State<Arc<Metrics>>, response: Response) -> Response {
-    metrics.responses.get_or_create(&[("code", response.status().as_u16())]).inc();
-    response
 }

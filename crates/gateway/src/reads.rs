@@ -68,7 +68,7 @@ impl VerifiedReads {
     async fn read_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
         let read = self.reader.read_account(id).await?;
         let (height, account) = (read.height, read.get_account().copied());
-        let proof = read.proof.filter(|_| with_proof).map(Box::new);
+        let proof = with_proof.then(|| read.build_proof()).flatten().map(Box::new);
         Ok(QueryReply { height, answer: Answer::Account { account, proof } })
     }
 

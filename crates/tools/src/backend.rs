@@ -322,8 +322,9 @@ async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
 
 async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
     let read = arguments.create_current_reader().await?.read_account(id).await?;
-    let proof =
-        read.proof.with_context(|| format!("account {id} does not exist at height {}", read.height))?;
+    let proof = read
+        .build_proof()
+        .with_context(|| format!("account {id} does not exist at height {}", read.height))?;
     let mut report = describe_balance(proof.account.get_account(), &proof.finality.header);
     if arguments.output.is_json() {
         report["proof"] = json!(Hex::encode_value(&proof));

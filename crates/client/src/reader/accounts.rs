@@ -22,13 +22,28 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(500);
 #[derive(Clone, Debug)]
 pub struct AccountRead {
     pub height: u64,
-    /// `None` if the account did not exist at `height`.
-    pub proof: Option<BalanceProof>,
+    account: Option<Account>,
+    /// The reply that this read shared with others. Few callers want the kilobytes of a proof of their own.
+    reply: Option<Arc<VerifiedReply>>,
+}
+
+#[derive(Debug)]
+struct VerifiedReply {
+    proofs: Vec<AccountProof>,
+    finality: Arc<FinalityProof>,
 }
 
 impl AccountRead {
+    /// Returns `None` if the account did not exist at `height`.
     pub fn get_account(&self) -> Option<&Account> {
-        self.proof.as_ref().map(|proof| proof.account.get_account())
+        self.account.as_ref()
+    }
+
+    /// Returns a portable proof, or `None` if the account did not exist at `height`.
+    pub fn build_proof(&self) -> Option<BalanceProof> {
+        let reply = self.reply.as_ref()?;
+        let proof = reply.proofs.iter().find(|proof| Some(proof.get_account()) == self.get_account())?;
+        Some(BalanceProof { finality: FinalityProof::clone(&reply.finality), account: proof.clone() })
     }
 }
 
@@ -59,7 +74,7 @@ impl AccountQueue {
 impl Reader {
     pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
         let read = || self.query_account(id);
-        self.read_fresh(read, |read| read.proof.as_ref().map(|proof| &proof.finality.header)).await
+        self.read_fresh(read, |read| read.reply.as_ref().map(|reply| &reply.finality.header)).await
     }
 
     async fn query_account(&self, id: u64) -> ReadResult {
@@ -112,14 +127,13 @@ impl Reader {
         // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked them.
         let (mut absent_stake, mut absent_height) = (0, u64::MAX);
         let judge = |node, reply| {
-            let (proofs, finality) = self.check_accounts(batch, known.as_ref(), min_height, reply)?;
-            let (height, has_proofs) = (finality.header.height, !proofs.is_empty());
-            for account in proofs {
-                let senders = batch.remove(&account.get_account().id).unwrap_or_default();
-                let proof = Some(BalanceProof { finality: FinalityProof::clone(&finality), account });
-                send_to_all(senders, Ok(AccountRead { height, proof }));
+            let reply = Arc::new(self.check_accounts(batch, known.as_ref(), min_height, reply)?);
+            let height = reply.finality.header.height;
+            for account in reply.proofs.iter().map(AccountProof::get_account) {
+                let read = AccountRead { height, account: Some(*account), reply: Some(reply.clone()) };
+                send_to_all(batch.remove(&account.id).unwrap_or_default(), Ok(read));
             }
-            if has_proofs {
+            if !reply.proofs.is_empty() {
                 return Ok(Verdict::Accept(()));
             }
             absent_stake += self.get_genesis().get_stake(node);
@@ -127,7 +141,7 @@ impl Reader {
             if !self.is_confirmed(absent_stake) {
                 return Ok(Verdict::AskVerifiers);
             }
-            let read = AccountRead { height: absent_height, proof: None };
+            let read = AccountRead { height: absent_height, account: None, reply: None };
             send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
             Ok(Verdict::Accept(()))
         };
@@ -141,7 +155,7 @@ impl Reader {
         known: Option<&Arc<FinalityProof>>,
         min_height: u64,
         reply: QueryReply,
-    ) -> Result<(Vec<AccountProof>, Arc<FinalityProof>), NodeError> {
+    ) -> Result<VerifiedReply, NodeError> {
         let Answer::Accounts { proofs, finality } = reply.answer else { return Err(make_mismatch_error()) };
         let finality = match finality {
             Some(mut finality) => {
@@ -155,15 +169,14 @@ impl Reader {
         for proof in &proofs {
             check_match(batch.contains_key(&proof.check_inclusion(&finality.header)?.id))?;
         }
-        Ok((proofs, finality))
+        Ok(VerifiedReply { proofs, finality })
     }
 }
 
 fn send_to_all(senders: impl IntoIterator<Item = oneshot::Sender<ReadResult>>, result: ReadResult) {
-    let senders = Vec::from_iter(senders);
-    for (result, sender) in std::iter::repeat_n(result, senders.len()).zip(senders) {
+    for sender in senders {
         // The caller may have been cancelled.
-        let _ = sender.send(result);
+        let _ = sender.send(result.clone());
     }
 }
 

@@ -59,7 +59,8 @@ impl Reader {
         let oldest_fresh_us = get_unix_time_us().saturating_sub(MAX_HEAD_AGE.as_micros() as u64);
         let stale_header = get_header(&value).filter(|header| header.timestamp_us < oldest_fresh_us);
         let Some(height) = stale_header.map(|header| header.height) else { return Ok(value) };
-        self.refresh_floor_height().await;
+        // Boxed, since it is rare and would make the future of every read several times as large.
+        Box::pin(self.refresh_floor_height()).await;
         if self.get_floor_height() > height { read().await } else { Ok(value) }
     }
 

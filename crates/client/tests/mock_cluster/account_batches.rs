@@ -26,7 +26,7 @@ fn record_known_blocks(cluster: &MockCluster) -> QueryLog {
 /// Checks that each proof is complete by itself.
 async fn read_balances(reader: &Reader, ids: impl IntoIterator<Item = u64>) -> Vec<Option<i128>> {
     let read_balance = async |id| {
-        let proof = reader.read_account(id).await.unwrap().proof?;
+        let proof = reader.read_account(id).await.unwrap().build_proof()?;
         let account = proof.verify(reader.get_genesis()).unwrap();
         assert_eq!(account.id, id);
         Some(account.balance)

@@ -20,7 +20,7 @@ fn start_with_payment() -> MockCluster {
 async fn assert_balance(reader: &Reader, expected: i128) {
     for _ in 0..ROTATION_LENGTH {
         let read = reader.read_account(1).await.unwrap();
-        let proof = read.proof.expect("account 1 exists");
+        let proof = read.build_proof().expect("account 1 exists");
         assert_eq!(
             proof.verify(reader.get_genesis()).map(|account| (account.id, account.balance)),
             Ok((1, expected))
