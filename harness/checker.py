@@ -4,14 +4,19 @@ import math
 import os
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 
 from harness.check_chain import Chain
-from harness.check_log import LogChecker, check_balances, check_state_root
+from harness.check_ledger import check_ledger, check_state_root
+from harness.check_log import LogChecker
 from harness.check_time import Interval, ReadOrder, check_gaps, check_resources
 from harness.claims import Claims
-from harness.model import LedgerModel, load_genesis, load_opening_accounts
+from harness.model import load_genesis
+from harness.receipts import summarize_receipts
 from harness.record import Record, read_events
 from harness.report import Report
+
+MAX_WORKER_COUNT = 16
 
 
 @dataclass
@@ -24,22 +29,27 @@ class CheckOptions:
 def check_record(record: Record, options: CheckOptions) -> Report:
     report = Report()
     genesis = load_genesis(record.directory)
-    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), 16)) as pool:
+    worker_count = min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+    with ProcessPoolExecutor(worker_count) as pool:
+        # This takes longest, so it starts first.
+        ledger_task = pool.submit(check_ledger, record)
         chain = Chain(record.headers_path.read_bytes(), pool)
+        summaries = pool.map(partial(summarize_receipts, record), record.split_rows(max(worker_count - 2, 1)))
         chain.check_links(genesis, report)
         chain.check_final_state(genesis, record.read_json("final"), report)
 
         claims = Claims(chain, report)
-        claims.add_history(record)
         check_events(record, claims, report)
+        for summary in summaries:
+            claims.add_receipts(summary)
         check_liveness(record, claims, options, report)
         check_resources(read_events(record.resources_path), report)
-
-        model = LedgerModel(genesis, load_opening_accounts(record.directory))
         first_position = math.inf if options.has_other_clients else record.read_json("schedule")["first_position"]
-        LogChecker(model, claims, report, first_position).check_log(chain, record.log_path)
-        check_balances(model, record.balances_path, report)
-        check_state_root(model, chain.headers[-1], pool, report)
+        LogChecker(claims, report, first_position).check_log(chain, record.read_entries())
+
+        ledger_report, state = ledger_task.result()
+        report.add_report(ledger_report)
+        check_state_root(state, chain.headers[-1], pool, report)
     report.figures |= {"height": chain.height, "client_results": dict(claims.status_counts)}
     return report
 

@@ -7,11 +7,10 @@ from collections import Counter, defaultdict
 from harness.check_chain import Chain, get_end_position
 from harness.formats import Json, decode_absent_ids
 from harness.model import Entry
-from harness.record import Record
+from harness.receipts import OUTCOMES, ReceiptSummary
 from harness.report import Report
 
 Content = tuple[str, str, str, bool]
-OUTCOMES = ("committed", "rejected")
 
 
 def get_content(transfer: Json) -> Content:
@@ -24,7 +23,7 @@ class Claims:
         self.report = report
         self.end_position = get_end_position(chain.headers[-1])
         # By position: the hash of a receipt from `bench`, or 0. At 8 bytes each, an hour's receipts fit in memory.
-        self.receipt_hashes = array("q", bytes(8 * self.end_position))
+        self.receipt_hashes = array("Q", [0]) * self.end_position
         # By position: the check's name, the source, and the fields that the entry must have.
         self.entry_claims: defaultdict[int, list[tuple[str, str, Json]]] = defaultdict(list)
         # By position: content that was answered with `conflict`, so the entry must differ from it.
@@ -33,27 +32,23 @@ class Claims:
         self.absences: dict[str, tuple[float, str]] = {}
         # By id: content that was sent and has no entry in `receipt_hashes`.
         self.other_submissions: defaultdict[str, set[Content]] = defaultdict(set)
-        self.account_reads: defaultdict[int, list[tuple[str, Json]]] = defaultdict(list)
         self.receipt_times_ms: set[int] = set()
         self.status_counts: Counter[str] = Counter()
 
-    def add_history(self, record: Record) -> None:
-        for row in record.read_submissions():
-            debit, credit, amount, linked, transfer_id, finished_us, status, reason, position, height = row
-            self.status_counts[status] += 1
-            if status in OUTCOMES:
-                self.receipt_times_ms.add(int(finished_us) // 1000)
-                receipt_hash = hash((transfer_id, debit, credit, amount, linked == "1", status, reason, height))
-                index = int(position)
-                if index < self.end_position and self.receipt_hashes[index] in (0, receipt_hash):
-                    self.receipt_hashes[index] = receipt_hash
-                else:
-                    self.report.add_violation("acknowledged", f"{row} is beyond the log, or contradicts a receipt")
+    def add_receipts(self, summary: ReceiptSummary) -> None:
+        for position, receipt_hash in zip(summary.positions, summary.hashes, strict=True):
+            if position < self.end_position and self.receipt_hashes[position] in (0, receipt_hash):
+                self.receipt_hashes[position] = receipt_hash
             else:
-                transfer = {"id": transfer_id, "debit": debit, "credit": credit, "amount": amount}
-                result = {"id": transfer_id, "status": status, "position": position, "height": height}
-                self.add_result("bench", transfer | {"linked": linked == "1"}, result)
-        self.report.checked_counts["acknowledged"] += sum(self.status_counts[status] for status in OUTCOMES)
+                message = f"the receipt for position {position} is beyond the log, or contradicts another"
+                self.report.add_violation("acknowledged", message)
+        self.report.checked_counts["acknowledged"] += len(summary.positions)
+        for row in summary.other_rows:
+            transfer = {"id": row.id, "debit": row.debit, "credit": row.credit, "amount": row.amount}
+            result = {"id": row.id, "status": row.status, "position": row.position, "height": row.height}
+            self.add_result("bench", transfer | {"linked": row.linked == "1"}, result)
+        self.receipt_times_ms |= summary.times_ms
+        self.status_counts.update(summary.status_counts)
 
     def add_submission(self, event: Json) -> None:
         transfers, results = event["transfers"], event["results"]
@@ -90,7 +85,6 @@ class Claims:
             self.chain.check_block(server, reply, self.report)
         elif event["kind"] == "account":
             self.report.expect_equal("balance_reads", f"/v1/accounts/{reply['id']}", event["path"], server)
-            self.account_reads[height].append((server, reply))
         elif event["kind"] == "log":
             first_position = int(event["path"].partition("from=")[2].partition("&")[0])
             for position, entry in enumerate(reply["entries"], first_position):

@@ -1,14 +1,18 @@
 """Adds the cluster's final state to a record, once the faults have ended."""
 
 import contextlib
+import gzip
 import random
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, wait_until
 from harness.formats import Json
-from harness.record import EventLog, Record, read_events
+from harness.record import COMPRESSION_LEVEL, EventLog, Record, get_compressed_path, read_events
+from harness.workload import generate_id
 
 SAMPLE_GROUP_COUNT = 2000
 SAMPLE_HEIGHT_COUNT = 100
@@ -17,25 +21,32 @@ BATCH_SIZE = 500
 HEADER_BATCH_SIZE = 1000
 WORKER_COUNT = 8
 CONCURRENT_AUDIT_COUNT = 3
+CONCURRENT_EXPORT_COUNT = 4
+EXPORT_PART_BLOCK_COUNT = 1000
+INDEX_PAGE_ENTRY_COUNT = 1024
+LOOKUPS_PER_INDEX_PAGE = 16
 
 
 def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeout: float) -> None:
     """Every node in `node_names` must catch up and backfill its history within `timeout` seconds."""
+    groups = sample_groups(record)
     for name in [*node_names, GATEWAY]:
         wait_until(partial(has_recovered, cluster, name), f"{name} is ready, votes and holds the whole log", timeout)
-    groups = sample_groups(record)
     events = EventLog(record.events_path)
     resend_groups(cluster, events, groups)
     ids = [transfer["id"] for group in groups for transfer in group]
     with ThreadPoolExecutor(WORKER_COUNT) as threads:
         clients = map(cluster.create_client, [*node_names, GATEWAY])
         list(threads.map(partial(sample_server, events=events, ids=ids, timeout=timeout), clients))
-    for name in sorted({fault["name"] for fault in read_events(record.faults_path) if fault["type"] == "flip_bit"}):
+    flips = [fault for fault in read_events(record.faults_path) if fault["type"] == "flip_bit"]
+    for flip in flips:
+        read_flipped_segment(cluster, flip)
+    for name in sorted({flip["name"] for flip in flips}):
         # A read or the scrubber finds the damage. If no repair follows, the final audit reports the cause.
         with contextlib.suppress(HarnessError):
             wait_until(partial(is_repaired, cluster, name), f"{name} has repaired its disk", timeout)
 
-    height = cluster.run_json("export", "transfers", "--output", record.log_path)["height"]
+    height = export_log(cluster, record)
     cluster.run_command("export", "balances", "--height", height, "--output", record.balances_path)
     batches = [
         range(height + 1)[start : start + HEADER_BATCH_SIZE] for start in range(0, height + 1, HEADER_BATCH_SIZE)
@@ -52,9 +63,22 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
 
 
 def has_recovered(cluster: Cluster, name: str) -> bool:
-    status = cluster.get_status(name)
-    is_voting = status.get("voting") or name not in cluster.list_names("verifier")
-    return bool(status.get("ready") and is_voting and status["history_start_height"] <= 1)
+    is_voting = name not in cluster.list_names("verifier") or cluster.get_status(name).get("voting")
+    return bool(is_voting) and cluster.has_whole_log(name)
+
+
+def read_flipped_segment(cluster: Cluster, flip: Json) -> None:
+    """Makes the node read a segment's blocks and id index, which its scrubber may reach only after an hour."""
+    path = Path(flip["path"])
+    if path.suffix != ".segment" or not path.exists():
+        return
+    _, _, first_position, end_position, _, last_timestamp_us = map(int, path.stem.split("-"))
+    client = cluster.create_client(flip["name"])
+    for position in range(first_position, end_position, INDEX_PAGE_ENTRY_COUNT):
+        client.send_request(f"/v1/log?from={position}&limit=1")
+        # An id of the segment's time reads a random page of its index, so a page is missed once in 9 million times.
+        ids = [generate_id(last_timestamp_us / 1_000_000 - time.time()) for _ in range(LOOKUPS_PER_INDEX_PAGE)]
+        client.send_request("/v1/transfers/lookup", {"ids": ids})
 
 
 def is_repaired(cluster: Cluster, name: str) -> bool:
@@ -66,18 +90,52 @@ def is_repaired(cluster: Cluster, name: str) -> bool:
     return False
 
 
-def sample_groups(record: Record) -> list[list[Json]]:
-    """Returns evenly spaced groups of the trace that had outcomes, and of the gateway clients."""
+def export_log(cluster: Cluster, record: Record) -> int:
+    """Returns the last height. A compressed log is exported in parts, so that its text is never on disk at once."""
+    if record.history_path.exists():
+        return int(cluster.run_json("export", "transfers", "--output", record.log_path)["height"])
+    final_height = wait_until(lambda: cluster.get_status(GATEWAY).get("height"), "the gateway reports its height")
+    start_heights = range(0, final_height, EXPORT_PART_BLOCK_COUNT)
+    with ThreadPoolExecutor(CONCURRENT_EXPORT_COUNT) as threads, get_compressed_path(record.log_path).open("wb") as log:
+        # The last part has no closing cut-off, because the export must choose everything that is final.
+        for height, part in threads.map(
+            partial(export_part, cluster, record), start_heights, [*start_heights[1:], None]
+        ):
+            log.write(part)
+            final_height = height
+    return int(final_height)
+
+
+def export_part(cluster: Cluster, record: Record, start_height: int, end_height: int | None) -> tuple[int, bytes]:
+    """Returns the last height and a gzip member. Only the first part keeps the header row."""
+    with TemporaryDirectory(dir=record.directory) as directory:
+        path = Path(directory).resolve() / "part.csv"
+        cutoffs = ["--from", start_height, *(["--to", end_height] if end_height else [])]
+        height = cluster.run_json("export", "transfers", *cutoffs, "--output", path)["height"]
+        text = path.read_bytes()
+    return height, gzip.compress(text.partition(b"\n")[2] if start_height else text, COMPRESSION_LEVEL)
+
+
+def sample_trace_groups(record: Record, rows: range) -> list[list[Json]]:
     stride = max(record.read_json("bench")["offered_count"] // SAMPLE_GROUP_COUNT // 2, 1)
-    groups, group, group_count, has_outcomes = [], [], 0, True
-    for row in record.read_submissions():
-        if group_count % stride == 0:
+    # A later range can begin inside a group, so its first group is never sampled.
+    groups, group, group_count, has_outcomes = [], [], -1 if rows.start else 0, True
+    for row in record.read_submissions(rows):
+        if group_count >= 0 and group_count % stride == 0:
             fields = {"id": row.id, "debit": row.debit, "credit": row.credit, "amount": row.amount}
             group.append(fields | {"linked": row.linked == "1"})
             has_outcomes &= row.position != ""
         if row.linked != "1":
             groups += [group] if group and has_outcomes else []
             group, group_count, has_outcomes = [], group_count + 1, True
+    return groups
+
+
+def sample_groups(record: Record) -> list[list[Json]]:
+    """Returns evenly spaced groups of the trace that had outcomes, and of the gateway clients."""
+    with ProcessPoolExecutor(WORKER_COUNT) as pool:
+        parts = pool.map(partial(sample_trace_groups, record), record.split_rows(WORKER_COUNT))
+        groups = [group for part in parts for group in part]
     answered = [
         event["transfers"]
         for event in read_events(record.events_path)

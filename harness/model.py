@@ -30,6 +30,10 @@ class Entry(NamedTuple):
     signer: str
 
 
+def get_result(entry: Entry) -> str:
+    return entry.reason if entry.status == "rejected" else entry.status
+
+
 def load_genesis(directory: Path) -> Json:
     genesis: Json = json.loads((directory / "genesis.json").read_text())
     return genesis

@@ -2,13 +2,17 @@
 
 import gzip
 import json
+import sys
 import threading
 from collections.abc import Iterator
+from itertools import islice, pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
 from harness.cluster import HttpClient, get_time_us
 from harness.formats import Json
+from harness.model import Entry
 
 # The fastest level, because the log of an hour is 13 GB of text.
 COMPRESSION_LEVEL = 1
@@ -98,19 +102,32 @@ class Record:
         value: Json = json.loads((self.directory / f"{name}.json").read_text())
         return value
 
-    def read_submissions(self) -> Iterator[Submission]:
-        """Yields one submission for each row of the trace, in order. The history is only nearly in that order."""
-        early_rows: dict[int, list[str]] = {}
+    def split_rows(self, count: int) -> list[range]:
+        """Returns `count` ranges that cover the trace. The last has no end, so a wrong report cannot hide a row."""
+        starts = [self.read_json("bench")["offered_count"] * index // count for index in range(count)]
+        return [range(start, end) for start, end in pairwise([*starts, sys.maxsize])]
+
+    def read_submissions(self, rows: range) -> Iterator[Submission]:
+        """Yields one submission for each of the trace's `rows`, in order. The history is only nearly in that order."""
+        early_lines: dict[int, str] = {}
         with self.trace_path.open() as trace, open_table(self.history_path) as history:
             next(trace), next(history)
-            for row_index, line in enumerate(trace):
-                while row_index not in early_rows:
-                    fields = history.readline().rstrip("\n").split(",")
-                    if fields == [""]:
+            for row_index, line in enumerate(islice(trace, rows.start, rows.stop), rows.start):
+                while row_index not in early_lines:
+                    if not (history_line := history.readline()):
                         raise ValueError(f"{self.history_path} lacks row {row_index}")
-                    early_rows[int(fields[0])] = fields
-                fields = early_rows.pop(row_index)
+                    history_index = int(history_line[: history_line.index(",")])
+                    if history_index >= rows.start:
+                        early_lines[history_index] = history_line
+                fields = early_lines.pop(row_index).rstrip("\n").split(",")
                 yield Submission._make([*line.split(",")[2:6], fields[1], *fields[3:]])
+
+    def read_entries(self) -> Iterator[Entry]:
+        with open_table(self.log_path) as file:
+            columns = next(file).rstrip("\n").split(",")
+            select_fields = itemgetter(*map(columns.index, Entry._fields))
+            for line in file:
+                yield Entry._make(select_fields(line.rstrip("\n").split(",")))
 
 
 def get_compressed_path(path: Path) -> Path:

@@ -27,6 +27,13 @@ class Report:
     def expect_equal(self, check: str, actual: object, expected: object, *context: object) -> None:
         self.expect_true(check, actual == expected, *context, "has", actual, "but expected", expected)
 
+    def add_report(self, other: "Report") -> None:
+        self.checked_counts.update(other.checked_counts)
+        self.violation_counts.update(other.violation_counts)
+        for check, messages in other.messages.items():
+            self.messages[check] = (self.messages[check] + messages)[:MAX_MESSAGES]
+        self.figures |= other.figures
+
     def format_text(self) -> str:
         lines = []
         for check in sorted(self.checked_counts | self.violation_counts):

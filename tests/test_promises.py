@@ -6,6 +6,8 @@ import pytest
 from harness_cluster import run_harness, write_accounts_file
 from local_cluster import start_cluster
 
+from harness.cluster import wait_until
+from harness.collector import EXPORT_PART_BLOCK_COUNT
 from harness.record import Record, read_events
 from harness.workload import generate_id
 
@@ -41,6 +43,28 @@ def check_scenario(tmp_path, scenario, duration, expected_fault, **tuning):
             cluster.apply_tuning(**tuning)
         run_harness(cluster, record.directory, "--scenario", scenario, "--duration", duration, "--rate", 500)
     assert Counter(fault["type"] for fault in read_events(record.faults_path))[expected_fault] > 0
+
+
+def test_compressed_record_passes(tmp_path):
+    """A block every millisecond makes `collect` export the log in several parts."""
+    record = Record(tmp_path / "record")
+    with start_cluster(
+        tmp_path, "--sequencers=1", "--verifiers=1", "--accounts=100", "--block-interval=1ms"
+    ) as cluster:
+        wait_until(lambda: cluster.fetch_status("verifier-0")["height"] > EXPORT_PART_BLOCK_COUNT, "one part is full")
+        run_harness(cluster, record.directory, "--scenario=none", "--duration=3", "--rate=500", "--compress")
+    assert {path.name for path in record.directory.glob("*.gz")} == {"history.csv.gz", "log.csv.gz"}
+
+
+def test_row_ranges_join_a_reordered_history(tmp_path):
+    record = Record(tmp_path)
+    record.write_json("bench", {"offered_count": 6})
+    record.trace_path.write_text("header\n" + "".join(f"0,0,{row},2,3,0,\n" for row in range(7)))
+    history_rows = [f"{row},id-{row},0,1,committed,,{row},1\n" for row in (1, 2, 4, 5, 0, 6, 3)]
+    record.history_path.write_text("header\n" + "".join(history_rows))
+    for range_count in (1, 2, 3, 10):
+        rows = [(row.debit, row.id) for rows in record.split_rows(range_count) for row in record.read_submissions(rows)]
+        assert rows == [(str(row), f"id-{row}") for row in range(7)]
 
 
 def test_gateway_lookup_shows_one_height(tmp_path):

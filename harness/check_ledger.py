@@ -1,0 +1,104 @@
+"""Executes the exported log on the model. Each result depends on all earlier ones, so one process does it."""
+
+import csv
+from collections import Counter, defaultdict
+from concurrent.futures import Executor
+from functools import partial
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from harness import formats
+from harness.formats import Header, Signer
+from harness.model import Entry, LedgerModel, get_result, load_genesis, load_opening_accounts
+from harness.record import Record, read_events
+from harness.report import Report
+
+CHUNK_DEPTH = 6
+ACCOUNT_BYTES = 32
+CHUNK_BYTES = 32_768 * ACCOUNT_BYTES
+
+
+class AccountRead(NamedTuple):
+    server: str
+    id: str
+    state: tuple[str, str, bool]
+
+
+class ModelState(NamedTuple):
+    account_records: bytes
+    signers: list[Signer]
+
+
+def check_ledger(record: Record) -> tuple[Report, ModelState]:
+    """Checks every result, balance read and exported balance, and returns the model's last state."""
+    report = Report()
+    model = LedgerModel(load_genesis(record.directory), load_opening_accounts(record.directory))
+    account_reads, entries = load_account_reads(record), record.read_entries()
+    result_counts: Counter[str] = Counter()
+    for header in map(Header._make, formats.HEADER.iter_unpack(record.headers_path.read_bytes())):
+        block = list(islice(entries, header.entry_count))
+        result_counts.update(check_block(model, header, block, report))
+        check_account_reads(model, header.height, account_reads.pop(header.height, []), report)
+    report.checked_counts["ledger_rules"] += result_counts.total()
+    report.figures["log_results"] = dict(result_counts)
+    check_balances(model, record.balances_path, report)
+    account_records = b"".join(formats.encode_account(*item) for item in model.accounts.items())
+    return report, ModelState(account_records, model.signers)
+
+
+def load_account_reads(record: Record) -> dict[int, list[AccountRead]]:
+    """Returns the reads by height."""
+    reads = defaultdict(list)
+    for event in read_events(record.events_path):
+        if event["type"] == "read" and event["kind"] == "account":
+            reply = event["reply"]
+            state = (reply["balance"], reply["currency"], reply["frozen"])
+            reads[event["height"]].append(AccountRead(event["server"], reply["id"], state))
+    return reads
+
+
+def check_block(model: LedgerModel, header: Header, block: list[Entry], report: Report) -> list[str]:
+    """Returns the model's results."""
+    model.start_block(header.timestamp_us)
+    results: list[str] = []
+    group = []
+    for entry in block:
+        group.append(entry)
+        if entry.linked == "false":
+            results += model.execute_group(group)
+            group = []
+    if group:
+        report.add_violation("ledger_rules", f"block {header.height} ends inside a linked group")
+    for entry, result in zip(block, results, strict=not group):
+        if get_result(entry) != result:
+            check = "exactly_once" if result in ("duplicate", "out_of_window") else "ledger_rules"
+            report.add_violation(check, f"{entry} must be {result}")
+    report.checked_counts["exactly_once"] += len(block)
+    return results
+
+
+def check_account_reads(model: LedgerModel, height: int, reads: list[AccountRead], report: Report) -> None:
+    for read in reads:
+        account = model.accounts.get(int(read.id))
+        expected = account and (str(account.balance), account.currency, account.is_frozen)
+        report.expect_equal("balance_reads", read.state, expected, read.server, "account", read.id, "at", height)
+
+
+def check_balances(model: LedgerModel, path: Path, report: Report) -> None:
+    unseen_ids = set(model.accounts)
+    with path.open() as file:
+        for row in csv.DictReader(file):
+            account = model.accounts[int(row["id"])] if int(row["id"]) in unseen_ids else None
+            unseen_ids.discard(int(row["id"]))
+            expected = account and (str(account.balance), account.currency)
+            report.expect_equal("balances", (row["balance"], row["currency"]), expected, "account", row["id"])
+    report.expect_equal("balances", len(unseen_ids), 0, "the count of accounts that the export lacks")
+
+
+def check_state_root(state: ModelState, header: Header, pool: Executor, report: Report) -> None:
+    records = state.account_records
+    chunks = [records[start : start + CHUNK_BYTES] for start in range(0, len(records), CHUNK_BYTES)]
+    chunk_roots = b"".join(pool.map(partial(formats.hash_state_subtree, depth=CHUNK_DEPTH), chunks))
+    state_root = formats.combine_state_root(chunk_roots, len(records) // ACCOUNT_BYTES, state.signers)
+    report.expect_equal("state_root", header.state_root.hex(), state_root.hex(), "block", header.height)
