@@ -1,6 +1,7 @@
 """The command line: `python3 -m harness COMMAND`."""
 
 import argparse
+import gc
 import json
 import os
 import sys
@@ -91,6 +92,8 @@ def collect_record(arguments: argparse.Namespace) -> None:
 
 
 def print_verdict(arguments: argparse.Namespace) -> None:
+    # A check allocates millions of objects and no cycles. The collector would take an eighth of its time.
+    gc.disable()
     options = CheckOptions(arguments.max_gap, arguments.outage, arguments.other_clients)
     report = check_record(Record(arguments.record), options)
     print(report.format_text())

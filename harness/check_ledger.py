@@ -1,7 +1,8 @@
-"""Executes the exported log on the model. Each result depends on all earlier ones, so one process does it."""
+"""Executes the exported log on the model. Each result depends on the earlier ones, so each pass is sequential."""
 
 import csv
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
 from itertools import islice
@@ -10,7 +11,7 @@ from typing import NamedTuple
 
 from harness import formats
 from harness.formats import Header, Signer
-from harness.model import Entry, LedgerModel, get_result, load_genesis, load_opening_accounts
+from harness.model import Entry, IdWindow, LedgerModel, get_id_result, get_result, load_genesis, load_opening_accounts
 from harness.record import Record, read_events
 from harness.report import Report
 
@@ -30,14 +31,31 @@ class ModelState(NamedTuple):
     signers: list[Signer]
 
 
+def check_ids(record: Record) -> Report:
+    """Checks that exactly the right entries are `duplicate` and `out_of_window`."""
+    report, window = Report(), IdWindow(load_genesis(record.directory))
+    for header, block in read_blocks(record):
+        window.start_block(header.timestamp_us)
+        for entry in block:
+            if (result := window.admit_id(entry.id)) != get_id_result(entry):
+                report.add_violation("exactly_once", f"{entry} must be {result or 'admitted'}")
+        report.checked_counts["exactly_once"] += len(block)
+    return report
+
+
+def read_blocks(record: Record) -> Iterator[tuple[Header, list[Entry]]]:
+    entries = record.read_entries()
+    for header in map(Header._make, formats.HEADER.iter_unpack(record.headers_path.read_bytes())):
+        yield header, list(islice(entries, header.entry_count))
+
+
 def check_ledger(record: Record) -> tuple[Report, ModelState]:
-    """Checks every result, balance read and exported balance, and returns the model's last state."""
+    """Checks every other result, balance read and exported balance, and returns the model's last state."""
     report = Report()
     model = LedgerModel(load_genesis(record.directory), load_opening_accounts(record.directory))
-    account_reads, entries = load_account_reads(record), record.read_entries()
+    account_reads = load_account_reads(record)
     result_counts: Counter[str] = Counter()
-    for header in map(Header._make, formats.HEADER.iter_unpack(record.headers_path.read_bytes())):
-        block = list(islice(entries, header.entry_count))
+    for header, block in read_blocks(record):
         result_counts.update(check_block(model, header, block, report))
         check_account_reads(model, header.height, account_reads.pop(header.height, []), report)
     report.checked_counts["ledger_rules"] += result_counts.total()
@@ -60,7 +78,7 @@ def load_account_reads(record: Record) -> dict[int, list[AccountRead]]:
 
 def check_block(model: LedgerModel, header: Header, block: list[Entry], report: Report) -> list[str]:
     """Returns the model's results."""
-    model.start_block(header.timestamp_us)
+    model.start_block()
     results: list[str] = []
     group = []
     for entry in block:
@@ -72,9 +90,7 @@ def check_block(model: LedgerModel, header: Header, block: list[Entry], report: 
         report.add_violation("ledger_rules", f"block {header.height} ends inside a linked group")
     for entry, result in zip(block, results, strict=not group):
         if get_result(entry) != result:
-            check = "exactly_once" if result in ("duplicate", "out_of_window") else "ledger_rules"
-            report.add_violation(check, f"{entry} must be {result}")
-    report.checked_counts["exactly_once"] += len(block)
+            report.add_violation("ledger_rules", f"{entry} must be {result}")
     return results
 
 

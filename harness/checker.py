@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from harness.check_chain import Chain
-from harness.check_ledger import check_ledger, check_state_root
+from harness.check_ledger import check_ids, check_ledger, check_state_root
 from harness.check_log import LogChecker
 from harness.check_time import Interval, ReadOrder, check_gaps, check_resources
 from harness.claims import Claims
@@ -31,10 +31,10 @@ def check_record(record: Record, options: CheckOptions) -> Report:
     genesis = load_genesis(record.directory)
     worker_count = min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
     with ProcessPoolExecutor(worker_count) as pool:
-        # This takes longest, so it starts first.
-        ledger_task = pool.submit(check_ledger, record)
+        # These take longest, so they start first.
+        ledger_task, ids_task = pool.submit(check_ledger, record), pool.submit(check_ids, record)
         chain = Chain(record.headers_path.read_bytes(), pool)
-        summaries = pool.map(partial(summarize_receipts, record), record.split_rows(max(worker_count - 2, 1)))
+        summaries = pool.map(partial(summarize_receipts, record), record.split_rows(max(worker_count - 3, 1)))
         chain.check_links(genesis, report)
         chain.check_final_state(genesis, record.read_json("final"), report)
 
@@ -47,6 +47,7 @@ def check_record(record: Record, options: CheckOptions) -> Report:
         first_position = math.inf if options.has_other_clients else record.read_json("schedule")["first_position"]
         LogChecker(claims, report, first_position).check_log(chain, record.read_entries())
 
+        report.add_report(ids_task.result())
         ledger_report, state = ledger_task.result()
         report.add_report(ledger_report)
         check_state_root(state, chain.headers[-1], pool, report)

@@ -46,10 +46,16 @@ def load_opening_accounts(directory: Path) -> dict[int, Account]:
     return dict(decode_genesis_accounts((directory / "genesis-accounts.bin").read_bytes()))
 
 
-class LedgerModel:
-    def __init__(self, genesis: Json, accounts: dict[int, Account]) -> None:
-        self.accounts = accounts
-        self.signers = get_genesis_signers(genesis)
+def get_id_result(entry: Entry) -> str:
+    """Returns what `IdWindow.admit_id` must have returned for `entry` to have its result."""
+    result = get_result(entry)
+    return result if result in ("duplicate", "out_of_window") else ""
+
+
+class IdWindow:
+    """The rules for ids. They depend on no balance and no other result, so they are checked apart."""
+
+    def __init__(self, genesis: Json) -> None:
         self.window_before_ms: int = genesis["id_window_before_ms"]
         self.window_after_ms: int = genesis["id_window_after_ms"]
         self.time_ms = 0
@@ -57,27 +63,11 @@ class LedgerModel:
         self.recent_ids: set[str] = set()
         self.older_ids: set[str] = set()
         self.rotation_time_ms = 0
-        self.parent_permissions: dict[int, int] = {}
-        self.have_signers_changed = True
 
     def start_block(self, timestamp_us: int) -> None:
         self.time_ms = timestamp_us // 1000
         if self.time_ms - self.rotation_time_ms > self.window_before_ms + self.window_after_ms:
             self.older_ids, self.recent_ids, self.rotation_time_ms = self.recent_ids, set(), self.time_ms
-        if self.have_signers_changed:
-            self.parent_permissions = {i: s.permissions for i, s in enumerate(self.signers) if not s.is_revoked}
-            self.have_signers_changed = False
-
-    def execute_group(self, group: Sequence[Entry]) -> list[str]:
-        """Returns the result of each member. Only transfers can be linked here, because only they are reverted."""
-        results = [self.admit_id(entry.id) for entry in group]
-        for index, entry in enumerate(group):
-            results[index] = results[index] or self.apply_operation(entry)
-            if results[index]:
-                for applied in group[:index]:
-                    self.revert_transfer(applied)
-                return [result or "linked_failed" for result in results]
-        return ["committed"] * len(group)
 
     def admit_id(self, transfer_id: str) -> str:
         id_time_ms = int(transfer_id[:8] + transfer_id[9:13], 16)
@@ -87,6 +77,32 @@ class LedgerModel:
             return "duplicate"
         self.recent_ids.add(transfer_id)
         return ""
+
+
+class LedgerModel:
+    """Every rule except those of `IdWindow`, whose results it takes from the entries."""
+
+    def __init__(self, genesis: Json, accounts: dict[int, Account]) -> None:
+        self.accounts = accounts
+        self.signers = get_genesis_signers(genesis)
+        self.parent_permissions: dict[int, int] = {}
+        self.have_signers_changed = True
+
+    def start_block(self) -> None:
+        if self.have_signers_changed:
+            self.parent_permissions = {i: s.permissions for i, s in enumerate(self.signers) if not s.is_revoked}
+            self.have_signers_changed = False
+
+    def execute_group(self, group: Sequence[Entry]) -> list[str]:
+        """Returns the result of each member. Only transfers can be linked here, because only they are reverted."""
+        results = list(map(get_id_result, group))
+        for index, entry in enumerate(group):
+            results[index] = results[index] or self.apply_operation(entry)
+            if results[index]:
+                for applied in group[:index]:
+                    self.revert_transfer(applied)
+                return [result or "linked_failed" for result in results]
+        return ["committed"] * len(group)
 
     def apply_operation(self, entry: Entry) -> str:
         """Returns the reason for a rejection, or "" after applying `entry`."""

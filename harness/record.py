@@ -127,7 +127,8 @@ class Record:
             columns = next(file).rstrip("\n").split(",")
             select_fields = itemgetter(*map(columns.index, Entry._fields))
             for line in file:
-                yield Entry._make(select_fields(line.rstrip("\n").split(",")))
+                # `Entry._make` is slower, and `select_fields` already fixes the length.
+                yield tuple.__new__(Entry, select_fields(line.rstrip("\n").split(",")))
 
 
 def get_compressed_path(path: Path) -> Path:

@@ -7,7 +7,8 @@ from harness_cluster import run_harness, write_accounts_file
 from local_cluster import start_cluster
 
 from harness.cluster import wait_until
-from harness.collector import EXPORT_PART_BLOCK_COUNT
+from harness.collector import EXPORT_PART_BLOCK_COUNT, read_flipped_segment, run_audit
+from harness.processes import flip_bit
 from harness.record import Record, read_events
 from harness.workload import generate_id
 
@@ -54,6 +55,20 @@ def test_compressed_record_passes(tmp_path):
         wait_until(lambda: cluster.fetch_status("verifier-0")["height"] > EXPORT_PART_BLOCK_COUNT, "one part is full")
         run_harness(cluster, record.directory, "--scenario=none", "--duration=3", "--rate=500", "--compress")
     assert {path.name for path in record.directory.glob("*.gz")} == {"history.csv.gz", "log.csv.gz"}
+
+
+def test_collect_makes_a_node_find_a_damaged_id_index(tmp_path):
+    with start_cluster(tmp_path, "--sequencers=1", "--verifiers=1", "--accounts=100") as cluster:
+        cluster.run_command("bench", "--rate=1000", "--duration=3s")
+        segment_directory = cluster.directory / "data" / "verifier-0" / "segments"
+        path = wait_until(lambda: min(segment_directory.glob("*.segment"), default=None), "a segment is sealed")
+        # The id index precedes the footer, whose length begins the 52-byte trailer.
+        content = path.read_bytes()
+        flip_bit(path, len(content) - 52 - int.from_bytes(content[-52:-48], "little") - 1)
+        assert run_audit(cluster, "--node=verifier-0")["exit_code"] == 1
+        read_flipped_segment(cluster, {"name": "verifier-0", "path": path})
+        assert "is damaged" in (cluster.directory / "nodes" / "verifier-0" / "output.log").read_text()
+        wait_until(lambda: run_audit(cluster, "--node=verifier-0")["exit_code"] == 0, "the index is rebuilt")
 
 
 def test_row_ranges_join_a_reordered_history(tmp_path):

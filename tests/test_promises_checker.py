@@ -113,6 +113,16 @@ def apply_an_id_twice(record):
     edit_rows(record.log_path, lambda rows: find_item(rows, **SINGLE_COMMITTED).update(id=rows[len(rows) // 2]["id"]))
 
 
+@breaks_check("exactly_once")
+def call_a_new_id_a_duplicate(record):
+    update_row(record.log_path, {"reason": "insufficient_funds"}, status="duplicate", reason="")
+
+
+@breaks_check("exactly_once")
+def admit_an_id_outside_the_window(record):
+    update_row(record.log_path, SINGLE_COMMITTED, id="00000000-0001-7000-8000-000000000000")
+
+
 @breaks_check("ledger_rules")
 def commit_an_overdraft(record):
     update_row(record.log_path, {"reason": "insufficient_funds"}, status="committed", reason="")
