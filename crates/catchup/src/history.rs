@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_storage::{HistoryBlock, LogReader, StorageError};
-use attestlog_types::{Block, Certificate, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch};
+use attestlog_storage::{LogReader, StorageError};
+use attestlog_types::{
+    Block, Certificate, EncodedBlock, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch,
+};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -18,8 +20,7 @@ use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
 use crate::requests::{HEDGE_DELAY_US, Requests, divide_requests};
 use crate::{SyncReply, SyncRequest};
 
-/// An import writes at least one segment file. Decoded, these bytes take about 70 MB, so a backfill,
-/// which is limited by its rate and not by CPU time, keeps them encoded.
+/// An import writes at least one segment file. The blocks wait encoded, which takes less than half of the memory.
 const IMPORT_BYTES: usize = 24 << 20;
 const INITIAL_RANGE_LENGTH: u64 = 64;
 
@@ -56,7 +57,7 @@ pub(crate) struct HistoryDownload {
     /// The range length that fills one reply, judged from the last verified blocks.
     range_length: u64,
     /// Verified and not imported yet, in descending order.
-    blocks: Vec<HistoryBlock>,
+    blocks: Vec<EncodedBlock>,
     block_bytes: usize,
     certificates: Vec<Certificate>,
 }
@@ -157,9 +158,7 @@ impl HistoryDownload {
         let range_length = MAX_REPLY_BYTES * 3 / 4 * blocks.len() / count_bytes(blocks);
         self.range_length = (range_length as u64).clamp(1, MAX_REPLY_BLOCKS);
         self.block_bytes += count_bytes(blocks);
-        self.blocks.extend(blocks.iter().rev().map(|block| {
-            if self.plan.is_backfill { HistoryBlock::new_encoded(block) } else { block.clone().into() }
-        }));
+        self.blocks.extend(blocks.iter().rev().map(|block| EncodedBlock::from(block.as_ref())));
         self.certificates.extend(certificates);
     }
 

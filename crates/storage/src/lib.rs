@@ -14,7 +14,6 @@ mod config;
 mod container;
 mod error;
 mod file_system;
-mod history_block;
 mod journal;
 mod log;
 mod maintenance;
@@ -34,7 +33,6 @@ pub use error::{Result, StorageError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};
 pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem};
-pub use history_block::HistoryBlock;
 pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};

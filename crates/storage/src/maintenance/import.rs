@@ -2,37 +2,36 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Certificate, SignatureBatch, VerifyError};
+use attestlog_types::{Certificate, EncodedBlock, SignatureBatch, VerifyError};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
 use super::Context;
 use crate::catalog::HeldRange;
 use crate::error::{Result, StorageError};
-use crate::history_block::HistoryBlock;
 use crate::reader::LogReader;
 
 /// The temporary files of the writers that can run at once.
 const TEMPORARY_STEMS: [&str; 4] = ["import", "import-1", "import-2", "import-3"];
 
 fn find_certificates<'a>(
-    blocks: &[HistoryBlock],
+    blocks: &[EncodedBlock],
     certificates: &'a [Certificate],
 ) -> Vec<Option<&'a Certificate>> {
     let by_height: BTreeMap<_, _> =
         certificates.iter().map(|certificate| (certificate.vote.height, certificate)).collect();
-    blocks.iter().map(|block| by_height.get(&block.header.height).copied()).collect()
+    blocks.iter().map(|block| by_height.get(&block.get_header().height).copied()).collect()
 }
 
 /// Checks that `blocks` are final.
 pub(super) fn verify_history(
     reader: &LogReader,
-    blocks: &[HistoryBlock],
+    blocks: &[EncodedBlock],
     certificates: &[Certificate],
 ) -> Result<()> {
     let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
     let create_error = |reason: String| {
-        let (first_height, last_height) = (first.header.height, last.header.height);
+        let (first_height, last_height) = (first.get_header().height, last.get_header().height);
         StorageError::InvalidArgument(format!(
             "cannot import heights {first_height} to {last_height}: {reason}"
         ))
@@ -40,9 +39,9 @@ pub(super) fn verify_history(
     let certificates = find_certificates(blocks, certificates);
     verify_links(reader, blocks, &certificates).map_err(|error| create_error(error.to_string()))?;
     let is_anchored = certificates.last().is_some_and(Option::is_some)
-        || reader.read_header(last.header.height).is_ok_and(|header| header == last.header)
-        || (reader.read_header(last.header.height.saturating_add(1)))
-            .is_ok_and(|child| child.parent_hash == last.hash);
+        || reader.read_header(last.get_header().height).is_ok_and(|header| header == *last.get_header())
+        || (reader.read_header(last.get_header().height.saturating_add(1)))
+            .is_ok_and(|child| child.parent_hash == last.get_header().compute_hash());
     if !is_anchored {
         return Err(create_error("the last block has no certificate and no child in the log".into()));
     }
@@ -51,16 +50,16 @@ pub(super) fn verify_history(
 
 fn verify_links(
     reader: &LogReader,
-    blocks: &[HistoryBlock],
+    blocks: &[EncodedBlock],
     certificates: &[Option<&Certificate>],
 ) -> Result<(), VerifyError> {
     for pair in blocks.windows(2) {
-        pair[1].header.check_parent(&pair[0].header, &pair[0].hash)?;
+        pair[1].get_header().check_parent(pair[0].get_header(), &pair[0].get_header().compute_hash())?;
     }
     let mut signatures = SignatureBatch::default();
     for (block, certificate) in blocks.iter().zip(certificates) {
         if let Some(certificate) = certificate {
-            certificate.check_finalizes(&block.header)?;
+            certificate.check_finalizes(block.get_header())?;
             certificate.add_to_batch(&reader.log.genesis, &mut signatures)?;
         }
     }
@@ -71,7 +70,7 @@ fn verify_links(
 pub(super) fn store_history(
     context: &Context,
     sealing_range: Option<HeldRange>,
-    blocks: &[HistoryBlock],
+    blocks: &[EncodedBlock],
     certificates: &[Certificate],
     pool: Option<&ThreadPool>,
 ) -> Result<()> {
@@ -85,16 +84,16 @@ fn store_blocks(
     context: &Context,
     temporary_stem: &'static str,
     sealing_range: Option<HeldRange>,
-    blocks: &[HistoryBlock],
+    blocks: &[EncodedBlock],
     certificates: &[Certificate],
 ) -> Result<()> {
     let mut writer = context.create_segment_writer(temporary_stem);
     let mut write_blocks = || {
         for (block, certificate) in blocks.iter().zip(find_certificates(blocks, certificates)) {
-            let height = block.header.height;
+            let height = block.get_header().height;
             let is_sealing = sealing_range.is_some_and(|range| range.get_heights().contains(&height));
             if height > 0 && !is_sealing && !context.log.state.read().holds_block(height) {
-                writer.add_block(block.decode_block()?.as_ref().into(), certificate.cloned())?;
+                writer.add_block(block.clone(), certificate.cloned())?;
             }
         }
         writer.finish_segment()

@@ -12,13 +12,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::Certificate;
+use attestlog_types::{Certificate, EncodedBlock};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use crate::config::StorageConfig;
 use crate::error::Result;
-use crate::history_block::HistoryBlock;
 use crate::journal::JournalFiles;
 use crate::log::Log;
 use crate::manifest::Manifest;
@@ -179,7 +178,7 @@ impl Maintenance {
     /// writes several files at once.
     pub fn import_history(
         &self,
-        blocks: &[HistoryBlock],
+        blocks: &[EncodedBlock],
         certificates: &[Certificate],
         pool: Option<&ThreadPool>,
     ) -> Result<()> {

@@ -233,7 +233,7 @@ fn segment_of_another_cluster_is_refused_and_does_not_stop_sealing() {
         open_store(file_system, Path::new(DATA_DIRECTORY), other.genesis.clone(), config).unwrap();
     let block = build_block(other.genesis.get_header(), 0);
     let certificate = other.certify_header(block.get_header());
-    other_store.maintenance.import_history(&[block.into()], &[certificate], None).unwrap();
+    other_store.maintenance.import_history(&[block.as_ref().into()], &[certificate], None).unwrap();
 
     let disk = Disk::new_sealed(10);
     let foreign_bytes = other_disk.read_file(&other_disk.list_files(".segment")[0]);

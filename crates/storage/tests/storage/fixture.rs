@@ -132,7 +132,7 @@ pub fn run_maintenance(store: &Store, step_count: usize) -> Result<()> {
 pub fn import_blocks(store: &Store, heights: RangeInclusive<u64>) -> Result<()> {
     let certificate = get_certificate(*heights.end());
     store.maintenance.import_history(
-        &heights.map(get_block).map(Into::into).collect::<Vec<_>>(),
+        &heights.map(|height| get_block(height).as_ref().into()).collect::<Vec<_>>(),
         &[certificate],
         None,
     )

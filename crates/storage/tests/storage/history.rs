@@ -1,6 +1,6 @@
 //! Sealing, merging, the id index, checkpoints and backfill.
 
-use attestlog_storage::{CrashMode, HistoryBlock, StorageError};
+use attestlog_storage::{CrashMode, StorageError};
 use attestlog_types::record::Record;
 use attestlog_types::{Certificate, TransferId};
 
@@ -114,7 +114,11 @@ fn import_needs_no_certificate_below_a_known_header() {
     for heights in [11..=20, 1..=10] {
         store
             .maintenance
-            .import_history(&heights.map(get_block).map(Into::into).collect::<Vec<_>>(), &[], None)
+            .import_history(
+                &heights.map(|height| get_block(height).as_ref().into()).collect::<Vec<_>>(),
+                &[],
+                None,
+            )
             .unwrap();
     }
     assert_holds_blocks(&store.reader, 1..=20);
@@ -136,8 +140,8 @@ fn import_refuses_blocks_that_are_not_proven_final() {
         (vec![rival], vec![forged]),
     ];
     for (blocks, certificates) in cases {
-        let blocks: Vec<_> = blocks.iter().map(|block| HistoryBlock::new_encoded(block)).collect();
-        let result = store.maintenance.import_history(&blocks, &certificates, None);
+        let encoded: Vec<_> = blocks.iter().map(|block| block.as_ref().into()).collect();
+        let result = store.maintenance.import_history(&encoded, &certificates, None);
         assert!(matches!(result, Err(StorageError::InvalidArgument(_))), "{blocks:?}");
     }
     assert_eq!(store.reader.get_ranges(), []);
