@@ -10,7 +10,7 @@ use attestlog_network::fuzzing::{create_transmission, receive_frames};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
-use attestlog_types::{AbsenceStatement, BlockReceipt, Hash, NodeIndex};
+use attestlog_types::{AbsenceStatement, AccountMultiproof, BlockReceipt, Hash, NodeIndex};
 use bytes::Bytes;
 
 use crate::Target;
@@ -96,7 +96,9 @@ fn create_client_frames() -> Vec<Vec<u8>> {
         Answer::Status(Box::default()),
         Answer::Account { account: None, proof: prove_balance(1).map(Box::new) },
         Answer::Accounts {
-            proofs: Vec::from_iter(prove_balance(1).map(|proof| proof.account)),
+            proof: AccountMultiproof::merge_proofs(
+                [1, 2].into_iter().filter_map(prove_balance).map(|proof| proof.account).collect(),
+            ),
             finality: None,
         },
         Answer::Lookup(lookup),
@@ -119,8 +121,8 @@ fn verify_answer(answer: &Answer) {
     let genesis = &CLUSTER.genesis;
     let _ = match answer {
         Answer::Account { proof: Some(proof), .. } => proof.check_inclusion().map(drop),
-        Answer::Accounts { proofs, .. } => {
-            proofs.iter().try_for_each(|proof| proof.check_inclusion(LOG.1.get_tip()).map(drop))
+        Answer::Accounts { proof: Some(proof), .. } => {
+            proof.clone().check_inclusion(LOG.1.get_tip()).map(drop)
         }
         Answer::Finality(proof) => proof.verify(genesis),
         Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(BlockReceipt::check_inclusion))

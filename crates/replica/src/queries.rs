@@ -8,7 +8,7 @@ use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{
     Answer, BlockSelector, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply,
 };
-use attestlog_types::{FinalityProof, Header, NodeIndex};
+use attestlog_types::{AccountMultiproof, FinalityProof, Header, NodeIndex};
 
 use crate::Replica;
 
@@ -149,7 +149,8 @@ impl Replica {
         let (height, proofs) = proven?;
         let is_known = known_block.is_some_and(|block| block.height == height);
         let finality = if is_known { None } else { Some(Box::new(self.read_finality_proof(height)?)) };
-        Ok(QueryReply { height, answer: Answer::Accounts { proofs, finality } })
+        let proof = AccountMultiproof::merge_proofs(proofs);
+        Ok(QueryReply { height, answer: Answer::Accounts { proof, finality } })
     }
 
     fn read_blocks(&self, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {

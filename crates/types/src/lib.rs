@@ -6,6 +6,7 @@
 compile_error!("account records are hashed in memory order, which must be little-endian");
 
 pub mod account;
+pub mod account_multiproof;
 pub mod block;
 pub mod certificate;
 mod codec;
@@ -31,6 +32,7 @@ pub mod transfer_id;
 pub mod wire;
 
 pub use account::{Account, AccountKind, Currency};
+pub use account_multiproof::{AccountMultiproof, ProvenAccounts};
 pub use block::{
     Block, BlockBody, BlockContents, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
 };

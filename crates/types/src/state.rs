@@ -11,8 +11,7 @@ use zerocopy::IntoBytes;
 use crate::codec::{get_trimmed_length, put_trimmed, take_array, take_trimmed};
 use crate::hash::VectorWidth;
 use crate::{
-    Account, AccountKind, Currency, DecodeError, Domain, FinalityProof, Genesis, Hash, Header, Signer,
-    VerifyError,
+    Account, AccountKind, Currency, DecodeError, Domain, FinalityProof, Genesis, Hash, Signer, VerifyError,
 };
 
 pub const LEAF_ACCOUNTS: usize = 8;
@@ -49,26 +48,21 @@ pub fn compute_state_root(account_count: u64, accounts_root: &Hash, signers_hash
 
 /// Returns the root of a chunk of 1 to `CHUNK_ACCOUNTS` accounts.
 pub fn compute_chunk_root(accounts: &[Account]) -> Hash {
-    let mut leaves = vec![Hash::ZERO; accounts.len().div_ceil(LEAF_ACCOUNTS)];
-    VectorWidth::detect().hash_contiguous::<LEAF_BYTES>(
-        &Domain::STATE_LEAF,
-        accounts.as_bytes(),
-        &mut leaves,
-    );
-    hash_levels(leaves, CHUNK_LEVELS)
+    hash_levels(hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, accounts.as_bytes()), CHUNK_LEVELS)
 }
 
 fn hash_levels(mut level: Vec<Hash>, level_count: usize) -> Hash {
     for _ in 0..level_count {
-        let mut parents = vec![Hash::ZERO; level.len().div_ceil(NODE_ARITY)];
-        VectorWidth::detect().hash_contiguous::<NODE_BYTES>(
-            &Domain::STATE_NODE,
-            level.as_bytes(),
-            &mut parents,
-        );
-        level = parents;
+        level = hash_nodes::<NODE_BYTES>(&Domain::STATE_NODE, level.as_bytes());
     }
     level.first().copied().unwrap_or_default()
+}
+
+/// Returns the hash of each `N` bytes, the last of them padded with zeros.
+pub(crate) fn hash_nodes<const N: usize>(domain: &Domain, bytes: &[u8]) -> Vec<Hash> {
+    let mut hashes = vec![Hash::ZERO; bytes.len().div_ceil(N)];
+    VectorWidth::detect().hash_contiguous::<N>(domain, bytes, &mut hashes);
+    hashes
 }
 
 /// Everything in a state but the account records, with the hashes that check each chunk of them.
@@ -192,14 +186,6 @@ impl AccountProof {
         &self.leaf[(self.slot % LEAF_ACCOUNTS as u64) as usize]
     }
 
-    /// Checks the account against `header`, but not the header's finality.
-    pub fn check_inclusion(&self, header: &Header) -> Result<&Account, VerifyError> {
-        if self.matches_state_root(&header.state_root) {
-            return Ok(self.get_account());
-        }
-        Err(VerifyError::InvalidProof { height: header.height, root: "state_root" })
-    }
-
     pub fn matches_state_root(&self, state_root: &Hash) -> bool {
         if self.slot >= self.account_count || self.siblings.len() != get_tree_depth(self.account_count) {
             return false;
@@ -232,6 +218,10 @@ impl BalanceProof {
 
     /// Checks the account against the header, but not the header's finality.
     pub fn check_inclusion(&self) -> Result<&Account, VerifyError> {
-        self.account.check_inclusion(&self.finality.header)
+        let header = &self.finality.header;
+        if self.account.matches_state_root(&header.state_root) {
+            return Ok(self.account.get_account());
+        }
+        Err(VerifyError::InvalidProof { height: header.height, root: "state_root" })
     }
 }

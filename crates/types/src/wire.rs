@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::state::{AccountProof, BalanceProof, StateManifest};
+use crate::state::{BalanceProof, StateManifest};
 use crate::{
-    AbsenceStatement, Account, BlockReceipt, Entry, Envelope, FinalityProof, Hash, Header, NodeIndex,
-    PublicKey, ResultCode, Signer, SignerIndex, TransferId,
+    AbsenceStatement, Account, AccountMultiproof, BlockReceipt, Entry, Envelope, FinalityProof, Hash, Header,
+    NodeIndex, PublicKey, ResultCode, Signer, SignerIndex, TransferId,
 };
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
@@ -211,9 +211,9 @@ pub enum Answer {
     },
     /// One JSON object each, oldest first.
     Reports(Vec<String>),
-    /// `proofs` omits the accounts that do not exist. `finality` is `None` for the query's `known_block`.
+    /// `proof` covers the accounts that exist, if any. `finality` is `None` for the query's `known_block`.
     Accounts {
-        proofs: Vec<AccountProof>,
+        proof: Option<AccountMultiproof>,
         finality: Option<Box<FinalityProof>>,
     },
 }

@@ -10,10 +10,11 @@ use crate::cluster::Cluster;
 fn query_account(cluster: &Cluster, known_block: Option<KnownBlock>) -> Result<(u64, bool), QueryError> {
     let query = Query::Accounts { ids: vec![u64::MAX, 1], known_block };
     let reply = cluster.nodes[0].replica.answer_query(&query, 0)?;
-    let Answer::Accounts { proofs, finality } = reply.answer else { panic!("unexpected answer") };
+    let Answer::Accounts { proof, finality } = reply.answer else { panic!("unexpected answer") };
     let header = cluster.blocks[reply.height as usize - 1].0.get_header();
     assert!(finality.as_ref().is_none_or(|finality| finality.header == *header));
-    assert_eq!(proofs.iter().map(|proof| proof.check_inclusion(header).unwrap().id).collect::<Vec<_>>(), [1]);
+    let accounts = proof.unwrap().check_inclusion(header).unwrap();
+    assert_eq!(accounts.iter_accounts().map(|account| account.id).collect::<Vec<_>>(), [1]);
     Ok((reply.height, finality.is_some()))
 }
 

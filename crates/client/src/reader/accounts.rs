@@ -5,9 +5,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::state::{AccountProof, BalanceProof};
+use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryReply};
-use attestlog_types::{Account, FinalityProof};
+use attestlog_types::{Account, FinalityProof, ProvenAccounts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -29,8 +29,15 @@ pub struct AccountRead {
 
 #[derive(Debug)]
 struct VerifiedReply {
-    proofs: Vec<AccountProof>,
+    /// `None` if the node denied every account.
+    accounts: Option<ProvenAccounts>,
     finality: Arc<FinalityProof>,
+}
+
+impl VerifiedReply {
+    fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
+        self.accounts.iter().flat_map(ProvenAccounts::iter_accounts)
+    }
 }
 
 impl AccountRead {
@@ -42,8 +49,8 @@ impl AccountRead {
     /// Returns a portable proof, or `None` if the account did not exist at `height`.
     pub fn build_proof(&self) -> Option<BalanceProof> {
         let reply = self.reply.as_ref()?;
-        let proof = reply.proofs.iter().find(|proof| Some(proof.get_account()) == self.get_account())?;
-        Some(BalanceProof { finality: FinalityProof::clone(&reply.finality), account: proof.clone() })
+        let account = reply.accounts.as_ref()?.extract_proof(self.account?.id)?;
+        Some(BalanceProof { finality: FinalityProof::clone(&reply.finality), account })
     }
 }
 
@@ -129,11 +136,11 @@ impl Reader {
         let judge = |node, reply| {
             let reply = Arc::new(self.check_accounts(batch, known.as_ref(), min_height, reply)?);
             let height = reply.finality.header.height;
-            for account in reply.proofs.iter().map(AccountProof::get_account) {
+            for account in reply.iter_accounts() {
                 let read = AccountRead { height, account: Some(*account), reply: Some(reply.clone()) };
                 send_to_all(batch.remove(&account.id).unwrap_or_default(), Ok(read));
             }
-            if !reply.proofs.is_empty() {
+            if reply.accounts.is_some() {
                 return Ok(Verdict::Accept(()));
             }
             absent_stake += self.get_genesis().get_stake(node);
@@ -148,7 +155,7 @@ impl Reader {
         self.query_nodes(min_height, query, None, judge).await
     }
 
-    /// Returns verified proofs of accounts in `batch`, and the finality of their state.
+    /// Verifies `reply`, which may prove only accounts of `batch`.
     fn check_accounts(
         &self,
         batch: &Batch,
@@ -156,7 +163,7 @@ impl Reader {
         min_height: u64,
         reply: QueryReply,
     ) -> Result<VerifiedReply, NodeError> {
-        let Answer::Accounts { proofs, finality } = reply.answer else { return Err(make_mismatch_error()) };
+        let Answer::Accounts { proof, finality } = reply.answer else { return Err(make_mismatch_error()) };
         let finality = match finality {
             Some(mut finality) => {
                 check_min_height(finality.header.height, min_height)?;
@@ -165,11 +172,11 @@ impl Reader {
             }
             None => known.cloned().ok_or_else(make_mismatch_error)?,
         };
-        check_match(proofs.len() <= batch.len())?;
-        for proof in &proofs {
-            check_match(batch.contains_key(&proof.check_inclusion(&finality.header)?.id))?;
-        }
-        Ok(VerifiedReply { proofs, finality })
+        check_match(proof.as_ref().is_none_or(|proof| proof.slots.len() <= batch.len()))?;
+        let accounts = proof.map(|proof| proof.check_inclusion(&finality.header)).transpose()?;
+        let reply = VerifiedReply { accounts, finality };
+        check_match(reply.iter_accounts().all(|account| batch.contains_key(&account.id)))?;
+        Ok(reply)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_client::Reader;
-use attestlog_types::wire::{Answer, KnownBlock, Query};
+use attestlog_types::wire::{KnownBlock, Query};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
@@ -38,10 +38,12 @@ async fn read_balances(reader: &Reader, ids: impl IntoIterator<Item = u64>) -> V
 async fn concurrent_reads_get_their_own_accounts_despite_omitted_proofs() {
     let cluster = MockCluster::start();
     cluster.commit_operations(vec![create_transfer(5)]);
-    cluster.tamper_with_replies(|_, _, reply| {
-        if let Answer::Accounts { proofs, .. } = &mut reply.answer {
-            proofs.pop();
+    cluster.set_query_handler(cluster.iter_untrusted_nodes(), |chain, node, query| {
+        let mut query = query.clone();
+        if let Query::Accounts { ids, .. } = &mut query {
+            ids.remove(0);
         }
+        Some(chain.answer_query(node, &query))
     });
     let reader = cluster.create_reader();
     for _ in 0..ROTATION_LENGTH {

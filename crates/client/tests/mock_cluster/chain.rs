@@ -10,7 +10,8 @@ use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
 };
 use attestlog_types::{
-    AbsenceStatement, Block, Entry, Envelope, FinalityProof, NodeIndex, RangeReceipt, TransferId,
+    AbsenceStatement, AccountMultiproof, Block, Entry, Envelope, FinalityProof, NodeIndex, RangeReceipt,
+    TransferId,
 };
 
 const BLOCKS_PER_REPLY: usize = 2;
@@ -74,6 +75,11 @@ impl Chain {
         Box::new(FinalityProof { header, descendants: Vec::new(), certificate })
     }
 
+    pub fn prove_accounts(&self, ids: &[u64], height: u64) -> Option<AccountMultiproof> {
+        let proofs = ids.iter().filter_map(|id| self.ledger.prove_account(*id, height).unwrap());
+        AccountMultiproof::merge_proofs(proofs.collect())
+    }
+
     pub fn list_entries(&self) -> Vec<LoggedEntry> {
         let entries = self
             .blocks
@@ -112,7 +118,7 @@ impl Chain {
     ) -> Result<QueryReply, QueryError> {
         let answer = match *query {
             Query::Accounts { ref ids, known_block } => Answer::Accounts {
-                proofs: ids.iter().filter_map(|id| self.ledger.prove_account(*id, height).unwrap()).collect(),
+                proof: self.prove_accounts(ids, height),
                 finality: known_block
                     .is_none_or(|block| block.height != height)
                     .then(|| self.prove_finality(height)),

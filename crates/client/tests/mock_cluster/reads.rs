@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use attestlog_client::{LookupResult, NodeError, ReadError, Reader, Submitter, SubmitterConfig};
-use attestlog_types::FinalityProof;
-use attestlog_types::state::{AccountProof, StateChunk};
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
+use attestlog_types::state::StateChunk;
+use attestlog_types::wire::{Answer, BlockSelector, QueryError, QueryReply};
+use attestlog_types::{AccountMultiproof, FinalityProof};
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -30,30 +30,24 @@ async fn assert_balance(reader: &Reader, expected: i128) {
 
 #[tokio::test]
 async fn false_balances_are_not_believed() {
-    type Lie = fn(&Chain, &mut Vec<AccountProof>, &mut Option<Box<FinalityProof>>);
-    fn prove_account(chain: &Chain, id: u64, height: u64) -> Vec<AccountProof> {
-        match chain.answer_query_at(0, height, &Query::Accounts { ids: vec![id], known_block: None }) {
-            Ok(QueryReply { answer: Answer::Accounts { proofs, .. }, .. }) => proofs,
-            reply => panic!("unexpected reply {reply:?}"),
-        }
-    }
+    type Lie = fn(&Chain, &mut Option<AccountMultiproof>, &mut Option<Box<FinalityProof>>);
     let lies: [Lie; 6] = [
-        |_, proofs, _| proofs[0].leaf[0].balance += 1,
-        |_, proofs, _| proofs.clear(),
-        |chain, proofs, _| *proofs = prove_account(chain, 2, 2),
-        |chain, proofs, _| *proofs = prove_account(chain, 1, 1),
+        |_, proof, _| proof.as_mut().unwrap().leaves[0][0].balance += 1,
+        |_, proof, _| *proof = None,
+        |chain, proof, _| *proof = chain.prove_accounts(&[2], 2),
+        |chain, proof, _| *proof = chain.prove_accounts(&[1], 1),
         |_, _, finality| *finality = None,
-        |chain, proofs, finality| {
+        |chain, proof, finality| {
             let mut forged = chain.prove_finality(2);
             forged.header.state_root = chain.prove_finality(1).header.state_root;
-            (*proofs, *finality) = (prove_account(chain, 1, 1), Some(forged));
+            (*proof, *finality) = (chain.prove_accounts(&[1], 1), Some(forged));
         },
     ];
     for lie in lies {
         let cluster = start_with_payment();
         cluster.tamper_with_replies(move |chain, _, reply| {
-            if let Answer::Accounts { proofs, finality } = &mut reply.answer {
-                lie(chain, proofs, finality);
+            if let Answer::Accounts { proof, finality } = &mut reply.answer {
+                lie(chain, proof, finality);
             }
         });
         assert_balance(&cluster.create_reader(), 999_995).await;

@@ -8,6 +8,7 @@ mod history;
 mod id_window;
 mod model;
 mod model_comparison;
+mod multiproofs;
 mod rules;
 mod state_transfer;
 mod validation;

@@ -84,10 +84,10 @@ impl LyingService {
                 let leaf = proof.iter_mut().flat_map(|proof| &mut proof.account.leaf);
                 account.iter_mut().chain(leaf).for_each(falsify_balance);
             }
-            (ClientLie::Balance, _, Answer::Accounts { proofs, .. }) => {
-                proofs.iter_mut().flat_map(|proof| &mut proof.leaf).for_each(falsify_balance);
+            (ClientLie::Balance, _, Answer::Accounts { proof, .. }) => {
+                proof.iter_mut().flat_map(|proof| &mut proof.leaves).flatten().for_each(falsify_balance);
             }
-            (ClientLie::Absence, _, Answer::Accounts { proofs, .. }) => proofs.clear(),
+            (ClientLie::Absence, _, Answer::Accounts { proof, .. }) => *proof = None,
             (ClientLie::Result, _, Answer::Lookup(answer)) => {
                 let entries = answer.receipts.iter_mut().flat_map(|receipt| &mut receipt.entries);
                 entries.for_each(|entry| falsify_result(&mut entry.result));

@@ -1,0 +1,171 @@
+//! One Merkle proof for several accounts. Their paths meet towards the root, so it has fewer hashes than
+//! separate proofs, and each level is verified with one vectorized call.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zerocopy::IntoBytes;
+
+use crate::state::{
+    AccountProof, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, compute_state_root, get_tree_depth,
+    hash_nodes,
+};
+use crate::{Account, Domain, Hash, Header, VerifyError};
+
+const ARITY: u64 = NODE_ARITY as u64;
+
+/// It discloses the other accounts of each leaf.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountMultiproof {
+    /// Strictly ascending, and not empty.
+    pub slots: Vec<u64>,
+    /// The distinct leaves of `slots`, in order.
+    pub leaves: Vec<[Account; LEAF_ACCOUNTS]>,
+    /// The nodes that are beside a path and on none: level by level from the leaves, in ascending order.
+    pub siblings: Vec<Hash>,
+    pub account_count: u64,
+    pub signers_hash: Hash,
+}
+
+/// A multiproof that matches a state root.
+#[derive(Debug)]
+pub struct ProvenAccounts {
+    proof: AccountMultiproof,
+    /// The index of each of `proof.leaves` in the tree.
+    leaf_indexes: Vec<u64>,
+    /// From the parents of the leaves up to the root.
+    levels: Vec<Level>,
+}
+
+/// The nodes of one level that are on a path, in ascending order.
+#[derive(Debug)]
+struct Level {
+    indexes: Vec<u64>,
+    children: Vec<[Hash; NODE_ARITY]>,
+}
+
+impl AccountMultiproof {
+    /// Returns `None` without `proofs`. They must be valid proofs of one state.
+    pub fn merge_proofs(mut proofs: Vec<AccountProof>) -> Option<Self> {
+        proofs.sort_unstable_by_key(|proof| proof.slot);
+        proofs.dedup_by_key(|proof| proof.slot);
+        let first = proofs.first()?;
+        // For each node of the current level that is on a path: its index, and a proof that passes it.
+        let mut nodes: Vec<_> = proofs.iter().map(|proof| (get_leaf_index(proof.slot), proof)).collect();
+        nodes.dedup_by_key(|(index, _)| *index);
+        let leaves = nodes.iter().map(|(_, proof)| proof.leaf).collect();
+        let mut siblings = Vec::new();
+        for level in 0..first.siblings.len() {
+            for group in nodes.chunk_by(|left, right| left.0 / ARITY == right.0 / ARITY) {
+                let (index, proof) = group[0];
+                let sibling_indexes = iter_child_indexes(index / ARITY).filter(|child| *child != index);
+                let is_on_path = |child: &u64| group.iter().any(|(index, _)| index == child);
+                let needed =
+                    sibling_indexes.zip(proof.siblings[level]).filter(|(child, _)| !is_on_path(child));
+                siblings.extend(needed.map(|(_, hash)| hash));
+            }
+            nodes.iter_mut().for_each(|(index, _)| *index /= ARITY);
+            nodes.dedup_by_key(|(index, _)| *index);
+        }
+        let slots = proofs.iter().map(|proof| proof.slot).collect();
+        Some(Self {
+            slots,
+            leaves,
+            siblings,
+            account_count: first.account_count,
+            signers_hash: first.signers_hash,
+        })
+    }
+
+    /// Checks the accounts against `header`, but not the header's finality.
+    pub fn check_inclusion(self, header: &Header) -> Result<ProvenAccounts, VerifyError> {
+        let mut leaf_indexes: Vec<_> = self.slots.iter().copied().map(get_leaf_index).collect();
+        leaf_indexes.dedup();
+        match self.compute_levels(&leaf_indexes) {
+            Some((levels, state_root)) if state_root == header.state_root => {
+                Ok(ProvenAccounts { proof: self, leaf_indexes, levels })
+            }
+            _ => Err(VerifyError::InvalidProof { height: header.height, root: "state_root" }),
+        }
+    }
+
+    /// Also returns the state root. Returns `None` if the proof is malformed.
+    fn compute_levels(&self, leaf_indexes: &[u64]) -> Option<(Vec<Level>, Hash)> {
+        let is_ascending = self.slots.is_sorted_by(|left, right| left < right);
+        if !is_ascending
+            || *self.slots.last()? >= self.account_count
+            || self.leaves.len() != leaf_indexes.len()
+        {
+            return None;
+        }
+        let mut hashes = hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, self.leaves.as_bytes());
+        let (mut levels, mut siblings) = (Vec::<Level>::new(), self.siblings.iter().copied());
+        for _ in 0..get_tree_depth(self.account_count) {
+            let child_indexes = levels.last().map_or(leaf_indexes, |level| &level.indexes);
+            let level = Level::assemble_parents(child_indexes, &hashes, &mut siblings)?;
+            hashes = hash_nodes::<NODE_BYTES>(&Domain::STATE_NODE, level.children.as_bytes());
+            levels.push(level);
+        }
+        let ([accounts_root], None) = (hashes.as_slice(), siblings.next()) else { return None };
+        Some((levels, compute_state_root(self.account_count, accounts_root, &self.signers_hash)))
+    }
+}
+
+impl Level {
+    /// Returns the parents of the nodes with `indexes` and `hashes`, or `None` if `siblings` runs out.
+    fn assemble_parents(
+        indexes: &[u64],
+        hashes: &[Hash],
+        siblings: &mut impl Iterator<Item = Hash>,
+    ) -> Option<Self> {
+        let mut level =
+            Self { indexes: Vec::with_capacity(indexes.len()), children: Vec::with_capacity(indexes.len()) };
+        let mut nodes = indexes.iter().copied().zip(hashes.iter().copied()).peekable();
+        while let Some(parent_index) = nodes.peek().map(|(index, _)| index / ARITY) {
+            let mut children = [Hash::ZERO; NODE_ARITY];
+            for (child, child_index) in children.iter_mut().zip(iter_child_indexes(parent_index)) {
+                let path_node = nodes.next_if(|(index, _)| *index == child_index);
+                *child = path_node.map(|(_, hash)| hash).or_else(|| siblings.next())?;
+            }
+            level.indexes.push(parent_index);
+            level.children.push(children);
+        }
+        Some(level)
+    }
+}
+
+impl ProvenAccounts {
+    pub fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
+        self.proof.slots.iter().map(|slot| &self.get_leaf(*slot)[(slot % LEAF_ACCOUNTS as u64) as usize])
+    }
+
+    /// Returns the separate proof of account `id`, or `None` if `iter_accounts` does not yield it.
+    pub fn extract_proof(&self, id: u64) -> Option<AccountProof> {
+        let slot = self.proof.slots[self.iter_accounts().position(|account| account.id == id)?];
+        let mut index = get_leaf_index(slot);
+        let siblings = self.levels.iter().map(|level| {
+            let offset = (index % ARITY) as usize;
+            index /= ARITY;
+            let children = &level.children[level.indexes.partition_point(|parent| *parent < index)];
+            std::array::from_fn(|sibling| children[sibling + usize::from(sibling >= offset)])
+        });
+        let AccountMultiproof { account_count, signers_hash, .. } = self.proof;
+        Some(AccountProof {
+            slot,
+            leaf: *self.get_leaf(slot),
+            siblings: siblings.collect(),
+            account_count,
+            signers_hash,
+        })
+    }
+
+    fn get_leaf(&self, slot: u64) -> &[Account; LEAF_ACCOUNTS] {
+        &self.proof.leaves[self.leaf_indexes.partition_point(|index| *index < get_leaf_index(slot))]
+    }
+}
+
+fn get_leaf_index(slot: u64) -> u64 {
+    slot / LEAF_ACCOUNTS as u64
+}
+
+fn iter_child_indexes(parent_index: u64) -> impl Iterator<Item = u64> {
+    parent_index * ARITY..(parent_index + 1) * ARITY
+}
