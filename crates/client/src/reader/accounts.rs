@@ -16,7 +16,7 @@ use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
-const BATCH_INTERVAL: Duration = Duration::from_micros(500);
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// An account at a final height.
 #[derive(Clone, Debug)]
