@@ -3,6 +3,7 @@
 mod connection;
 mod engine;
 mod homes;
+mod partition;
 mod recovery;
 mod router;
 mod signers;

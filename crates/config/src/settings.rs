@@ -60,6 +60,7 @@ pub struct TuningConfig {
     pub max_unlocked_blocks: Option<NonZeroU64>,
     /// With this many operations waiting, `max_unlocked_blocks` does not apply.
     pub backlog_operations: Option<NonZeroUsize>,
+    pub max_unfinalized_blocks: Option<NonZeroU64>,
     pub max_block_operations: Option<NonZeroUsize>,
     /// How long each sequencer leads. Set the same value on every node.
     #[serde(with = "humantime_serde")]

@@ -4,6 +4,7 @@ use attestlog_ledger::{Ledger, find_invalid_signatures, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
+use crate::duplicate_filter::DuplicateFilter;
 use crate::{Executor, PooledEnvelope};
 
 pub(crate) struct BlockRequest {
@@ -22,7 +23,7 @@ struct Selection {
 }
 
 impl Executor {
-    pub(crate) fn build_block(&self, request: &BlockRequest) -> Option<Block> {
+    pub(crate) fn build_block(&mut self, request: &BlockRequest) -> Option<Block> {
         let replica = &self.replica;
         let mut ledger_guard = replica.ledger.write();
         let ledger = ledger_guard.as_mut()?;
@@ -31,7 +32,8 @@ impl Executor {
         let min_id_time_ms = *replica.genesis.get_admitted_id_times(request.timestamp_us).start();
         let candidates = replica.submissions.lock().take_block(request.max_operations, min_id_time_ms);
         let published_end = replica.chain.get_head().get_end_position();
-        let mut selection = select_envelopes(ledger, candidates, request, published_end);
+        let mut selection =
+            select_envelopes(ledger, candidates, request, published_end, &mut self.duplicate_filter);
         drop(ledger_guard);
 
         // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
@@ -76,9 +78,11 @@ fn select_envelopes(
     candidates: Vec<PooledEnvelope>,
     request: &BlockRequest,
     published_end: u64,
+    duplicate_filter: &mut DuplicateFilter,
 ) -> Selection {
     let signers = ledger.get_signers();
     let admitted_times = ledger.get_genesis().get_admitted_id_times(request.timestamp_us);
+    let candidate_count = candidates.iter().map(|pooled| pooled.envelope.get_operations().len()).sum();
     let mut selection = Selection::default();
     for pooled in candidates {
         let ids = || pooled.envelope.get_operations().iter().map(|operation| operation.id);
@@ -95,10 +99,15 @@ fn select_envelopes(
             Some(_) if !has_new_id => Refusal::AlreadyLogged,
             Some(signer) if signer.revoked => Refusal::RevokedSigner,
             _ if request.quarantined_envelopes.contains(&pooled.hash) => Refusal::Quarantined,
-            _ => {
-                selection.included.push(pooled);
-                continue;
-            }
+            _ => match duplicate_filter
+                .find_duplicates(&pooled, candidate_count, |id| ledger.find_id(id).is_some())
+            {
+                Some(is_logged) => Refusal::PartlyLogged { is_logged },
+                None => {
+                    selection.included.push(pooled);
+                    continue;
+                }
+            },
         };
         selection.refused.push((pooled.hash, refusal));
     }
@@ -136,7 +145,8 @@ mod tests {
         let count_verdicts = |operations: &[Operation], published_end| {
             let envelope = keys.sign_envelope(operations.to_vec());
             let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
-            let selection = select_envelopes(&ledger, vec![pooled], &request, published_end);
+            let selection =
+                select_envelopes(&ledger, vec![pooled], &request, published_end, &mut DuplicateFilter::new());
             (selection.included.len(), selection.in_ancestors.len(), selection.refused.len())
         };
         assert_eq!(count_verdicts(&[past, logged, future, new], 1), (1, 0, 0));

@@ -12,6 +12,7 @@ use rayon::ThreadPool;
 
 use crate::Replica;
 use crate::builder::BlockRequest;
+use crate::duplicate_filter::DuplicateFilter;
 
 /// States stay readable this long after they are final, so that peers can agree on one to download and a
 /// late dissent can still be traced.
@@ -24,11 +25,12 @@ pub struct Executor {
     pub(crate) thread_pool: Option<Arc<ThreadPool>>,
     /// Becomes `Plain` for good once the tuned path has been wrong.
     pub(crate) path: ExecutionPath,
+    pub(crate) duplicate_filter: DuplicateFilter,
 }
 
 impl Executor {
     pub fn new(replica: Arc<Replica>, thread_pool: Option<Arc<ThreadPool>>) -> Self {
-        Self { replica, thread_pool, path: ExecutionPath::Tuned }
+        Self { replica, thread_pool, path: ExecutionPath::Tuned, duplicate_filter: DuplicateFilter::new() }
     }
 
     pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {

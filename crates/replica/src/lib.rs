@@ -5,6 +5,7 @@
 
 mod builder;
 mod chain;
+mod duplicate_filter;
 mod executor;
 mod forwarding;
 mod lookup;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
-use attestlog_types::{AbsenceStatement, BlockReceipt, Header, TransferId};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Header, Operation, TransferId};
 
 use crate::Replica;
 
@@ -20,27 +20,58 @@ impl Replica {
         // Memory comes before disk: the ledger releases an id only after its segment is sealed.
         let (head, recent_positions) =
             self.read_ledger(|ledger, _| Ok(ids.iter().map(|id| ledger.find_id(*id)).collect::<Vec<_>>()))?;
-        let (mut answer, mut absent_ids, mut found) = (LookupAnswer::default(), Vec::new(), BTreeSet::new());
+        let (mut found, mut older_ids) = (Vec::new(), BTreeSet::new());
         for (id, recent_position) in ids.iter().zip(recent_positions) {
-            match recent_position
-                .map_or_else(|| self.chain.get_reader().find_id(id), |position| Ok(Some(position)))
-            {
-                Ok(Some(position)) if position < head.get_end_position() => {
-                    found.insert((position, *id));
-                }
-                Ok(None) if head.timestamp_us > *self.genesis.get_id_window_us(id).end() => {
-                    absent_ids.push(*id)
-                }
-                Ok(_) => {}
-                // The log has a gap or damage where the id could be.
-                Err(_) => answer.unavailable.push(*id),
+            match recent_position {
+                Some(position) => found.push((position, *id)),
+                None => drop(older_ids.insert(*id)),
             }
         }
-        self.add_receipts(&Vec::from_iter(found), &mut answer);
+        let (mut answer, mut absent_ids) = (LookupAnswer::default(), Vec::new());
+        while let Some(id) = older_ids.pop_first() {
+            match self.chain.get_reader().find_id(&id) {
+                Ok(Some(position)) => {
+                    found.push((position, id));
+                    // If this fails, the remaining ids are searched one by one.
+                    let _ = self.take_ids_in_block(position, &mut older_ids, &mut found);
+                }
+                Ok(None) if head.timestamp_us > *self.genesis.get_id_window_us(&id).end() => {
+                    absent_ids.push(id)
+                }
+                Ok(None) => {}
+                // The log has a gap or damage where the id could be.
+                Err(_) => answer.unavailable.push(id),
+            }
+        }
+        found.retain(|(position, _)| *position < head.get_end_position());
+        found.sort_unstable();
+        found.dedup();
+        self.add_receipts(&found, &mut answer);
         let verifier_statement = self.genesis.is_verifier(self.node) && !absent_ids.is_empty();
         answer.absence = verifier_statement
             .then(|| AbsenceStatement::sign(&self.genesis, self.node, &self.key, absent_ids));
         Ok((head, answer))
+    }
+
+    /// Moves the `ids` whose outcomes share a block with `position` to `found`. The ids of a status check were
+    /// usually sent together, and a scan of the cached block is faster than a search of the index for each.
+    fn take_ids_in_block(
+        &self,
+        position: u64,
+        ids: &mut BTreeSet<TransferId>,
+        found: &mut Vec<(u64, TransferId)>,
+    ) -> Result<(), StorageError> {
+        let (Some(&first_id), Some(&last_id)) = (ids.first(), ids.last()) else { return Ok(()) };
+        let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(()) };
+        let block = self.chain.read_block(height)?;
+        let times_ms = first_id.get_time_ms()..=last_id.get_time_ms();
+        let entries = block.get_body().get_operations().iter().zip(block.get_results());
+        for (position, (Operation { id, .. }, result)) in (block.get_header().first_position..).zip(entries) {
+            if times_ms.contains(&id.get_time_ms()) && result.is_outcome() && ids.remove(id) {
+                found.push((position, *id));
+            }
+        }
+        Ok(())
     }
 
     /// Adds one receipt for each block. `found` is sorted by position.

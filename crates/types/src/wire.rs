@@ -96,6 +96,9 @@ pub enum Refusal {
     InvalidSignature,
     #[error("the envelope is quarantined because verifiers disagree on its execution")]
     Quarantined,
+    /// Has a flag for each operation, which also counts blocks that are not final.
+    #[error("many ids of the envelope are in the log already; sign the others again, or resend it unchanged")]
+    PartlyLogged { is_logged: Vec<bool> },
 }
 
 /// A read of final data. Every query but `Status` first waits for the request's `min_height`.

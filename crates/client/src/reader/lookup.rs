@@ -46,7 +46,7 @@ impl Reader {
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
         let mut results = vec![LookupResult::Unconfirmed; ids.len()];
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
-            self.find_receipts(ids, &mut results).await;
+            self.find_receipts(ids, &mut results).await?;
         }
         let is_open = |index: &usize| !matches!(results[*index], LookupResult::Found(_));
         let open_indexes: Vec<_> = (0..ids.len()).filter(is_open).collect();
@@ -63,9 +63,8 @@ impl Reader {
         Ok(self.lookup_ids(&[id]).await?.remove(0))
     }
 
-    /// Asks one node about each id, and sets the `results` of those that it has receipts for. Failures are left
-    /// to the search that follows, which asks as many nodes as it takes.
-    async fn find_receipts(&self, ids: &[TransferId], results: &mut [LookupResult]) {
+    /// Asks one node about each id, and sets the `results` of those that it has receipts for.
+    async fn find_receipts(&self, ids: &[TransferId], results: &mut [LookupResult]) -> Result<(), ReadError> {
         let partitions = self.partition_ids(ids);
         let mut queries = Vec::new();
         for (node, members) in &partitions {
@@ -75,13 +74,14 @@ impl Reader {
         }
         let mut replies = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
         while let Some((members, receipts)) = replies.next().await {
-            for (id, receipt) in iter_outcomes(receipts.unwrap_or_default()) {
+            for (id, receipt) in iter_outcomes(receipts?) {
                 let matches = &members[members.partition_point(|(member_id, _)| *member_id < id)..];
                 for (_, index) in matches.iter().take_while(|(member_id, _)| *member_id == id) {
                     results[*index] = LookupResult::Found(receipt.clone());
                 }
             }
         }
+        Ok(())
     }
 
     /// Returns the ids with their indexes, sorted, by the verifier or observer to ask first.
@@ -109,7 +109,10 @@ impl Reader {
             self.verify_receipts(&mut answer.receipts, members.len())?;
             Ok(Verdict::Accept(answer.receipts))
         };
-        self.query_nodes(self.get_min_height(), query, Some(first_choice), judge).await
+        match self.query_nodes(self.get_min_height(), query, Some(first_choice), judge).await {
+            Err(ReadError::Unconfirmed) => Ok(Vec::new()),
+            result => result,
+        }
     }
 
     fn verify_receipts(&self, receipts: &mut [BlockReceipt], id_count: usize) -> Result<(), NodeError> {

@@ -16,10 +16,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::connection::{Event, ReceiptClaim, SequencerConnection};
+use super::partition::partition_envelope;
 use super::recovery::{Lookup, Recovery, Timing, classify_timing};
 use super::router::{Release, RequestId, Router};
 use super::signers::SignerCache;
-use super::submission::{Content, Part, Submission, SubmissionTable};
+use super::submission::{Content, Part, Submission, SubmissionTable, push_part};
 use super::{SubmitterConfig, SubmitterStatistics};
 use crate::{NodeError, Outcome, PendingCause, Reader, Receipt, get_unix_time_us};
 
@@ -32,6 +33,10 @@ const LATENCY_PER_LINGER: u32 = 8;
 /// The limit on that wait, in multiples of `SubmitterConfig::linger`.
 const MAX_LINGER_FACTOR: u32 = 8;
 
+/// Envelopes are sent in the order of their request ids. The gaps let an envelope's replacement keep its rank;
+/// each replacement has fewer operations, so they never reach the next envelope's id.
+const REQUEST_ID_STEP: RequestId = MAX_ENVELOPE_OPERATIONS as RequestId;
+
 /// The operations of the next envelope.
 struct Batch {
     operations: Vec<Operation>,
@@ -43,9 +48,29 @@ struct RoutedEnvelope {
     envelope: Envelope,
     /// In the order of the envelope's operations.
     parts: Vec<Part>,
+    /// Removed from the envelopes that this one replaces. Their ids may lie in blocks that are not final yet,
+    /// so they are looked up after this envelope's receipt.
+    logged_parts: Vec<Part>,
+    /// False if it was signed elsewhere.
+    is_replaceable: bool,
     route_time: Instant,
     was_sent: bool,
     is_being_looked_up: bool,
+}
+
+impl RoutedEnvelope {
+    fn new(envelope: Envelope, parts: Vec<Part>, is_replaceable: bool) -> Self {
+        let (logged_parts, route_time) = (Vec::new(), Instant::now());
+        Self {
+            envelope,
+            parts,
+            logged_parts,
+            is_replaceable,
+            route_time,
+            was_sent: false,
+            is_being_looked_up: false,
+        }
+    }
 }
 
 pub(super) struct Engine {
@@ -173,7 +198,7 @@ impl Engine {
             match (classify_timing(self.reader.get_genesis(), now_us, operations.iter()), &content) {
                 (Timing::Current, Content::Unsigned(_)) => self.add_to_batch(unit, operations),
                 (Timing::Current, Content::Signed(envelope)) => {
-                    self.route_envelope(envelope.clone(), vec![unit])
+                    self.route_new_envelope(RoutedEnvelope::new(envelope.clone(), vec![unit], false))
                 }
                 (Timing::Past, _) => {
                     self.submissions
@@ -202,14 +227,7 @@ impl Engine {
             }
         });
         batch.operations.extend_from_slice(operations);
-        match batch.parts.last_mut() {
-            Some(last)
-                if (last.submission_id, last.range.end) == (group.submission_id, group.range.start) =>
-            {
-                last.range.end = group.range.end;
-            }
-            _ => batch.parts.push(group),
-        }
+        push_part(&mut batch.parts, group);
         if batch.operations.len() >= limit {
             self.seal_batch();
         }
@@ -217,23 +235,48 @@ impl Engine {
 
     fn seal_batch(&mut self) {
         let Some(Batch { operations, parts, .. }) = self.batch.take() else { return };
-        let envelope = Envelope::sign(self.reader.get_genesis(), self.signer, &self.key, operations)
-            .expect("a batch holds whole groups of checked operations, within the envelope limit");
+        let envelope = self.sign_envelope(operations);
         self.last_seal_time = Some(Instant::now());
-        self.route_envelope(envelope, parts);
+        self.route_new_envelope(RoutedEnvelope::new(envelope, parts, true));
     }
 
-    fn route_envelope(&mut self, envelope: Envelope, parts: Vec<Part>) {
-        let (request_id, operation_count) = (self.next_request_id, envelope.get_operations().len());
-        self.next_request_id += 1;
-        let route_time = Instant::now();
-        self.router.add_envelope(request_id, operation_count, route_time);
-        let routed =
-            RoutedEnvelope { envelope, parts, route_time, was_sent: false, is_being_looked_up: false };
-        self.envelopes.insert(request_id, routed);
+    fn sign_envelope(&self, operations: Vec<Operation>) -> Envelope {
+        Envelope::sign(self.reader.get_genesis(), self.signer, &self.key, operations)
+            .expect("a batch holds whole groups of checked operations, within the envelope limit")
+    }
+
+    fn route_new_envelope(&mut self, routed: RoutedEnvelope) {
         let mut statistics = self.statistics.lock();
         statistics.envelope_count += 1;
-        statistics.operation_count += operation_count as u64;
+        statistics.operation_count += routed.envelope.get_operations().len() as u64;
+        drop(statistics);
+        self.route_envelope(self.next_request_id, routed);
+        self.next_request_id += REQUEST_ID_STEP;
+    }
+
+    fn route_envelope(&mut self, request_id: RequestId, routed: RoutedEnvelope) {
+        self.router.add_envelope(request_id, routed.envelope.get_operations().len(), routed.route_time);
+        self.envelopes.insert(request_id, routed);
+    }
+
+    /// Replaces an envelope with one that omits the groups that `is_logged` flags. The flags are only a hint:
+    /// a group that the lookup does not find is sent again. Returns false if the envelope must stay as it is.
+    fn replace_envelope(&mut self, request_id: RequestId, is_logged: &[bool]) -> bool {
+        let Some(routed) = self.envelopes.get_mut(&request_id).filter(|routed| routed.is_replaceable) else {
+            return false;
+        };
+        let Some(mut partition) =
+            partition_envelope(routed.envelope.get_operations(), &routed.parts, is_logged)
+        else {
+            return false;
+        };
+        let mut logged_parts = mem::take(&mut routed.logged_parts);
+        logged_parts.append(&mut partition.logged_parts);
+        self.remove_envelope(request_id, None);
+        let replacement =
+            RoutedEnvelope::new(self.sign_envelope(partition.new_operations), partition.new_parts, true);
+        self.route_envelope(request_id + 1, RoutedEnvelope { logged_parts, was_sent: true, ..replacement });
+        true
     }
 
     fn send_envelopes(&mut self, now: Instant) {
@@ -261,7 +304,9 @@ impl Engine {
         receipt_sender: Option<usize>,
     ) -> Option<RoutedEnvelope> {
         self.router.remove_envelope(request_id, receipt_sender);
-        self.envelopes.remove(&request_id)
+        let mut routed = self.envelopes.remove(&request_id)?;
+        self.recovery.queue_lookup(Lookup::from_parts(mem::take(&mut routed.logged_parts)));
+        Some(routed)
     }
 
     /// Stops sending the oldest envelopes once nobody waits for them.
@@ -305,8 +350,14 @@ impl Engine {
 
     /// No refusal ends an envelope: the sequencer may lie, and another may hold a copy.
     fn handle_refusal(&mut self, index: usize, request_id: RequestId, refusal: Refusal) {
-        let release = match refusal {
-            Refusal::NotSequencer => Release::NotSequencer,
+        let release = match &refusal {
+            Refusal::PartlyLogged { is_logged }
+                if self.router.is_held(index, request_id) && self.replace_envelope(request_id, is_logged) =>
+            {
+                return self.statistics.lock().refused_count += is_logged.len() as u64;
+            }
+            // The sequencer includes an envelope that it gets for the second time.
+            Refusal::NotSequencer | Refusal::PartlyLogged { .. } => Release::NotSequencer,
             Refusal::Overloaded { .. } => Release::Overloaded,
             _ => Release::Declined,
         };
@@ -319,6 +370,7 @@ impl Engine {
         }
         // Whatever the reason, its ids may have earlier outcomes, and will expire otherwise.
         if release == Release::Declined && !mem::replace(&mut routed.is_being_looked_up, true) {
+            self.recovery.queue_lookup(Lookup::from_parts(mem::take(&mut routed.logged_parts)));
             self.recovery.queue_lookup(Lookup {
                 parts: routed.parts.clone(),
                 request_id: Some(request_id),

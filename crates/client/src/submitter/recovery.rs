@@ -58,7 +58,11 @@ pub(super) struct Lookup {
 
 impl Lookup {
     pub fn from_part(part: Part) -> Self {
-        Self { parts: vec![part], request_id: None, suspected_signer: None }
+        Self::from_parts(vec![part])
+    }
+
+    pub fn from_parts(parts: Vec<Part>) -> Self {
+        Self { parts, request_id: None, suspected_signer: None }
     }
 }
 
@@ -104,7 +108,9 @@ impl Recovery {
     }
 
     pub fn queue_lookup(&mut self, lookup: Lookup) {
-        self.queued.push_back(lookup);
+        if !lookup.parts.is_empty() {
+            self.queued.push_back(lookup);
+        }
     }
 
     /// Holds `part` for `delay`. If its submission times out before that, it is reported as pending now.

@@ -143,6 +143,11 @@ impl Router {
         }
     }
 
+    /// Returns whether sequencer `index` was sent the envelope and has not answered.
+    pub fn is_held(&self, index: usize, request_id: RequestId) -> bool {
+        self.sequencers[index].held.contains(&request_id)
+    }
+
     pub fn has_accepting_sequencer(&self) -> bool {
         self.sequencers.iter().any(|sequencer| sequencer.is_accepting)
     }

@@ -108,6 +108,16 @@ pub(super) struct Part {
     pub lookup_count: u32,
 }
 
+/// Appends `part`, or extends the last of `parts` if `part` continues it.
+pub(super) fn push_part(parts: &mut Vec<Part>, part: Part) {
+    match parts.last_mut() {
+        Some(last) if (last.submission_id, last.range.end) == (part.submission_id, part.range.start) => {
+            last.range.end = part.range.end;
+        }
+        _ => parts.push(part),
+    }
+}
+
 /// Ids rise with arrival and all submissions have one timeout, so the first is the next to time out.
 #[derive(Default)]
 pub(super) struct SubmissionTable {

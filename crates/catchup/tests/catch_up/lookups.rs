@@ -1,0 +1,47 @@
+//! Lookups of many ids, in memory and in sealed segments.
+
+use attestlog_types::TransferId;
+use attestlog_types::wire::{Answer, Query};
+
+use crate::cluster::Cluster;
+
+#[test]
+fn lookup_has_one_receipt_for_each_block_and_skips_duplicate_entries() {
+    let mut cluster = Cluster::new(60, 0);
+    cluster.nodes[1].store.maintenance.seal_all().unwrap();
+    cluster.produce_block();
+    let find_in_ledger = |height| {
+        cluster.nodes[1]
+            .replica
+            .ledger
+            .read()
+            .as_ref()
+            .unwrap()
+            .find_id(cluster.get_first_operation(height).id)
+    };
+    assert!(find_in_ledger(30).is_none() && find_in_ledger(60).is_some());
+    // Each block's last entry repeats the first id of an earlier block. Some ids are requested twice.
+    let entries = cluster.blocks.iter().flat_map(|(block, _)| block.iter_logged_entries());
+    let entries: Vec<_> = entries.filter(|logged| logged.position % 3 != 0).collect();
+    let absent_id = TransferId::new(entries[0].entry.operation.id.get_time_ms(), 99);
+    let ids: Vec<_> =
+        entries.iter().rev().map(|logged| logged.entry.operation.id).chain([absent_id]).collect();
+    let outcomes = cluster.blocks.iter().flat_map(|(block, _)| block.iter_logged_entries());
+    let outcomes = outcomes
+        .filter(|logged| logged.entry.result.is_outcome() && ids.contains(&logged.entry.operation.id));
+    let expected: Vec<_> = outcomes.map(|logged| (logged.position, logged.entry)).collect();
+
+    let reply = cluster.nodes[1].replica.answer_query(&Query::Lookup { ids }, 0).unwrap();
+    let Answer::Lookup(answer) = reply.answer else { panic!("a lookup was answered with {reply:?}") };
+    let mut actual = Vec::new();
+    for receipt in &answer.receipts {
+        receipt.check_inclusion().unwrap();
+        receipt.finality.verify(&cluster.keys.genesis).unwrap();
+        actual.extend(
+            receipt.entries.iter().enumerate().map(|(index, entry)| (receipt.get_position(index), *entry)),
+        );
+    }
+    assert_eq!(actual, expected);
+    assert_eq!(answer.receipts.len(), cluster.blocks.len());
+    assert_eq!((answer.absence.unwrap().ids, answer.unavailable), (vec![absent_id], Vec::new()));
+}
