@@ -5,7 +5,12 @@ use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
 use crate::duplicate_filter::DuplicateFilter;
-use crate::{Executor, PooledEnvelope};
+use crate::{Executor, PooledEnvelope, Replica};
+
+/// With fewer pooled operations a block has room for duplicates, and returning them would only add latency.
+const MIN_BACKLOG_OPERATIONS: usize = 8192;
+/// Bounds how long a flood of retries can delay one block.
+const MAX_SELECTION_ROUNDS: usize = 8;
 
 pub(crate) struct BlockRequest {
     pub parent_hash: Hash,
@@ -29,11 +34,7 @@ impl Executor {
         let ledger = ledger_guard.as_mut()?;
         ledger.rollback_to(request.parent_hash).ok()?;
         let (height, signers) = (ledger.get_tip().height + 1, ledger.get_signers());
-        let min_id_time_ms = *replica.genesis.get_admitted_id_times(request.timestamp_us).start();
-        let candidates = replica.submissions.lock().take_block(request.max_operations, min_id_time_ms);
-        let published_end = replica.chain.get_head().get_end_position();
-        let mut selection =
-            select_envelopes(ledger, candidates, request, published_end, &mut self.duplicate_filter);
+        let mut selection = fill_block(replica, ledger, request, &mut self.duplicate_filter);
         drop(ledger_guard);
 
         // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
@@ -72,23 +73,56 @@ impl Executor {
     }
 }
 
+/// Takes envelopes from the pool, and more in place of those that are left out.
+fn fill_block(
+    replica: &Replica,
+    ledger: &Ledger,
+    request: &BlockRequest,
+    duplicate_filter: &mut DuplicateFilter,
+) -> Selection {
+    let min_id_time_ms = *replica.genesis.get_admitted_id_times(request.timestamp_us).start();
+    let has_backlog = replica.submissions.lock().get_pending_operation_count() >= MIN_BACKLOG_OPERATIONS;
+    let mut duplicate_filter = has_backlog.then_some(duplicate_filter);
+    let published_end = replica.chain.get_head().get_end_position();
+    let mut selection = Selection::default();
+    for _ in 0..MAX_SELECTION_ROUNDS {
+        let candidates = replica.submissions.lock().take_block(
+            &selection.included,
+            request.max_operations,
+            min_id_time_ms,
+        );
+        let complete_count = selection.included.len() + candidates.len();
+        select_envelopes(
+            ledger,
+            candidates,
+            request,
+            published_end,
+            duplicate_filter.as_deref_mut(),
+            &mut selection,
+        );
+        if selection.included.len() == complete_count {
+            break;
+        }
+    }
+    selection
+}
+
 /// Makes every check but the signature, so that a flood of retries costs no verification.
 fn select_envelopes(
     ledger: &Ledger,
     candidates: Vec<PooledEnvelope>,
     request: &BlockRequest,
     published_end: u64,
-    duplicate_filter: &mut DuplicateFilter,
-) -> Selection {
+    mut duplicate_filter: Option<&mut DuplicateFilter>,
+    selection: &mut Selection,
+) {
     let signers = ledger.get_signers();
     let admitted_times = ledger.get_genesis().get_admitted_id_times(request.timestamp_us);
-    let candidate_count = candidates.iter().map(|pooled| pooled.envelope.get_operations().len()).sum();
-    let mut selection = Selection::default();
+    let is_logged = |id| ledger.find_id(id).is_some();
     for pooled in candidates {
         let ids = || pooled.envelope.get_operations().iter().map(|operation| operation.id);
         // Anybody who reads the log can send its envelopes again. Including those would fill the disks.
-        let has_new_id =
-            ids().any(|id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(id).is_none());
+        let has_new_id = ids().any(|id| admitted_times.contains(&id.get_time_ms()) && !is_logged(id));
         let is_unpublished = |id| ledger.find_id(id).is_some_and(|position| position >= published_end);
         let refusal = match signers.get_signer(pooled.envelope.get_signer()) {
             None => Refusal::UnknownSigner,
@@ -99,19 +133,19 @@ fn select_envelopes(
             Some(_) if !has_new_id => Refusal::AlreadyLogged,
             Some(signer) if signer.revoked => Refusal::RevokedSigner,
             _ if request.quarantined_envelopes.contains(&pooled.hash) => Refusal::Quarantined,
-            _ => match duplicate_filter
-                .find_duplicates(&pooled, candidate_count, |id| ledger.find_id(id).is_some())
-            {
-                Some(is_logged) => Refusal::PartlyLogged { is_logged },
-                None => {
-                    selection.included.push(pooled);
-                    continue;
+            _ => {
+                match duplicate_filter.as_mut().and_then(|filter| filter.find_duplicates(&pooled, is_logged))
+                {
+                    Some(is_logged) => Refusal::PartlyLogged { is_logged },
+                    None => {
+                        selection.included.push(pooled);
+                        continue;
+                    }
                 }
-            },
+            }
         };
         selection.refused.push((pooled.hash, refusal));
     }
-    selection
 }
 
 #[cfg(test)]
@@ -145,8 +179,8 @@ mod tests {
         let count_verdicts = |operations: &[Operation], published_end| {
             let envelope = keys.sign_envelope(operations.to_vec());
             let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
-            let selection =
-                select_envelopes(&ledger, vec![pooled], &request, published_end, &mut DuplicateFilter::new());
+            let mut selection = Selection::default();
+            select_envelopes(&ledger, vec![pooled], &request, published_end, None, &mut selection);
             (selection.included.len(), selection.in_ancestors.len(), selection.refused.len())
         };
         assert_eq!(count_verdicts(&[past, logged, future, new], 1), (1, 0, 0));

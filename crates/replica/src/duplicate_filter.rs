@@ -6,12 +6,10 @@ use attestlog_types::{Hash, TransferId};
 
 use crate::PooledEnvelope;
 
-/// A block with fewer candidate operations has room for duplicates, and a further round trip would only add latency.
-const MIN_BACKLOG_OPERATIONS: usize = 8192;
 /// The duplicates of a smaller envelope cost less than signing it again.
 const MIN_ENVELOPE_OPERATIONS: usize = 64;
 /// An envelope is returned if at least one in this many of its ids is logged.
-const IDS_PER_DUPLICATE: usize = 4;
+const IDS_PER_DUPLICATE: usize = 8;
 /// Other envelopes cost only a sample of their ids. A prime avoids the period of a regular pattern.
 const SAMPLE_STRIDE: usize = 31;
 const MAX_RETURNED_HASHES: usize = 16_384;
@@ -26,19 +24,14 @@ impl DuplicateFilter {
         Self { returned_hashes: Cache::new(usize::MAX, MAX_RETURNED_HASHES) }
     }
 
-    /// If `pooled` is to be returned, returns whether each of its ids is logged. `candidate_count` is the
-    /// number of operations that were taken from the pool for this block.
+    /// If `pooled` is to be returned, returns whether each of its ids is logged.
     pub fn find_duplicates(
         &mut self,
         pooled: &PooledEnvelope,
-        candidate_count: usize,
         is_logged: impl Fn(TransferId) -> bool,
     ) -> Option<Vec<bool>> {
         let operations = pooled.envelope.get_operations();
-        if candidate_count < MIN_BACKLOG_OPERATIONS
-            || operations.len() < MIN_ENVELOPE_OPERATIONS
-            || self.returned_hashes.get(&pooled.hash).is_some()
-        {
+        if operations.len() < MIN_ENVELOPE_OPERATIONS || self.returned_hashes.get(&pooled.hash).is_some() {
             return None;
         }
         let check_ids = |stride| {
@@ -75,17 +68,16 @@ mod tests {
     #[test]
     fn envelope_with_many_duplicates_is_returned_once() {
         let (mut filter, pooled) = (DuplicateFilter::new(), create_envelope(100));
-        let flags = filter.find_duplicates(&pooled, MIN_BACKLOG_OPERATIONS, is_even);
+        let flags = filter.find_duplicates(&pooled, is_even);
         assert_eq!(flags, Some([true, false].repeat(50)));
-        assert_eq!(filter.find_duplicates(&pooled, MIN_BACKLOG_OPERATIONS, is_even), None);
+        assert_eq!(filter.find_duplicates(&pooled, is_even), None);
     }
 
     #[test]
-    fn envelope_passes_without_a_backlog_or_with_few_duplicates() {
+    fn envelope_passes_if_it_is_small_or_has_few_duplicates() {
         let (mut filter, pooled) = (DuplicateFilter::new(), create_envelope(100));
-        assert_eq!(filter.find_duplicates(&pooled, MIN_BACKLOG_OPERATIONS - 1, is_even), None);
-        assert_eq!(filter.find_duplicates(&create_envelope(63), MIN_BACKLOG_OPERATIONS, is_even), None);
+        assert_eq!(filter.find_duplicates(&create_envelope(63), is_even), None);
         let is_sampled = |id: TransferId| id.get_time_ms().is_multiple_of(SAMPLE_STRIDE as u64);
-        assert_eq!(filter.find_duplicates(&pooled, MIN_BACKLOG_OPERATIONS, is_sampled), None);
+        assert_eq!(filter.find_duplicates(&pooled, is_sampled), None);
     }
 }

@@ -105,13 +105,21 @@ impl EnvelopePool {
         self.envelopes.insert((start_time, client), pooled);
     }
 
-    /// Removes the envelopes of one block. The first is taken even if it exceeds `max_operations`.
+    /// Removes the envelopes that fit in one block after `included`. A block's first envelope is taken even if it
+    /// exceeds `max_operations`.
     ///
     /// Envelopes whose ids are all older than `min_id_time_ms` are returned too, but count towards no limit,
     /// because the block omits them. Otherwise a backlog longer than the id window would keep blocks empty.
-    pub fn take_block(&mut self, max_operations: usize, min_id_time_ms: u64) -> Vec<PooledEnvelope> {
+    pub fn take_block(
+        &mut self,
+        included: &[PooledEnvelope],
+        max_operations: usize,
+        min_id_time_ms: u64,
+    ) -> Vec<PooledEnvelope> {
         let (mut taken, mut expired) = (Vec::new(), Vec::new());
-        let (mut operation_count, mut byte_count) = (0, 0);
+        let mut operation_count: usize =
+            included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum();
+        let mut byte_count: usize = included.iter().map(|pooled| pooled.envelope.as_bytes().len()).sum();
         while let Some((_, next)) = self.envelopes.first_key_value() {
             let operations = next.envelope.get_operations();
             if operations.iter().all(|operation| operation.id.get_time_ms() < min_id_time_ms) {
@@ -120,10 +128,11 @@ impl EnvelopePool {
             }
             operation_count += operations.len();
             byte_count += next.envelope.as_bytes().len();
+            let envelope_count = included.len() + taken.len();
             let is_full = operation_count > max_operations.min(MAX_BLOCK_ENTRIES)
                 || byte_count > MAX_BLOCK_BODY_BYTES
-                || taken.len() == MAX_BLOCK_ENVELOPES;
-            if is_full && !taken.is_empty() {
+                || envelope_count == MAX_BLOCK_ENVELOPES;
+            if is_full && envelope_count > 0 {
                 break;
             }
             taken.extend(self.pop_envelope());
@@ -172,7 +181,18 @@ mod tests {
             let envelope = cluster.sign_envelope(vec![operation]);
             pool.push_envelope(Origin::Client(1), PooledEnvelope { hash: envelope.compute_hash(), envelope });
         }
-        assert_eq!(list_debits(&pool.take_block(2, 10)), [2, 4, 0, 1, 3]);
+        assert_eq!(list_debits(&pool.take_block(&[], 2, 10)), [2, 4, 0, 1, 3]);
+    }
+
+    #[test]
+    fn included_envelopes_count_towards_the_block_limits() {
+        let cluster = TestCluster::new(&[1], 1, 0);
+        let mut pool = EnvelopePool::new(1000);
+        (0..3).for_each(|debit| pool.push_envelope(Origin::Client(1), create_envelope(&cluster, debit, 100)));
+        let included = vec![create_envelope(&cluster, 9, 1); MAX_BLOCK_ENVELOPES];
+        assert!(pool.take_block(&included, MAX_BLOCK_ENTRIES, 0).is_empty());
+        assert!(pool.take_block(&included[..1], 100, 0).is_empty());
+        assert_eq!(list_debits(&pool.take_block(&included[..1], 300, 0)), [0, 1]);
     }
 
     #[test]
@@ -184,12 +204,12 @@ mod tests {
             pool.push_envelope(Origin::Client(1), create_envelope(&cluster, debit, 100));
         }
         assert!(!pool.has_room_for(Origin::Client(1)) && pool.has_room_for(Origin::Client(2)));
-        assert_eq!(list_debits(&pool.take_block(250, 0)), [0, 1]);
+        assert_eq!(list_debits(&pool.take_block(&[], 250, 0)), [0, 1]);
 
         pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 50, 1));
         pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 51, 1));
-        assert_eq!(list_debits(&pool.take_block(150, 0)), [50, 51, 2]);
-        assert_eq!(list_debits(&pool.take_block(1, 0)), [3]);
+        assert_eq!(list_debits(&pool.take_block(&[], 150, 0)), [50, 51, 2]);
+        assert_eq!(list_debits(&pool.take_block(&[], 1, 0)), [3]);
         assert_eq!(pool.get_operation_count(), 600);
     }
 }

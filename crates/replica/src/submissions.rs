@@ -231,8 +231,13 @@ impl Submissions {
     }
 
     /// Each returned envelope must be passed to `refuse_envelope` or `expect_envelopes`.
-    pub(crate) fn take_block(&mut self, max_operations: usize, min_id_time_ms: u64) -> Vec<PooledEnvelope> {
-        self.pool.take_block(max_operations, min_id_time_ms)
+    pub(crate) fn take_block(
+        &mut self,
+        included: &[PooledEnvelope],
+        max_operations: usize,
+        min_id_time_ms: u64,
+    ) -> Vec<PooledEnvelope> {
+        self.pool.take_block(included, max_operations, min_id_time_ms)
     }
 
     pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {

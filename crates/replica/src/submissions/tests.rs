@@ -70,7 +70,7 @@ impl Fixture {
     /// Finalizes a block of the leader's pool on both sequencers, and returns its debit accounts.
     fn finalize_pool(&mut self) -> Vec<u64> {
         let envelopes: Vec<_> =
-            self.leader.take_block(usize::MAX, 0).into_iter().map(|pooled| pooled.envelope).collect();
+            self.leader.take_block(&[], usize::MAX, 0).into_iter().map(|pooled| pooled.envelope).collect();
         let block =
             build_unexecuted_block(self.cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &envelopes);
         let proof = FinalityProof { header: *block.get_header(), descendants: Vec::new(), certificate: None };
