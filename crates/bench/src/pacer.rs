@@ -64,11 +64,14 @@ impl Pacer<'_> {
 
     /// At the deadline, unsent reads remain in `reads`.
     pub fn send_reads(&self, reads: &mut Peekable<ReadSchedule>) {
-        while let Some(&read) = reads.peek()
-            && self.wait_until(read.at_us, || self.target.can_start_read()).is_some()
+        while let Some(first) = reads.peek()
+            && let Some(now_us) = self.wait_until(first.at_us, || self.target.can_start_read())
         {
-            self.target.start_read(read, self.recorder);
-            reads.next();
+            while let Some(read) = reads.next_if(|read| read.at_us <= now_us && self.target.can_start_read())
+            {
+                self.target.start_read(read, self.recorder);
+            }
+            sleep(Duration::from_micros(MIN_SLEEP_US));
         }
     }
 

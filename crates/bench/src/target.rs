@@ -4,7 +4,7 @@ mod direct;
 mod gateway;
 mod http_client;
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -98,10 +98,11 @@ impl Target {
         let Ok(slot) = self.read_slots.clone().try_acquire_owned() else { return };
         let route = self.route.clone();
         self.runtime.spawn(async move {
-            guard.is_answered = match route {
+            let result = match route {
                 Route::Direct(target) => target.read_account(read.account).await,
                 Route::Gateway(target) => target.read_account(read.account).await,
             };
+            guard.is_answered = result.map_err(log_first_read_failure).is_ok();
             drop((guard, slot));
         });
     }
@@ -113,4 +114,11 @@ impl Target {
             Route::Gateway(target) => target.get_counts(),
         }
     }
+}
+
+/// The report only counts failed reads, and there may be thousands a second.
+fn log_first_read_failure(error: anyhow::Error) {
+    static FIRST_FAILURE: Once = Once::new();
+    FIRST_FAILURE
+        .call_once(|| tracing::warn!("a read failed, and further failures are only counted: {error:#}"));
 }

@@ -65,8 +65,8 @@ impl DirectTarget {
         }
     }
 
-    pub async fn read_account(&self, account: u64) -> bool {
-        self.reader.read_account(account).await.is_ok()
+    pub async fn read_account(&self, account: u64) -> Result<()> {
+        Ok(self.reader.read_account(account).await.map(drop)?)
     }
 
     pub fn get_counts(&self) -> Counts {

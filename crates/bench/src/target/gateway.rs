@@ -168,9 +168,11 @@ impl GatewayTarget {
         }
     }
 
-    pub async fn read_account(&self, account: u64) -> bool {
-        let response = self.client.send_request(&format!("/v1/accounts/{account}"), None).await;
-        matches!(response, Ok((StatusCode::OK | StatusCode::NOT_FOUND, _)))
+    pub async fn read_account(&self, account: u64) -> Result<()> {
+        match self.client.send_request(&format!("/v1/accounts/{account}"), None).await? {
+            (StatusCode::OK | StatusCode::NOT_FOUND, _) => Ok(()),
+            (status, body) => Err(describe_refusal(status, &body)),
+        }
     }
 
     pub fn get_counts(&self) -> Counts {
