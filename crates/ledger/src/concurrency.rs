@@ -1,5 +1,6 @@
-//! Runs two independent stages of one block at once.
+//! Shares the work of one block between the calling thread and a pool.
 
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 /// Executing fewer operations takes less time than waking a thread.
@@ -21,4 +22,17 @@ pub fn run_concurrently<L, P: Send>(
         local()
     });
     (local_output, pooled_output.expect("the scope waits for its task"))
+}
+
+/// Runs every task, on this thread and on all but one thread of `pool`.
+///
+/// Unlike `ThreadPool::install`, this thread does not sleep, so work goes on while the others wait for a core.
+pub(crate) fn share_tasks<T: Send>(pool: &ThreadPool, tasks: Vec<T>, run_task: impl Fn(T) + Sync) {
+    let thread_count = pool.current_num_threads().min(tasks.len());
+    let tasks = Mutex::new(tasks.into_iter());
+    let run_tasks = || std::iter::from_fn(|| tasks.lock().next()).for_each(&run_task);
+    pool.in_place_scope(|scope| {
+        (1..thread_count).for_each(|_| scope.spawn(|_| run_tasks()));
+        run_tasks();
+    });
 }

@@ -8,6 +8,7 @@ use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY
 use attestlog_types::{Account, Domain, Hash};
 use zerocopy::IntoBytes;
 
+use crate::concurrency::share_tasks;
 use crate::memory::{MappedArray, prefetch};
 use crate::undo::OldValues;
 use crate::{ExecutionPath, LedgerConfig};
@@ -38,11 +39,15 @@ pub(crate) fn update_levels(
     let is_large = path == ExecutionPath::Tuned && undos[0].indexes.len() >= MIN_PARALLEL_LEAF_COUNT;
     let pool = config.get_pool().filter(|pool| is_large && pool.current_num_threads() > 1);
     let leaves = records.as_padded_groups();
-    let updater = Updater { leaves, path, width: config.vector_width, is_parallel: pool.is_some() };
+    let updater = Updater { leaves, path, width: config.vector_width };
 
     let chunk_parts = borrow_parts(levels, &mut undos[..=CHUNK_LEVELS]);
     match pool {
-        Some(pool) => pool.install(|| updater.hash_chunks(chunk_parts)),
+        Some(pool) => {
+            let mut tasks = Vec::new();
+            split_tasks(chunk_parts, &mut tasks);
+            share_tasks(pool, tasks, |parts| updater.hash_chunks(parts));
+        }
         None => updater.hash_chunks(chunk_parts),
     }
     updater.hash_parents(&mut borrow_parts(&mut levels[CHUNK_LEVELS..], &mut undos[CHUNK_LEVELS..]));
@@ -102,29 +107,31 @@ impl LevelPart<'_> {
     }
 }
 
+/// Splits a run of chunks into shorter runs. `parts` holds its levels from the leaves to the chunk roots.
+fn split_tasks<'a>(parts: Vec<LevelPart<'a>>, tasks: &mut Vec<Vec<LevelPart<'a>>>) {
+    let chunks = parts[CHUNK_LEVELS].indexes;
+    if chunks.len() < 2 || parts[0].indexes.len() <= MAX_TASK_LEAF_COUNT {
+        return tasks.push(parts);
+    }
+    let middle_chunk = chunks[chunks.len() / 2] as usize;
+    let chunk_widths = (0..=CHUNK_LEVELS as u32).rev().map(|height| NODE_ARITY.pow(height));
+    let (left, right) =
+        parts.into_iter().zip(chunk_widths).map(|(part, width)| part.split_at(middle_chunk * width)).unzip();
+    split_tasks(left, tasks);
+    split_tasks(right, tasks);
+}
+
 struct Updater<'a> {
     leaves: &'a [[u8; LEAF_BYTES]],
     path: ExecutionPath,
     width: VectorWidth,
-    is_parallel: bool,
 }
 
 impl Updater<'_> {
     /// Hashes a run of chunks. `parts` holds its levels from the leaves to the chunk roots.
     fn hash_chunks(&self, mut parts: Vec<LevelPart>) {
-        let chunks = parts[CHUNK_LEVELS].indexes;
-        if !self.is_parallel || chunks.len() < 2 || parts[0].indexes.len() <= MAX_TASK_LEAF_COUNT {
-            self.hash_part(&Domain::STATE_LEAF, &self.leaves[parts[0].first_index..], &mut parts[0]);
-            return self.hash_parents(&mut parts);
-        }
-        let middle_chunk = chunks[chunks.len() / 2] as usize;
-        let chunk_widths = (0..=CHUNK_LEVELS as u32).rev().map(|height| NODE_ARITY.pow(height));
-        let (left, right) = parts
-            .into_iter()
-            .zip(chunk_widths)
-            .map(|(part, width)| part.split_at(middle_chunk * width))
-            .unzip();
-        rayon::join(|| self.hash_chunks(left), || self.hash_chunks(right));
+        self.hash_part(&Domain::STATE_LEAF, &self.leaves[parts[0].first_index..], &mut parts[0]);
+        self.hash_parents(&mut parts);
     }
 
     /// Hashes each of `parts[1..]` from the part below it.
