@@ -20,14 +20,18 @@ pub(super) fn encode_shards(
     recovery_count: usize,
 ) -> Result<Vec<Bytes>, Error> {
     let shard_bytes = get_shard_bytes(payload.len(), data_count);
-    let mut encoder = ReedSolomonEncoder::new(data_count, recovery_count, shard_bytes)?;
     let mut shards: Vec<Bytes> =
         (0..data_count).map(|index| slice_with_padding(payload, index * shard_bytes, shard_bytes)).collect();
-    for shard in &shards {
-        encoder.add_original_shard(shard)?;
-    }
-    shards.extend(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice));
-    Ok(shards)
+    ENCODER.with_borrow_mut(|slot| {
+        let encoder = match slot {
+            Some(encoder) => encoder,
+            None => slot.insert(ReedSolomonEncoder::new(data_count, recovery_count, shard_bytes)?),
+        };
+        encoder.reset(data_count, recovery_count, shard_bytes)?;
+        shards.iter().try_for_each(|shard| encoder.add_original_shard(shard))?;
+        shards.extend(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice));
+        Ok(shards)
+    })
 }
 
 fn slice_with_padding(payload: &Bytes, start: usize, length: usize) -> Bytes {
@@ -51,7 +55,8 @@ pub(crate) struct CompleteShards {
 }
 
 thread_local! {
-    /// The decoder's working memory is reused, because a new allocation costs page faults and zeroing.
+    // The working memory is reused, because a new allocation costs page faults and zeroing.
+    static ENCODER: RefCell<Option<ReedSolomonEncoder>> = const { RefCell::new(None) };
     static DECODER: RefCell<Option<ReedSolomonDecoder>> = const { RefCell::new(None) };
 }
 
