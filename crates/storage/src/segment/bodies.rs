@@ -22,6 +22,8 @@ const ROW_BYTES: usize = 64;
 const TILE_ROWS: usize = ROW_BYTES;
 /// A square of this many vectors, of as many bytes each, is transposed in registers.
 const LANE_COUNT: usize = 16;
+/// A tile is a whole page, so each pass over the tiles serves several columns.
+const GATHERED_COLUMN_COUNT: usize = 8;
 
 const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
 
@@ -46,7 +48,7 @@ pub(super) struct BodyEncoder {
     /// Transposed, so element `i` of each is a part of column `i`. Appending to 64 columns instead would
     /// miss the cache on every write, because the hardware prefetches only a few streams.
     tiles: Vec<Tile>,
-    column: Vec<Row>,
+    columns: [Vec<Row>; GATHERED_COLUMN_COUNT],
 }
 
 impl BodyEncoder {
@@ -90,10 +92,18 @@ impl BodyEncoder {
         let row_count = self.tiles.len() * TILE_ROWS + self.rows.len();
         self.finish_tile();
         std::array::from_fn(|index| {
-            self.column.clear();
-            self.column.extend(self.tiles.iter().map(|tile| tile[index]));
-            compress_column(&self.column.as_flattened()[..row_count])
+            if index.is_multiple_of(GATHERED_COLUMN_COUNT) {
+                self.gather_columns(index);
+            }
+            compress_column(&self.columns[index % GATHERED_COLUMN_COUNT].as_flattened()[..row_count])
         })
+    }
+
+    fn gather_columns(&mut self, first_index: usize) {
+        self.columns.iter_mut().for_each(Vec::clear);
+        for tile in &self.tiles {
+            self.columns.iter_mut().zip(&tile[first_index..]).for_each(|(column, bytes)| column.push(*bytes));
+        }
     }
 }
 

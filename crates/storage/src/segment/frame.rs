@@ -14,7 +14,9 @@ use crate::container::encode_value;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A column gains from entropy coding and from long runs, but not from short matches. This level looks for a
 /// match at every 64th byte only. See `journal/local-cluster.md`.
-const COLUMN_COMPRESSION_LEVEL: i32 = -64;
+const RUN_COLUMN_COMPRESSION_LEVEL: i32 = -64;
+/// A column without long runs is smaller and faster with entropy coding alone.
+const ENTROPY_COLUMN_COMPRESSION_LEVEL: i32 = -(1 << 17);
 /// The limit on `StorageConfig::frame_bytes`. One more block may follow it.
 pub(super) const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Far above the headers and certificates of a frame at the default size, with 2,048 verifiers.
@@ -29,7 +31,7 @@ thread_local! {
 }
 
 fn create_column_compressor() -> io::Result<Compressor<'static>> {
-    let mut compressor = Compressor::new(COLUMN_COMPRESSION_LEVEL)?;
+    let mut compressor = Compressor::new(RUN_COLUMN_COMPRESSION_LEVEL)?;
     // Negative levels turn entropy coding off by default.
     compressor.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
     Ok(compressor)
@@ -44,7 +46,22 @@ pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
 }
 
 pub(super) fn compress_column(column: &[u8]) -> Vec<u8> {
-    COLUMN_COMPRESSOR.with_borrow_mut(|compressor| run_compressor(compressor, column))
+    let level =
+        if has_long_runs(column) { RUN_COLUMN_COMPRESSION_LEVEL } else { ENTROPY_COLUMN_COMPRESSION_LEVEL };
+    COLUMN_COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor
+            .set_parameter(CParameter::CompressionLevel(level))
+            .expect("the compression level is valid");
+        run_compressor(compressor, column)
+    })
+}
+
+/// Returns whether at least a third of a sample of 8-byte words each repeat one byte.
+fn has_long_runs(column: &[u8]) -> bool {
+    const SAMPLE_COUNT: usize = 64;
+    let words = column.as_chunks::<8>().0;
+    let samples = words.iter().step_by(words.len() / SAMPLE_COUNT + 1);
+    samples.len() <= 3 * samples.filter(|word| **word == [word[0]; 8]).count()
 }
 
 /// `max_length` bounds the memory that a forged frame can claim.
