@@ -56,9 +56,6 @@ pub struct TuningConfig {
     /// The shortest time between two blocks of a sequencer.
     #[serde(with = "humantime_serde")]
     pub min_block_spacing: Option<Duration>,
-    /// How long a lock certificate or a vote waits to share a packet.
-    #[serde(with = "humantime_serde")]
-    pub max_lock_delay: Option<Duration>,
     /// How many blocks a sequencer keeps in the first voting round at once.
     pub max_unlocked_blocks: Option<NonZeroU64>,
     /// With this many operations waiting, `max_unlocked_blocks` does not apply.

@@ -19,9 +19,6 @@ pub struct CoreConfig {
     /// covers the others. At 250 blocks a second the default saves over a third of its consensus work. Its
     /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
     pub verifier_finality_spacing_us: u64,
-    /// How long a lock certificate waits for the block that is being built, and a `Commit` for the block that is
-    /// being executed, so that each pair shares a packet and the two votes share a sync.
-    pub max_lock_delay_us: u64,
 
     /// The length of a term, from the first finality of its view.
     pub term_us: u64,
@@ -69,7 +66,6 @@ impl Default for CoreConfig {
             max_block_spacing_us: 200_000,
             max_block_operations: MAX_BLOCK_ENTRIES,
             verifier_finality_spacing_us: 15_000,
-            max_lock_delay_us: 0,
             term_us: 2_000_000,
             term_grace_us: 500_000,
             min_term_us: 200_000,

@@ -243,7 +243,6 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
-        max_lock_delay_us: tuning.max_lock_delay.map_or(defaults.max_lock_delay_us, to_us),
         state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
         ..defaults
     }

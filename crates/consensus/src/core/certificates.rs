@@ -135,7 +135,7 @@ impl Core {
             self.change_rules(|rules| rules.observe_lock(lock));
             self.record_lock_progress();
             if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {
-                self.verifier.queue_commit(lock, self.clock.get_now_us());
+                self.verifier.queue_commit(lock);
             }
         }
         if phase == Phase::Commit {

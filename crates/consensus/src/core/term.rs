@@ -36,8 +36,6 @@ pub(super) struct Term {
     tip_cut_us: u64,
     /// The latest lock certificate, until `advance_term` knows whether it is the last of the term.
     unsent_lock: Option<Certificate>,
-    /// When the oldest lock that verifiers have not been sent was assembled.
-    lock_us: u64,
 }
 
 #[derive(Debug)]
@@ -94,7 +92,6 @@ impl Core {
             locked_height: base.height,
             tip_cut_us: 0,
             unsent_lock: None,
-            lock_us: 0,
         });
         if !follows_scheduled_handover && self.can_lead(view) {
             self.request_missing_reports();
@@ -151,14 +148,11 @@ impl Core {
         {
             self.end_term(&mut term);
         }
+        if let Some(lock) = term.unsent_lock.take() {
+            self.outbox.send(Recipients::Verifiers, Message::Certificate(lock));
+        }
         if matches!(term.stage, Stage::Cutting) {
             self.cut_block(&mut term);
-        }
-        let awaits_proposal = term.unsent_lock.is_some()
-            && self.executor.is_building()
-            && !self.clock.poll_deadline(term.lock_us + self.config.max_lock_delay_us);
-        if let Some(lock) = term.unsent_lock.take_if(|_| !awaits_proposal) {
-            self.outbox.send(Recipients::Verifiers, Message::Certificate(lock));
         }
         self.sequencer.term = Some(term);
     }
@@ -329,9 +323,7 @@ impl Core {
         }
         if let Some(term) = &mut self.sequencer.term {
             term.locked_height = lock.vote.height;
-            if term.unsent_lock.replace(lock).is_none() {
-                term.lock_us = self.clock.get_now_us();
-            }
+            term.unsent_lock = Some(lock);
         }
     }
 

@@ -18,8 +18,6 @@ pub(super) struct VerifierState {
     pub tips: Vec<Proposal>,
     /// The locks of the current view whose blocks await execution.
     pending_commits: BTreeSet<ViewBlock<Hash>>,
-    /// When `pending_commits` last became non-empty.
-    lock_us: u64,
     /// The votes of the current view, for retransmission.
     sent_votes: BTreeMap<Vote, Signature>,
     sent_timeout: Option<Box<Timeout>>,
@@ -34,7 +32,6 @@ impl Default for VerifierState {
             writer: SafetyWriter::new(None),
             tips: Vec::new(),
             pending_commits: BTreeSet::new(),
-            lock_us: 0,
             sent_votes: BTreeMap::new(),
             sent_timeout: None,
             has_blocking_timeouts: false,
@@ -51,10 +48,7 @@ impl VerifierState {
         self.has_blocking_timeouts = false;
     }
 
-    pub fn queue_commit(&mut self, lock: ViewBlock<Hash>, now_us: u64) {
-        if self.pending_commits.is_empty() {
-            self.lock_us = now_us;
-        }
+    pub fn queue_commit(&mut self, lock: ViewBlock<Hash>) {
         self.pending_commits.insert(lock);
         if self.pending_commits.len() as u64 > MAX_ATTESTED_DEPTH {
             self.pending_commits.pop_first();
@@ -173,14 +167,6 @@ impl Core {
     }
 
     fn commit_locks(&mut self, batch: &mut SignedBatch) {
-        let awaits_attestation = !self.verifier.pending_commits.is_empty()
-            && batch.messages.is_empty()
-            && self.executor.get_request_count() > 0
-            && !self.has_sequencer_ended(self.rules.get_view())
-            && !self.clock.poll_deadline(self.verifier.lock_us + self.config.max_lock_delay_us);
-        if awaits_attestation {
-            return;
-        }
         for lock in std::mem::take(&mut self.verifier.pending_commits) {
             let chain = LocalChain::new(&self.tree, &self.rules);
             match self.rules.record_commit(lock, &chain) {
