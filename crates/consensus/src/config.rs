@@ -89,7 +89,7 @@ impl Default for CoreConfig {
 }
 
 impl CoreConfig {
-    /// Returns the defaults, with longer timers for a cluster of more than 31 verifiers.
+    /// Returns the defaults, with timers that grow with the cluster.
     ///
     /// A voting round costs the sequencer a message to and from each verifier. Blocks cut faster than that only
     /// queue, and a retransmission timer shorter than a round adds to the queue. See `journal/large-clusters.md`.
@@ -98,7 +98,7 @@ impl CoreConfig {
         let scale =
             |default_us: u64, us_per_verifier: u64| default_us.max(us_per_verifier * verifier_count as u64);
         Self {
-            min_block_spacing_us: scale(defaults.min_block_spacing_us, 125)
+            min_block_spacing_us: scale(defaults.min_block_spacing_us, 250)
                 .min(defaults.max_block_spacing_us),
             resend_interval_us: scale(defaults.resend_interval_us, 1_000),
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
