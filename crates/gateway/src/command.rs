@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use attestlog_api::{HttpListener, serve};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
 use attestlog_config::{ClusterDirectory, HttpConfig, get_worker_thread_count};
-use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::create_gateway_router;
@@ -23,21 +22,15 @@ pub struct GatewayArguments {
 pub fn run_gateway(arguments: &GatewayArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
     let config = directory.load_gateway_config()?;
-    let runtime = create_runtime("gateway", get_worker_thread_count(config.worker_threads))?;
-    // Envelopes and receipts do not queue behind HTTP requests there.
-    let submitter_runtime = create_runtime("submitter", 1)?;
-    runtime.block_on(serve_gateway(&directory, &config.http, submitter_runtime.handle()))
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(get_worker_thread_count(config.worker_threads))
+        .thread_name("gateway")
+        .enable_all()
+        .build()?;
+    runtime.block_on(serve_gateway(&directory, &config.http))
 }
 
-fn create_runtime(name: &str, thread_count: usize) -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build()
-}
-
-async fn serve_gateway(
-    directory: &ClusterDirectory,
-    config: &HttpConfig,
-    submitter_runtime: &Handle,
-) -> Result<()> {
+async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Result<()> {
     let shutdown = listen_for_shutdown()?;
     let listener = HttpListener::bind(directory.load_gateway_listen_address()?, config)?;
     let tokens = directory.open_token_store()?;
@@ -47,10 +40,8 @@ async fn serve_gateway(
     directory.watch_addresses(addresses, move |node, addresses| {
         watched_reader.set_node_address(node, addresses.client.clone());
     })?;
-    let (submitter_reader, key) = (reader.clone(), directory.load_gateway_key()?);
-    let submitter = submitter_runtime
-        .spawn(async move { Submitter::start(&submitter_reader, key, SubmitterConfig::default()).await })
-        .await?
+    let submitter = Submitter::start(&reader, directory.load_gateway_key()?, SubmitterConfig::default())
+        .await
         .context("the gateway's key cannot sign")?;
     tracing::info!(
         url = listener.get_url(),
