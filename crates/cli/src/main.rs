@@ -93,7 +93,7 @@ fn run_command(command: Command) -> Result<()> {
 
 fn main() -> ExitCode {
     let Arguments { command, log_format } = Arguments::parse();
-    runtime::delay_memory_purging();
+    runtime::set_purge_delay(runtime::DEFAULT_PURGE_DELAY);
     runtime::abort_on_panic();
     runtime::initialize_logging(log_format);
     runtime::raise_open_file_limit();

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use attestlog_config::ClusterDirectory;
+use attestlog_types::Role;
 use clap::Args;
 
+use crate::runtime::{OBSERVER_PURGE_DELAY, set_purge_delay};
 use crate::setup::{check_node_is_initialized, find_node};
 
 #[derive(Args)]
@@ -21,6 +23,10 @@ pub struct NodeArguments {
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
     let genesis = directory.load_genesis()?;
-    check_node_is_initialized(&directory, find_node(&genesis, &arguments.name)?)?;
+    let node = find_node(&genesis, &arguments.name)?;
+    check_node_is_initialized(&directory, node)?;
+    if node.role == Role::Observer {
+        set_purge_delay(OBSERVER_PURGE_DELAY);
+    }
     attestlog_node::run_node(&directory, &arguments.name)
 }

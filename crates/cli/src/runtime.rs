@@ -1,6 +1,7 @@
 //! Process-wide set-up that every command shares: logging, panics and resource limits.
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use clap::ValueEnum;
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -42,12 +43,17 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Keeps freed memory for 30 s instead of 1 s. A sequencer is idle for three terms in four, and would
-/// otherwise take page faults for its block buffers at the start of each of its own.
+/// A sequencer is idle for three terms in four, and with a shorter delay would take page faults for its
+/// block buffers at the start of each of its own.
+pub const DEFAULT_PURGE_DELAY: Duration = Duration::from_secs(30);
+/// No receipt waits for an observer, and its history index frees large buffers that are rarely reused.
+pub const OBSERVER_PURGE_DELAY: Duration = Duration::from_secs(1);
+
+/// Sets how long the allocator keeps freed memory. Call it before any other thread exists.
 #[expect(unsafe_code, reason = "mimalloc's options have no safe binding")]
-pub fn delay_memory_purging() {
+pub fn set_purge_delay(delay: Duration) {
     // The bindings omit this constant, which precedes `mi_option_use_numa_nodes` in mimalloc.h.
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = libmimalloc_sys::mi_option_use_numa_nodes - 1;
-    // SAFETY: the call is not thread safe, and `main` makes it before any other thread exists.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+    // SAFETY: the call is not thread safe, and both callers make it before any other thread exists.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay.as_millis() as _) }
 }
