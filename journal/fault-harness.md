@@ -120,7 +120,7 @@ fit the same pattern: a rise during the backfill, and a drop of 120 MiB 30 s aft
 bounded step when a role has one process and its catch-up falls in the last quarter. The check was left as it is.
 
 The run without faults used a binary from before the fix of bug 1, and failed `lookups` once with that bug.
-The 300 s soak under random faults was not repeated after the cache fix.
+[soak.md](soak.md) removes most of the step, and has the soak of one hour.
 
 ## The check after the last fixes
 
