@@ -4,6 +4,7 @@ use attestlog_types::{Account, Operation};
 use rayon::ThreadPool;
 
 use crate::account_index::AccountIndex;
+use crate::concurrency::share_tasks;
 use crate::keyed_hash::KeyedHasher;
 use crate::memory::{MappedArray, prefetch};
 use crate::rules::{AccountStore, NO_HINT, SlotHints};
@@ -14,6 +15,11 @@ use crate::{ExecutionPath, MAX_ACCOUNTS, StateError};
 const WORD_BITS: usize = u64::BITS as usize;
 /// How many writes ahead `drain_sorted_writes` prefetches.
 const PREFETCH_DISTANCE: usize = 16;
+/// Operations whose misses in the index overlap.
+const LOOKUP_BATCH_SIZE: usize = 64;
+const LOOKUP_TASK_SIZE: usize = 512;
+/// Smaller blocks use one thread, because waking others costs more than they save.
+const MIN_PARALLEL_LOOKUP_COUNT: usize = 8192;
 
 pub(crate) struct Accounts {
     pub records: MappedArray<Account>,
@@ -43,23 +49,32 @@ impl Accounts {
         Ok(Self { records, index, written_bits, writes, sort_keys: Vec::new(), sort_scratch: Vec::new() })
     }
 
-    /// Starts loading the index cells of `operations`, and stores their tags in `hints` for `resolve_hints`.
-    pub fn prefetch_index(&self, operations: &[Operation], hints: &mut Vec<SlotHints>) {
-        hints.clear();
-        hints.extend(operations.iter().map(|operation| {
-            let tags = [self.index.compute_tag(operation.debit), self.index.compute_tag(operation.credit)];
-            tags.iter().for_each(|&tag| self.index.prefetch_tag(tag));
-            tags
-        }));
+    /// Sets `hints[i]` to the first candidate slots of `operations[i]`. It only reads, so threads can share it.
+    pub fn find_hints(&self, operations: &[Operation], hints: &mut [SlotHints], pool: Option<&ThreadPool>) {
+        let Some(pool) = pool.filter(|_| operations.len() >= MIN_PARALLEL_LOOKUP_COUNT) else {
+            let batches = operations.chunks(LOOKUP_BATCH_SIZE).zip(hints.chunks_mut(LOOKUP_BATCH_SIZE));
+            return batches.for_each(|(operations, hints)| self.find_batch_hints(operations, hints));
+        };
+        let tasks = operations.chunks(LOOKUP_TASK_SIZE).zip(hints.chunks_mut(LOOKUP_TASK_SIZE)).collect();
+        share_tasks(pool, tasks, |(operations, hints)| self.find_hints(operations, hints, None));
     }
 
-    /// Replaces each tag in `hints` with its first candidate slot, and starts loading that record.
-    pub fn resolve_hints(&self, hints: &mut [SlotHints]) {
-        let (records, written_bits) = (&self.records[..], &self.written_bits[..]);
+    fn find_batch_hints(&self, operations: &[Operation], hints: &mut [SlotHints]) {
+        for (operation, tags) in operations.iter().zip(&mut *hints) {
+            *tags = [self.index.compute_tag(operation.debit), self.index.compute_tag(operation.credit)];
+            tags.iter().for_each(|&tag| self.index.prefetch_tag(tag));
+        }
         for hint in hints.as_flattened_mut() {
             *hint = self.index.find_candidates(*hint).next().unwrap_or(NO_HINT);
-            prefetch(records, *hint as usize, 1);
-            prefetch(written_bits, *hint as usize / WORD_BITS, 1);
+        }
+    }
+
+    /// Starts loading the records at `hints`.
+    pub fn prefetch_records(&self, hints: &[SlotHints]) {
+        let (records, written_bits) = (&self.records[..], &self.written_bits[..]);
+        for &hint in hints.as_flattened() {
+            prefetch(records, hint as usize, 1);
+            prefetch(written_bits, hint as usize / WORD_BITS, 1);
         }
     }
 

@@ -45,6 +45,11 @@ impl Ledger {
         results.clear();
         let operations = body.get_operations();
         let admitted_times = self.genesis.get_admitted_id_times(timestamp_us);
+        hints.clear();
+        hints.resize(operations.len(), [NO_HINT; 2]);
+        if path == ExecutionPath::Tuned {
+            self.accounts.find_hints(operations, hints, self.config.get_pool());
+        }
         let mut interpreter =
             Interpreter::new(&mut self.accounts, parent.signers.clone(), &self.config, path);
         while results.len() < operations.len() {
@@ -52,18 +57,14 @@ impl Ledger {
             let end = find_group_end(operations, operations.len().min(start + BATCH_SIZE) - 1);
             let batch = &operations[start..end];
             if path == ExecutionPath::Tuned {
-                interpreter.accounts.prefetch_index(batch, hints);
-                interpreter.accounts.resolve_hints(hints);
-            } else {
-                hints.clear();
-                hints.resize(batch.len(), [NO_HINT; 2]);
+                interpreter.accounts.prefetch_records(&hints[start..end]);
             }
             let position = parent.header.get_end_position() + start as u64;
             self.ids.admit_ids(batch, position, &admitted_times, path, results);
             interpreter.apply_operations(
                 batch,
                 &permissions[start..],
-                |index| hints[index],
+                |index| hints[start + index],
                 &mut results[start..],
             );
         }
