@@ -14,6 +14,9 @@ use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYT
 pub(crate) const JOURNAL_DIRECTORY: &str = "journal";
 pub(super) const JOURNAL_SUFFIX: &str = ".journal";
 const ZERO_WRITE_BYTES: u64 = 256 << 10;
+/// While batches are larger than this on average, zeroing gains nothing and takes bandwidth that they need.
+/// See `journal/cpu-per-transfer.md`.
+const MAX_ZEROING_BATCH_BYTES: usize = 64 << 10;
 /// The spare files kept after a burst, as a multiple of the configured file length.
 const MAX_SPARE_FILES: u64 = 12;
 
@@ -37,6 +40,8 @@ struct Pool {
     spares: Vec<JournalFile>,
     /// The newest file whose first batch is durable.
     durable_sequence: u32,
+    /// An exponential moving average.
+    mean_batch_bytes: usize,
 }
 
 /// Shared by the writer and the maintenance. The lock is never held during I/O.
@@ -53,6 +58,7 @@ impl JournalFiles {
             closed: std::mem::take(&mut replay.live_files),
             spares: std::mem::take(&mut replay.spare_files),
             durable_sequence: 0,
+            mean_batch_bytes: 0,
         };
         let file_bytes = file_bytes.max(1).next_multiple_of(PAGE_BYTES as u64);
         let files = Self { directory, file_bytes, pool: Mutex::new(pool) };
@@ -75,13 +81,24 @@ impl JournalFiles {
         pool.durable_sequence = durable_sequence;
     }
 
-    /// Zeroes the next part of a spare file unless a whole one is ready. Returns the bytes written.
+    pub(super) fn record_batch(&self, byte_count: usize) {
+        let mean_bytes = &mut self.pool.lock().mean_batch_bytes;
+        *mean_bytes = (*mean_bytes * 15 + byte_count) / 16;
+    }
+
+    fn has_sufficient_spare(&self) -> bool {
+        let pool = self.pool.lock();
+        let min_length = if pool.mean_batch_bytes > MAX_ZEROING_BATCH_BYTES { 0 } else { self.file_bytes };
+        pool.spares.iter().any(|spare| spare.length >= min_length)
+    }
+
+    /// Zeroes the next part of a spare file unless a sufficient one is ready. Returns the bytes written.
     pub fn prepare_spare_step(&self) -> Result<u64> {
         self.prepare_spare(ZERO_WRITE_BYTES)
     }
 
     fn prepare_spare(&self, max_bytes: u64) -> Result<u64> {
-        if self.pool.lock().spares.iter().any(|spare| spare.length >= self.file_bytes) {
+        if self.has_sufficient_spare() {
             return Ok(0);
         }
         // While the file is out of the pool, the writer extends its current one.

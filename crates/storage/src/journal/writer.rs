@@ -234,6 +234,7 @@ impl JournalWriter {
         let file = &current.file.file;
         file.write_at(sectors, u64::from(batch.first_sector) * SECTOR_BYTES as u64)?;
         file.sync_data()?;
+        self.files.record_batch(sectors.len());
 
         current.next_sector = batch.get_end_sector();
         current.end.batch_count += 1;

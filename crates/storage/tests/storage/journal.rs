@@ -45,6 +45,25 @@ fn journal_file_grows_while_maintenance_does_not_run() {
 }
 
 #[test]
+fn spare_file_is_zeroed_only_while_batches_are_small() {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.journal_file_bytes = 4 << 20;
+    let mut store = disk.open_store().unwrap();
+    let mut measure_zeroed_bytes = |value_bytes: usize, batch_count: usize| {
+        for _ in 0..batch_count {
+            store.writer.append(&[Record::Safety { key: 0, value: vec![1; value_bytes].into() }]).unwrap();
+            store.writer.sync().unwrap();
+        }
+        let sum_lengths = || disk.file_system.list_all_files().iter().map(|(_, length)| length).sum::<u64>();
+        let length_before = sum_lengths();
+        run_maintenance(&store, 50).unwrap();
+        sum_lengths() - length_before
+    };
+    assert!((1..1 << 20).contains(&measure_zeroed_bytes(512 << 10, 6)));
+    assert!(measure_zeroed_bytes(8, 50) > 1 << 20);
+}
+
+#[test]
 fn unsynced_records_are_readable_but_not_durable() {
     let disk = Disk::new_initialized(1);
     let mut store = disk.open_store().unwrap();
