@@ -73,6 +73,8 @@ including consensus, p50 / p99 were 6.6 / 32.1 ms on a verifier and 9.3 / 44.2 m
   three runs, with connections closed or reset. HTTP/1.1 holds a connection for each request in
   progress, and 25,000 requests a second at the 280 ms allowed for a 200 ms cadence is 7,000. With 16,384 none failed.
 
+Balance reads were later batched, and the bench's limit on them changed: see [balance-reads.md](balance-reads.md).
+
 Not tried: answering status checks from a cache of recent receipts, merging concurrent lookups into one query, and
 HTTP/2. The first two would help most in a flood of status checks after an outage.
 
