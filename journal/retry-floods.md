@@ -97,12 +97,35 @@ The fair queue already put the small submitter's envelope first in the next bloc
 | --- | --- | --- | --- | --- |
 | 8 | 32,768 | 454,000 | 245 | 529 |
 | 4 | 32,768 | 502,000 | 244 | 352 |
-| **3** | **32,768** | 523,000 | 202 | 302 |
+| 3 | 32,768 | 523,000 | 202 | 302 |
 | 2 | 32,768 | 531,000 | 156 | 321 |
 | 3 | 16,384 | 349,000 | 143 | 277 |
 | 2 | 16,384 | 320,000 | 116 | 197 |
 | 3 | 8,192 | 254,000 | 92 | 172 |
 
-The last three rows ran while compilers took about a quarter of the cores. Nodes that share cores gain nothing from a deep pipeline, so
-`cluster up` sets 3. Smaller blocks lower the latency further, but each block has a fixed cost. Separate machines keep 8, which
-covers their round trips; their blocks of 16,384 make that 130 ms at 1,000,000/s.
+The last three rows ran while compilers took about a quarter of the cores. The table suggested that a shorter pipeline is free on shared
+cores, so `cluster up` set 3 for a while (commit 00edc14). That was wrong for 35 nodes on an idle machine, as the next section shows: in
+each of three pairs of runs, 3 cost 2 to 12% of the rate, for a median p99 of 260 instead of 335 ms. The small submitter is served in full
+either way, so the default stayed 8 and the limit became a setting. A much lower latency needs smaller blocks, which cost more of the rate.
+
+## Result on the local cluster
+
+31 verifiers and 4 sequencers on an otherwise idle 32-core machine, 1 million accounts, 10 s at 1,100,000/s, three alternating runs
+of commits 94b8f00 and 896bd75. The latter has 3 unfinalized blocks, and unrelated changes too. The flood had 15 s to drain, the others 1 s.
+This machine was faster than the one of the first figures, so the load is only about 1.4 times what it can finalize.
+
+| | Before | After | After, with 8 unfinalized blocks |
+| --- | --- | --- | --- |
+| No retries, final/s | 653,000; 856,000; 868,000 | 810,000; 787,000; 759,000 | |
+| Half retries, answered/s | 141,000; 150,000; 152,000 | 951,000; 1,000,000; 916,000 | |
+| Unresolved | 68%, 66%, 66% | 0 | |
+| p99, s | 23.8, 23.6, 23.3 | 2.1, 1.9, 2.8 | |
+| Peak memory of a node, MiB | 753, 749, 747 | 666, 631, 668 | |
+| Bulk submitter, final/s | 655,000; 806,000; 862,000 | 851,000; 741,000; 776,000 | 962,000; 793,000; 791,000 |
+| Small submitter beside it, p99 ms | 390, 359, 393 | 191, 260, 286 | 330, 338, 335 |
+
+In the flood, new transfers were final at 467,000 to 510,000/s, of 561,000/s offered. That is 85 to 93% of the published highest rate of
+550,000/s, but about 62% of what this machine finalized without retries. Duplicates were still 14% of the log's entries.
+
+A separate flood on 7 verifiers, with a sequencer paused for 3 s, checked the answers: all 7.2 million transfers were resolved, and each of
+the 3,672,981 ids had one result at one position of its own.

@@ -60,6 +60,8 @@ pub struct TuningConfig {
     pub max_unlocked_blocks: Option<NonZeroU64>,
     /// With this many operations waiting, `max_unlocked_blocks` does not apply.
     pub backlog_operations: Option<NonZeroUsize>,
+    /// On the local cluster, 3 instead of 8 lowers a small submitter's p99 beside a bulk one by a fifth, but costs
+    /// 2 to 12% of the highest rate. Lower it if latency under overload matters more. See `journal/retry-floods.md`.
     pub max_unfinalized_blocks: Option<NonZeroU64>,
     pub max_block_operations: Option<NonZeroUsize>,
     /// How long each sequencer leads. Set the same value on every node.

@@ -28,7 +28,6 @@ const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
 /// only wait for each other, so fewer and larger ones are faster. See `journal/local-cluster.md`.
 const SHARED_CORE_TUNING: &str = "\
 tuning.max_unlocked_blocks = 1
-tuning.max_unfinalized_blocks = 3
 tuning.backlog_operations = 16384
 tuning.max_block_operations = 32768
 ";
