@@ -26,7 +26,7 @@ refuses new blocks: evicting the oldest would remove exactly the one that is nee
 | 35 nodes, 600,000/s | Disk reads, MB/s | Cores for sealing | p50 of a second, ms |
 | --- | --- | --- | --- |
 | Before, seconds 4 to 20 | 360 to 760 | 6.6 | 111 to 185 |
-| After, seconds 4 to 14, on another host | 0 to 1 | 4.7 | 56 to 82 |
+| After, seconds 4 to 14, on another host and with most changes below | 0 to 1 | 4.7 | 56 to 82 |
 
 ## The tail at 300,000/s
 
@@ -110,7 +110,7 @@ more expensive. The distance is work that the floor left out.
   always in progress. Spacing them would lengthen a restart and leave the peak as it is.
 - **The shared disk** limits the local cluster before its cores do. A transfer costs about 60 bytes on each node, so 600,000/s
   is 1.3 GB/s. At 700,000/s offered, the disk wrote 1.3 to 1.5 GB/s, a sync took 21 ms, and fewer than 25 cores were busy. On
-  one host the disk also fell to 0.3 to 0.8 GB/s for seconds at a time, which spoiled five runs of eight.
+  one host the disk also fell to 0.3 to 0.8 GB/s for seconds at a time, which spoiled six runs of eight.
 
 Not built: writing a block to the journal while it executes. It would hide up to one sync, but it adds a third sync to each block
 on the disk that is the limit, and it stores blocks that nobody has checked.
