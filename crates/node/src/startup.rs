@@ -42,7 +42,7 @@ const MAX_COMPUTE_THREADS: usize = 8;
 const MAX_IO_THREADS: usize = 4;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Larger blocks save little CPU, and each stage of the pipeline waits for a whole block.
-const MAX_PIPELINED_BLOCK_OPERATIONS: usize = 16_384;
+const MAX_PIPELINED_BLOCK_OPERATIONS: usize = 32_768;
 
 /// Runs the node `name` until SIGTERM, SIGINT or a failure.
 pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
