@@ -21,5 +21,5 @@ pub use client::{
 pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
-pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Runtimes};
+pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route, Runtimes};
 pub use tls::create_tls_provider;

@@ -13,7 +13,7 @@ use crate::catch_up_server::ServerJob;
 use crate::execution::ExecutionJob;
 use crate::journal::{Completion, Journal};
 use crate::metrics::Stage;
-use crate::peers::PeerSender;
+use crate::peer_sender::PeerSender;
 use crate::shared::{Event, Shared};
 use crate::work_queue::WorkQueue;
 

@@ -12,9 +12,10 @@ use super::{Action, RelayGroups, Transmission};
 
 /// With fewer relays, stripes would have no recovery shard to spare or save no egress.
 const MIN_CANDIDATE_COUNT: usize = 4;
-/// A small payload uses fewer relays, because each shard costs every node a message.
+/// A small payload uses fewer relays, because each shard costs every node a message, and the origin one for
+/// each group.
 const PAYLOAD_BYTES_PER_RELAY: usize = 4096;
-const MIN_RELAY_COUNT: usize = 12;
+const MIN_RELAY_COUNT: usize = 6;
 /// Bounds on the recent payloads that are kept for repairs.
 const MAX_RETAINED_COUNT: usize = 256;
 const MAX_RETAINED_BYTES: usize = 64 << 20;
@@ -47,7 +48,7 @@ impl Origin {
         let (relay_groups, direct_recipients) = self.group_candidates(candidates);
         // Every group gets the same shards, so the smallest one limits their number.
         let candidate_count = relay_groups.iter().map(Vec::len).min()?;
-        let relay_count = (payload.len() / PAYLOAD_BYTES_PER_RELAY)
+        let relay_count = (payload.len() / PAYLOAD_BYTES_PER_RELAY / relay_groups.len())
             .clamp(MIN_RELAY_COUNT, MAX_RELAY_COUNT)
             .min(candidate_count);
         // Up to a third of the candidates are faulty, and a sample of them may hold a larger share.

@@ -269,7 +269,7 @@ fn relays_rotate_over_the_candidates_only() {
 fn relay_of_a_large_cluster_serves_only_its_group() {
     let mut simulation = Simulation::new(301, 1);
     let payload = simulation.send_payload(40_000);
-    assert_eq!(simulation.in_flight.len(), 7 * 12);
+    assert_eq!(simulation.in_flight.len(), 7 * 6);
     let (origin, relay, shard) = simulation.in_flight.pop().unwrap();
     simulation.deliver_message(origin, relay, shard).unwrap();
     let relayed_count = simulation.in_flight.iter().filter(|(from, ..)| *from == relay).count();
@@ -284,7 +284,7 @@ fn group_with_too_few_relays_gets_the_payload_directly() {
     let candidates = Vec::from_iter(0..51);
     let transmission = simulation.nodes[96].send_stripes(&vec![0; 5000].into(), &candidates).unwrap();
     assert_eq!(transmission.direct_recipients, Vec::from_iter((48..96).chain([97, 99])));
-    assert_eq!(transmission.actions.len() + transmission.recovery_actions.len(), 12);
+    assert_eq!(transmission.actions.len() + transmission.recovery_actions.len(), 6);
 }
 
 #[test]

@@ -66,8 +66,8 @@ fn is_loopback(address: &str) -> bool {
         || address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_loopback())
 }
 
-#[derive(PartialEq, Eq)]
-pub(super) enum Route {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
     Direct(Lane),
     Relayed,
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+pub use broadcast::Route;
 pub use lane::{Lane, LaneStatistics};
 
 use crate::dissemination::DisseminationConfig;
@@ -102,9 +103,9 @@ impl PeerNetwork {
         broadcast::disseminate_payload(&self.mesh, payload);
     }
 
-    /// Whether `disseminate` sends a payload of this size to every node on the Control lane.
-    pub fn uses_control_lane(&self, payload_bytes: usize) -> bool {
-        broadcast::select_route(&self.mesh, payload_bytes) == broadcast::Route::Direct(Lane::Control)
+    /// Returns how `disseminate` sends a payload of this size.
+    pub fn select_route(&self, payload_bytes: usize) -> Route {
+        broadcast::select_route(&self.mesh, payload_bytes)
     }
 
     pub fn is_connected(&self, peer: NodeIndex, lane: Lane) -> bool {
