@@ -36,6 +36,14 @@ def test_promises_hold_with_forwarding(tmp_path, scenario, duration, expected_fa
     check_scenario(tmp_path, scenario, duration, expected_fault, forwarding_min_connections=0)
 
 
+@pytest.mark.parametrize(
+    ("scenario", "duration", "expected_fault"), [("worst-case", 16, "SIGSTOP"), ("partitions", 15, "partition")]
+)
+def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, duration, expected_fault):
+    tuning = {"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0}
+    check_scenario(tmp_path, scenario, duration, expected_fault, **tuning)
+
+
 def check_scenario(tmp_path, scenario, duration, expected_fault, **tuning):
     options = ["--sequencers=4", "--stakes=3,2,2,2,1", "--observers=1", "--id-window-after=15s"]
     record = Record(tmp_path / "record")

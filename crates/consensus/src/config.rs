@@ -98,8 +98,7 @@ impl CoreConfig {
         let scale =
             |default_us: u64, us_per_verifier: u64| default_us.max(us_per_verifier * verifier_count as u64);
         Self {
-            min_block_spacing_us: scale(defaults.min_block_spacing_us, 250)
-                .min(defaults.max_block_spacing_us),
+            min_block_spacing_us: scale(defaults.min_block_spacing_us, 250).min(50_000),
             resend_interval_us: scale(defaults.resend_interval_us, 1_000),
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
             ..defaults

@@ -25,11 +25,12 @@ const CLIENT_TOKEN_NAME: &str = "client";
 /// A faulty node can reuse a token that it receives, so these exclude `submit`.
 const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
 /// Every node spends about a millisecond of CPU on a block of any size. On shared cores, overlapping blocks
-/// only wait for each other, so fewer and larger ones are faster. See `journal/local-cluster.md`.
+/// only wait for each other, so fewer and larger ones are faster. Waiting for each lock spaces them enough.
+/// See `journal/local-cluster.md`.
 const SHARED_CORE_TUNING: &str = "\
 tuning.max_unlocked_blocks = 1
 tuning.backlog_operations = 16384
-tuning.max_block_operations = 32768
+tuning.min_block_spacing = \"4ms\"
 ";
 
 pub struct ClusterPlan {
