@@ -33,9 +33,10 @@ const LATENCY_PER_LINGER: u32 = 8;
 /// The limit on that wait, in multiples of `SubmitterConfig::linger`.
 const MAX_LINGER_FACTOR: u32 = 8;
 
-/// Envelopes are sent in the order of their request ids. The gaps let an envelope's replacement keep its rank;
-/// each replacement has fewer operations, so they never reach the next envelope's id.
-const REQUEST_ID_STEP: RequestId = MAX_ENVELOPE_OPERATIONS as RequestId;
+/// A replacement discards any receipt of the envelope that it replaces, so a lying sequencer must get few.
+const MAX_REPLACEMENT_COUNT: RequestId = 4;
+/// Envelopes are sent in the order of their request ids. The gaps let an envelope's replacement keep its rank.
+const REQUEST_ID_STEP: RequestId = MAX_REPLACEMENT_COUNT + 1;
 
 /// The operations of the next envelope.
 struct Batch {
@@ -51,21 +52,21 @@ struct RoutedEnvelope {
     /// Removed from the envelopes that this one replaces. Their ids may lie in blocks that are not final yet,
     /// so they are looked up after this envelope's receipt.
     logged_parts: Vec<Part>,
-    /// False if it was signed elsewhere.
-    is_replaceable: bool,
+    /// Zero if it was signed elsewhere.
+    remaining_replacement_count: RequestId,
     route_time: Instant,
     was_sent: bool,
     is_being_looked_up: bool,
 }
 
 impl RoutedEnvelope {
-    fn new(envelope: Envelope, parts: Vec<Part>, is_replaceable: bool) -> Self {
+    fn new(envelope: Envelope, parts: Vec<Part>, remaining_replacement_count: RequestId) -> Self {
         let (logged_parts, route_time) = (Vec::new(), Instant::now());
         Self {
             envelope,
             parts,
             logged_parts,
-            is_replaceable,
+            remaining_replacement_count,
             route_time,
             was_sent: false,
             is_being_looked_up: false,
@@ -198,7 +199,7 @@ impl Engine {
             match (classify_timing(self.reader.get_genesis(), now_us, operations.iter()), &content) {
                 (Timing::Current, Content::Unsigned(_)) => self.add_to_batch(unit, operations),
                 (Timing::Current, Content::Signed(envelope)) => {
-                    self.route_new_envelope(RoutedEnvelope::new(envelope.clone(), vec![unit], false))
+                    self.route_new_envelope(RoutedEnvelope::new(envelope.clone(), vec![unit], 0))
                 }
                 (Timing::Past, _) => {
                     self.submissions
@@ -237,7 +238,7 @@ impl Engine {
         let Some(Batch { operations, parts, .. }) = self.batch.take() else { return };
         let envelope = self.sign_envelope(operations);
         self.last_seal_time = Some(Instant::now());
-        self.route_new_envelope(RoutedEnvelope::new(envelope, parts, true));
+        self.route_new_envelope(RoutedEnvelope::new(envelope, parts, MAX_REPLACEMENT_COUNT));
     }
 
     fn sign_envelope(&self, operations: Vec<Operation>) -> Envelope {
@@ -262,7 +263,9 @@ impl Engine {
     /// Replaces an envelope with one that omits the groups that `is_logged` flags. The flags are only a hint:
     /// a group that the lookup does not find is sent again. Returns false if the envelope must stay as it is.
     fn replace_envelope(&mut self, request_id: RequestId, is_logged: &[bool]) -> bool {
-        let Some(routed) = self.envelopes.get_mut(&request_id).filter(|routed| routed.is_replaceable) else {
+        let Some(routed) =
+            self.envelopes.get_mut(&request_id).filter(|routed| routed.remaining_replacement_count > 0)
+        else {
             return false;
         };
         let Some(mut partition) =
@@ -272,9 +275,13 @@ impl Engine {
         };
         let mut logged_parts = mem::take(&mut routed.logged_parts);
         logged_parts.append(&mut partition.logged_parts);
+        let remaining_count = routed.remaining_replacement_count - 1;
         self.remove_envelope(request_id, None);
-        let replacement =
-            RoutedEnvelope::new(self.sign_envelope(partition.new_operations), partition.new_parts, true);
+        let replacement = RoutedEnvelope::new(
+            self.sign_envelope(partition.new_operations),
+            partition.new_parts,
+            remaining_count,
+        );
         self.route_envelope(request_id + 1, RoutedEnvelope { logged_parts, was_sent: true, ..replacement });
         true
     }

@@ -1,5 +1,7 @@
 //! Envelopes that mix logged ids with new ones, and large lookups.
 
+use std::collections::BTreeSet;
+
 use attestlog_client::LookupResult;
 use attestlog_types::wire::{Answer, Refusal, ServerMessage};
 use attestlog_types::{Operation, ResultCode};
@@ -53,6 +55,25 @@ async fn false_or_malformed_flags_change_no_outcome() {
         assert_eq!(describe_outcomes(&outcomes), ["committed"; 2], "{is_logged:?}");
         assert!(operations.iter().all(|operation| cluster.count_commits(operation.id) == 1));
     }
+}
+
+/// A replacement discards the receipt of the envelope that it replaces, so unlimited ones would delay every outcome.
+#[tokio::test]
+async fn sequencer_that_always_flags_one_id_causes_few_replacements() {
+    let cluster = MockCluster::start();
+    let operations: Vec<_> = (0..100).map(|_| create_transfer(1)).collect();
+    cluster.commit_operations(operations.clone());
+    let mut returned_hashes = BTreeSet::new();
+    cluster.set_submit_handler(FIRST_SEQUENCER, move |chain, request_id, envelope| {
+        if !returned_hashes.insert(envelope.compute_hash()) {
+            return chain.include_envelope(request_id, envelope);
+        }
+        let is_logged = (0..envelope.get_operations().len()).map(|index| index == 0).collect();
+        vec![ServerMessage::Refused { request_id, refusal: Refusal::PartlyLogged { is_logged } }]
+    });
+    let outcomes = cluster.start_submitter().await.submit(operations).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 100]);
+    assert_eq!(get_last_operations(&cluster).len(), 96);
 }
 
 #[tokio::test]
