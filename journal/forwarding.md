@@ -93,8 +93,13 @@ Faults at 10,000/s with the default term, three runs:
 
 ## A faulty standby
 
-It names the connection of each envelope, so it can invent connections to gain shares of the fair queue. Its ids are taken
-modulo 1,024, and forwarded envelopes get only half of the pool's reserve, so direct clients are still admitted. It can send
+It names the connection of each envelope, so it can invent connections to gain shares of the fair queue. The first design
+took its ids modulo 1,024 and gave forwarded envelopes only half of the pool's reserve. That was wrong: direct clients were
+admitted but not served. A new queue starts at the current virtual time, so 1,024 queues of one envelope fill every block of
+32,768 operations. In a scaled-down test, two honest clients got 1 of a block's 64 envelopes instead of all their 32, and the
+standby can do that in every other sequencer's term. The queue now has two levels: one share for each standby and one for the
+direct connections. A standby could also queue a client's envelope behind its own, and the direct copy then only waited for
+it. The direct copy now moves the envelope. A standby can still send
 forged envelopes, as any `relay` token can. It is not banned for that, because an honest standby forwards them too: signatures
 are checked only by the leader, in one batch.
 

@@ -13,20 +13,21 @@ pub type ClientId = u64;
 const MAX_BLOCK_ENVELOPES: usize = 4096;
 /// What one envelope counts for, in operations, so that the pool holds about as many blocks of either kind.
 const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
-/// The most shares that a faulty standby can claim. Beyond it, an honest one's connections share queues.
-const MAX_QUEUES_PER_FORWARDER: u64 = 1024;
 
 /// The connection that submitted an envelope. Each has its own queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Origin {
-    Client(ClientId),
-    Forwarded { forwarder: NodeIndex, queue_index: u16 },
+pub struct Origin {
+    /// The standby that holds the connection, or `None` for this node.
+    pub forwarder: Option<NodeIndex>,
+    pub client: ClientId,
 }
 
-impl Origin {
-    pub fn from_forwarder(forwarder: NodeIndex, client: ClientId) -> Self {
-        Self::Forwarded { forwarder, queue_index: (client % MAX_QUEUES_PER_FORWARDER) as u16 }
-    }
+/// Locates an envelope in the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PoolKey {
+    /// In the virtual time of its source.
+    start_time: u64,
+    origin: Origin,
 }
 
 #[derive(Clone, Debug, BorshSerialize)]
@@ -56,53 +57,73 @@ struct ClientQueue {
     finish_time: u64,
 }
 
-/// A start-time fair queue: clients get equal shares of each block, and each client's envelopes keep their
-/// order.
+/// The envelopes of the direct connections, or those that one standby forwarded.
+#[derive(Default)]
+struct Source {
+    envelopes: BTreeMap<PoolKey, PooledEnvelope>,
+    clients: BTreeMap<ClientId, ClientQueue>,
+    virtual_time: u64,
+    weight: usize,
+    /// When the first envelope is due, in the pool's virtual time.
+    start_time: u64,
+}
+
+/// A start-time fair queue with two levels: sources get equal shares of each block, and a source's clients get
+/// equal parts of its share. A standby can invent clients, so one level would let it take whole blocks.
 pub struct EnvelopePool {
     capacity: usize,
-    /// Keyed by virtual start time.
-    envelopes: BTreeMap<(u64, Origin), PooledEnvelope>,
-    clients: BTreeMap<Origin, ClientQueue>,
+    /// By `Origin::forwarder`.
+    sources: BTreeMap<Option<NodeIndex>, Source>,
     virtual_time: u64,
     weight: usize,
     operation_count: usize,
 }
 
 impl EnvelopePool {
-    /// `capacity` counts operations. The pool can hold twice that while clients are within their shares.
+    /// `capacity` counts operations. Clients that are within their shares may exceed it; see `has_room_for`.
     pub fn new(capacity: usize) -> Self {
-        Self {
-            capacity,
-            envelopes: BTreeMap::new(),
-            clients: BTreeMap::new(),
-            virtual_time: 0,
-            weight: 0,
-            operation_count: 0,
-        }
+        Self { capacity, sources: BTreeMap::new(), virtual_time: 0, weight: 0, operation_count: 0 }
     }
 
     pub fn get_operation_count(&self) -> usize {
         self.operation_count
     }
 
-    /// A full pool still has room for a client that holds less than an equal share of it. Forwarded
-    /// envelopes get only half of that reserve, so that a faulty standby cannot exclude direct clients.
-    pub fn has_room_for(&self, client: Origin) -> bool {
-        let reserve = if matches!(client, Origin::Client(_)) { self.capacity } else { self.capacity / 2 };
-        let client_weight = self.clients.get(&client).map_or(0, |queue| queue.weight);
+    /// A full pool still has room for a client that holds less than an equal part of its source's share, until
+    /// the source holds twice that share, or 1.5 times for a standby.
+    pub fn has_room_for(&self, origin: Origin) -> bool {
+        let Some(source) = self.sources.get(&origin.forwarder).filter(|source| source.weight > 0) else {
+            return true;
+        };
+        let share = self.capacity / self.sources.values().filter(|source| source.weight > 0).count();
+        let reserve = if origin.forwarder.is_none() { share } else { share / 2 };
+        let client_weight = source.clients.get(&origin.client).map_or(0, |queue| queue.weight);
         self.weight < self.capacity
-            || (self.weight < self.capacity + reserve
-                && client_weight < self.capacity / (self.clients.len() + 1))
+            || (source.weight < share + reserve && client_weight < share / (source.clients.len() + 1))
     }
 
-    pub fn push_envelope(&mut self, client: Origin, pooled: PooledEnvelope) {
-        let queue = self.clients.entry(client).or_default();
-        let start_time = queue.finish_time.max(self.virtual_time);
-        queue.finish_time = start_time + pooled.get_weight() as u64;
+    pub fn push_envelope(&mut self, origin: Origin, pooled: PooledEnvelope) -> PoolKey {
+        let source = self.sources.entry(origin.forwarder).or_default();
+        let queue = source.clients.entry(origin.client).or_default();
+        let key = PoolKey { start_time: queue.finish_time.max(source.virtual_time), origin };
+        queue.finish_time = key.start_time + pooled.get_weight() as u64;
         queue.weight += pooled.get_weight();
+        source.start_time = source.start_time.max(self.virtual_time);
+        source.weight += pooled.get_weight();
         self.weight += pooled.get_weight();
         self.operation_count += pooled.envelope.get_operations().len();
-        self.envelopes.insert((start_time, client), pooled);
+        source.envelopes.insert(key, pooled);
+        key
+    }
+
+    /// Requeues the envelope `hash` for `origin`, if it still waits at `key`.
+    pub fn move_envelope(&mut self, key: PoolKey, hash: Hash, origin: Origin) {
+        let queued = self.sources.get(&key.origin.forwarder).and_then(|source| source.envelopes.get(&key));
+        if queued.is_some_and(|pooled| pooled.hash == hash)
+            && let Some(pooled) = self.remove_envelope(key)
+        {
+            self.push_envelope(origin, pooled);
+        }
     }
 
     /// Removes the envelopes that fit in one block after `included`. A block's first envelope is taken even if it
@@ -120,7 +141,7 @@ impl EnvelopePool {
         let mut operation_count: usize =
             included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum();
         let mut byte_count: usize = included.iter().map(|pooled| pooled.envelope.as_bytes().len()).sum();
-        while let Some((_, next)) = self.envelopes.first_key_value() {
+        while let Some((_, next)) = self.find_next_envelope() {
             let operations = next.envelope.get_operations();
             if operations.iter().all(|operation| operation.id.get_time_ms() < min_id_time_ms) {
                 expired.extend(self.pop_envelope());
@@ -142,14 +163,29 @@ impl EnvelopePool {
     }
 
     pub fn pop_envelope(&mut self) -> Option<PooledEnvelope> {
-        let ((start_time, client), pooled) = self.envelopes.pop_first()?;
-        self.virtual_time = start_time;
+        let key = *self.find_next_envelope()?.0;
+        let pooled = self.remove_envelope(key)?;
+        let source = self.sources.get_mut(&key.origin.forwarder)?;
+        (self.virtual_time, source.virtual_time) = (source.start_time, key.start_time);
+        source.start_time += pooled.get_weight() as u64;
+        Some(pooled)
+    }
+
+    fn find_next_envelope(&self) -> Option<(&PoolKey, &PooledEnvelope)> {
+        let sources = self.sources.values().filter(|source| source.weight > 0);
+        sources.min_by_key(|source| source.start_time)?.envelopes.first_key_value()
+    }
+
+    fn remove_envelope(&mut self, key: PoolKey) -> Option<PooledEnvelope> {
+        let source = self.sources.get_mut(&key.origin.forwarder)?;
+        let pooled = source.envelopes.remove(&key)?;
         self.weight -= pooled.get_weight();
         self.operation_count -= pooled.envelope.get_operations().len();
-        let queue = self.clients.get_mut(&client).expect("a queued envelope has a client queue");
+        source.weight -= pooled.get_weight();
+        let queue = source.clients.get_mut(&key.origin.client).expect("a queued envelope has a client queue");
         queue.weight -= pooled.get_weight();
         if queue.weight == 0 {
-            self.clients.remove(&client);
+            source.clients.remove(&key.origin.client);
         }
         Some(pooled)
     }
@@ -161,6 +197,9 @@ mod tests {
     use attestlog_types::{Operation, TransferId};
 
     use super::*;
+
+    const FIRST_CLIENT: Origin = Origin { forwarder: None, client: 1 };
+    const SECOND_CLIENT: Origin = Origin { forwarder: None, client: 2 };
 
     fn create_envelope(cluster: &TestCluster, debit: u64, operation_count: usize) -> PooledEnvelope {
         let operation = Operation::new_transfer(TransferId::new(1, 1), debit, 0, 1);
@@ -179,7 +218,7 @@ mod tests {
         for (debit, id_time_ms) in (0..).zip([9, 9, 10, 9, 10, 10]) {
             let operation = Operation::new_transfer(TransferId::new(id_time_ms, 1), debit, 0, 1);
             let envelope = cluster.sign_envelope(vec![operation]);
-            pool.push_envelope(Origin::Client(1), PooledEnvelope { hash: envelope.compute_hash(), envelope });
+            pool.push_envelope(FIRST_CLIENT, PooledEnvelope { hash: envelope.compute_hash(), envelope });
         }
         assert_eq!(list_debits(&pool.take_block(&[], 2, 10)), [2, 4, 0, 1, 3]);
     }
@@ -188,7 +227,9 @@ mod tests {
     fn included_envelopes_count_towards_the_block_limits() {
         let cluster = TestCluster::new(&[1], 1, 0);
         let mut pool = EnvelopePool::new(1000);
-        (0..3).for_each(|debit| pool.push_envelope(Origin::Client(1), create_envelope(&cluster, debit, 100)));
+        for debit in 0..3 {
+            pool.push_envelope(FIRST_CLIENT, create_envelope(&cluster, debit, 100));
+        }
         let included = vec![create_envelope(&cluster, 9, 1); MAX_BLOCK_ENVELOPES];
         assert!(pool.take_block(&included, MAX_BLOCK_ENTRIES, 0).is_empty());
         assert!(pool.take_block(&included[..1], 100, 0).is_empty());
@@ -200,14 +241,14 @@ mod tests {
         let cluster = TestCluster::new(&[1], 1, 0);
         let mut pool = EnvelopePool::new(1000);
         for debit in 0..10 {
-            assert!(pool.has_room_for(Origin::Client(1)));
-            pool.push_envelope(Origin::Client(1), create_envelope(&cluster, debit, 100));
+            assert!(pool.has_room_for(FIRST_CLIENT));
+            pool.push_envelope(FIRST_CLIENT, create_envelope(&cluster, debit, 100));
         }
-        assert!(!pool.has_room_for(Origin::Client(1)) && pool.has_room_for(Origin::Client(2)));
+        assert!(!pool.has_room_for(FIRST_CLIENT) && pool.has_room_for(SECOND_CLIENT));
         assert_eq!(list_debits(&pool.take_block(&[], 250, 0)), [0, 1]);
 
-        pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 50, 1));
-        pool.push_envelope(Origin::Client(2), create_envelope(&cluster, 51, 1));
+        pool.push_envelope(SECOND_CLIENT, create_envelope(&cluster, 50, 1));
+        pool.push_envelope(SECOND_CLIENT, create_envelope(&cluster, 51, 1));
         assert_eq!(list_debits(&pool.take_block(&[], 150, 0)), [50, 51, 2]);
         assert_eq!(list_debits(&pool.take_block(&[], 1, 0)), [3]);
         assert_eq!(pool.get_operation_count(), 600);

@@ -9,7 +9,7 @@ use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
 use bytes::Bytes;
 
 use crate::forwarding::{ForwardedBatch, Outbox, is_forwardable};
-use crate::pool::{ClientId, EnvelopePool, Origin, PooledEnvelope};
+use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
 const REPORT_STEP_OPERATIONS: usize = 2048;
@@ -37,6 +37,12 @@ enum Waiter {
     Forwarder(NodeIndex),
 }
 
+struct PendingEnvelope {
+    waiters: Vec<Waiter>,
+    /// Set if a standby chose the envelope's queue, and no client has sent it directly since.
+    forwarded_key: Option<PoolKey>,
+}
+
 struct ForwardedRequest {
     request: Request,
     recipient: NodeIndex,
@@ -61,10 +67,10 @@ pub struct Submissions {
     clients: BTreeMap<ClientId, Arc<dyn ClientSink>>,
     next_client_id: ClientId,
     /// By envelope hash: everything that is pooled, or in a block that is not final.
-    waiters: BTreeMap<Hash, Vec<Waiter>>,
+    pending: BTreeMap<Hash, PendingEnvelope>,
     /// The envelopes that should be final once the log reaches each height.
     expected_by_height: BTreeMap<u64, Vec<Hash>>,
-    /// Separate from `waiters`, so that an envelope that another sequencer dropped can still be pooled here.
+    /// Separate from `pending`, so that an envelope that another sequencer dropped can still be pooled here.
     forwarded: BTreeMap<Hash, ForwardedRequest>,
     outbox: Outbox,
 }
@@ -78,7 +84,7 @@ impl Submissions {
             pool: EnvelopePool::new(pool_capacity),
             clients: BTreeMap::new(),
             next_client_id: 0,
-            waiters: BTreeMap::new(),
+            pending: BTreeMap::new(),
             expected_by_height: BTreeMap::new(),
             forwarded: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -115,10 +121,10 @@ impl Submissions {
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
         let request = Request { client, request_id };
-        if self.offers_forwarding && !self.is_accepting && !self.waiters.contains_key(&pooled.hash) {
+        if self.offers_forwarding && !self.is_accepting && !self.pending.contains_key(&pooled.hash) {
             return self.forward_envelope(request, pooled).map(|()| false);
         }
-        self.pool_envelope(Origin::Client(client), Waiter::Client(request), pooled)
+        self.pool_envelope(Origin { forwarder: None, client }, Waiter::Client(request), pooled)
     }
 
     fn pool_envelope(
@@ -127,7 +133,16 @@ impl Submissions {
         waiter: Waiter,
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
-        if let Some(waiters) = self.waiters.get_mut(&pooled.hash) {
+        let hash = pooled.hash;
+        if let Some(PendingEnvelope { waiters, forwarded_key }) = self.pending.get_mut(&hash) {
+            // A faulty standby could otherwise censor an envelope by queueing it behind its own.
+            if let Some(key) = forwarded_key.filter(|_| origin.forwarder.is_none()) {
+                if !self.pool.has_room_for(origin) {
+                    return Err(OVERLOADED);
+                }
+                self.pool.move_envelope(key, hash, origin);
+                *forwarded_key = None;
+            }
             waiters.retain(|other| match other {
                 Waiter::Client(request) => self.clients.contains_key(&request.client),
                 Waiter::Forwarder(_) => *other != waiter,
@@ -146,8 +161,9 @@ impl Submissions {
         }
         let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);
         let previous_steps = count_steps(&self.pool);
-        self.waiters.insert(pooled.hash, vec![waiter]);
-        self.pool.push_envelope(origin, pooled);
+        let key = self.pool.push_envelope(origin, pooled);
+        let forwarded_key = origin.forwarder.map(|_| key);
+        self.pending.insert(hash, PendingEnvelope { waiters: vec![waiter], forwarded_key });
         Ok(count_steps(&self.pool) > previous_steps)
     }
 
@@ -168,7 +184,7 @@ impl Submissions {
     pub fn admit_batch(&mut self, from: NodeIndex, batch: ForwardedBatch) -> BatchAdmission {
         let mut admission = BatchAdmission::default();
         for (client, pooled) in batch.envelopes {
-            let (hash, origin) = (pooled.hash, Origin::from_forwarder(from, client));
+            let (hash, origin) = (pooled.hash, Origin { forwarder: Some(from), client });
             match self.pool_envelope(origin, Waiter::Forwarder(from), pooled) {
                 Ok(has_pool_grown) => admission.has_pool_grown |= has_pool_grown,
                 Err(refusal) => {
@@ -241,12 +257,16 @@ impl Submissions {
     }
 
     pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {
-        for waiter in self.waiters.remove(hash).unwrap_or_default() {
+        for waiter in self.take_waiters(hash) {
             match waiter {
                 Waiter::Client(request) => self.refuse_request(request, refusal.clone()),
                 Waiter::Forwarder(peer) => self.outbox.push_refusal(peer, *hash, refusal.clone()),
             }
         }
+    }
+
+    fn take_waiters(&mut self, hash: &Hash) -> Vec<Waiter> {
+        self.pending.remove(hash).map(|pending| pending.waiters).unwrap_or_default()
     }
 
     fn refuse_request(&self, Request { client, request_id }: Request, refusal: Refusal) {
@@ -262,7 +282,7 @@ impl Submissions {
         let mut finality_frame = None;
         let mut frames_by_client = BTreeMap::new();
         for span in block.get_body().get_envelopes() {
-            if self.waiters.is_empty() && self.forwarded.is_empty() {
+            if self.pending.is_empty() && self.forwarded.is_empty() {
                 break;
             }
             let hash = block.get_body().compute_envelope_hash(span);
@@ -285,7 +305,7 @@ impl Submissions {
 
     /// Forgets the envelope `hash`, and returns the requests that need its receipt.
     fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
-        let pooled = self.waiters.remove(hash).into_iter().flatten().filter_map(|waiter| match waiter {
+        let pooled = self.take_waiters(hash).into_iter().filter_map(|waiter| match waiter {
             Waiter::Client(request) => Some(request),
             Waiter::Forwarder(_) => None,
         });

@@ -102,7 +102,7 @@ fn standby_answers_each_client_in_one_write_and_leader_keeps_their_shares() {
     assert!(fixture.exchange_batches().has_pool_grown);
     assert_eq!(fixture.finalize_pool(), [10, 20, 11, 12]);
     assert_eq!(fixture.take_writes(), ["Finality, 10 at 0, 11 at 2, 12 at 3", "Finality, 20 at 1"]);
-    assert!(fixture.leader.waiters.is_empty() && fixture.standby.forwarded.is_empty());
+    assert!(fixture.leader.pending.is_empty() && fixture.standby.forwarded.is_empty());
     assert!(fixture.leader.poll_batches(&Context::from_waker(Waker::noop())).is_pending());
 }
 
@@ -182,7 +182,58 @@ fn faulty_standby_cannot_exclude_a_direct_client() {
     let client = fixture.leader.add_client(fixture.sink.clone());
     assert_eq!(fixture.leader.submit_envelope(client, 0, repeated), Ok(false));
     assert_eq!(fixture.leader.submit_envelope(client, 1, fixture.create_envelope(500, 1)), Ok(false));
-    assert_eq!(fixture.finalize_pool()[0], 500);
+    assert_eq!(fixture.finalize_pool()[..3], [0, 1, 500]);
+}
+
+#[test]
+fn faulty_standby_that_invents_connections_gets_one_share_of_each_block() {
+    const BLOCK_OPERATIONS: usize = 1024;
+    let mut fixture = Fixture::new(4 * BLOCK_OPERATIONS);
+    let client = fixture.leader.add_client(fixture.sink.clone());
+    let mut debits = 0..;
+    for _ in 0..4 {
+        let mut create_batch = |envelope_count, connection_count| {
+            let debits = debits.by_ref().take(envelope_count);
+            let envelopes =
+                debits.map(|debit| (debit % connection_count, fixture.create_envelope(debit, 16)));
+            ForwardedBatch { envelopes: envelopes.collect(), refusals: Vec::new() }
+        };
+        let (flood, honest, direct) = (create_batch(512, 512), create_batch(16, 1), create_batch(16, 1));
+        let hashes = honest.envelopes.iter().chain(&direct.envelopes).map(|(_, pooled)| pooled.hash);
+        let expected_hashes: Vec<_> = hashes.collect();
+        fixture.leader.admit_batch(STANDBY, flood);
+        fixture.leader.admit_batch(OTHER_STANDBY, honest);
+        for (_, pooled) in direct.envelopes {
+            let _ = fixture.leader.submit_envelope(client, 0, pooled);
+        }
+        let block = fixture.leader.take_block(&[], BLOCK_OPERATIONS, 0);
+        let honest_count = block.iter().filter(|pooled| expected_hashes.contains(&pooled.hash)).count();
+        assert_eq!((honest_count, block.len()), (32, 64));
+    }
+}
+
+#[test]
+fn envelope_behind_the_backlog_of_a_faulty_standby_moves_when_it_is_sent_directly() {
+    let mut fixture = Fixture::new(1000);
+    let envelopes = (0..10).map(|debit| (0, fixture.create_envelope(debit, 1))).collect();
+    fixture.leader.admit_batch(STANDBY, ForwardedBatch { envelopes, refusals: Vec::new() });
+    let client = fixture.leader.add_client(fixture.sink.clone());
+    assert_eq!(fixture.leader.submit_envelope(client, 70, fixture.create_envelope(9, 1)), Ok(false));
+    assert_eq!(fixture.finalize_pool(), [9, 0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(fixture.take_writes(), ["Accepting(true)", "Finality, 70 at 0"]);
+}
+
+#[test]
+fn moving_envelopes_does_not_bypass_the_pool_limit() {
+    let mut fixture = Fixture::new(64);
+    let client = fixture.leader.add_client(fixture.sink.clone());
+    for debit in 0..20 {
+        let pooled = fixture.create_envelope(debit, 16);
+        let envelopes = vec![(0, pooled.clone())];
+        fixture.leader.admit_batch(STANDBY, ForwardedBatch { envelopes, refusals: Vec::new() });
+        let _ = fixture.leader.submit_envelope(client, debit, pooled);
+    }
+    assert!(fixture.leader.get_pending_operation_count() <= 2 * 64);
 }
 
 #[test]
