@@ -98,6 +98,21 @@ The requests and their schedule are unchanged, and `--gateway-read-connections 2
 Not tried: a cache of balances in the gateway. It would be valid for one block, about 4 to 8 ms, and a batch already merges
 reads of the same account.
 
+## Large batches and the write path
+
+Batches were first proven on the async threads, like single balances. One connection may queue 4,096 queries, and each full
+batch takes about a millisecond, so one reader could delay every submission and receipt. A client kept 3,000 batches of 256
+accounts in flight at the only sequencer (4 verifiers on 6 shared cores, 1 million accounts, 5,000 transfers/s for 4 s):
+
+| Batches run | Transfer p50 ms, each run | p99 ms |
+| --- | --- | --- |
+| None sent | 7.7, 7.1, 8.9 | 87, 14, 35 |
+| On the async threads | 60, 634, 755 | 188, 2,019, 1,391 |
+| The same, 8 at once for each connection | 114 | 373 |
+| **Above 64 accounts as slow reads, 8 at once for each connection** | 11.5, 12.6 | 28, 75 |
+
+The limit alone did nothing, because a task that never awaits frees its slot before another is polled.
+
 ## What remains
 
 Three reads for each payment (49,300 a second) did **not** meet 50 ms here. The gateway needs 2.7 cores and the generator 2.4.

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use crate::client_budget::{ConnectionBudget, NodeBudget};
-use crate::service::NodeService;
+use crate::service::{MAX_INLINE_ACCOUNT_IDS, NodeService};
 use crate::shared::{Event, Shared};
 
-/// Queries whose replies can take megabytes each.
+/// Queries whose replies can take megabytes each, or that occupy a thread for slow reads for long.
 const MAX_LARGE_QUERIES_PER_CONNECTION: usize = 8;
 
 struct ConnectionSink(FrameSender);
@@ -147,6 +147,7 @@ fn is_large_query(query: &Query) -> bool {
         | Query::StateManifest { .. }
         | Query::AccountHistory { .. } => true,
         Query::Lookup { ids } => ids.len() > 16,
+        Query::Accounts { ids, .. } => ids.len() > MAX_INLINE_ACCOUNT_IDS,
         _ => false,
     }
 }

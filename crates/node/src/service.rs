@@ -14,6 +14,8 @@ use crate::shared::Shared;
 /// Slow reads use at most this many threads, so that they leave cores for execution.
 const MAX_RUNNING_READS: usize = 2;
 const MAX_QUEUED_READS: usize = 4096;
+/// A larger batch is a slow read. On the async threads, a queue of them would delay every submission and receipt.
+pub const MAX_INLINE_ACCOUNT_IDS: usize = 64;
 
 pub struct NodeService {
     shared: Arc<Shared>,
@@ -69,9 +71,10 @@ impl NodeService {
         self.run_slow_read(query).await
     }
 
-    /// A balance takes microseconds, unless a block is executing.
+    /// A few balances take microseconds, unless a block is executing.
     async fn read_balances(&self, query: Query) -> Result<QueryReply, QueryError> {
-        if self.shared.replica.ledger.is_locked_exclusive() {
+        let is_large = matches!(&query, Query::Accounts { ids, .. } if ids.len() > MAX_INLINE_ACCOUNT_IDS);
+        if is_large || self.shared.replica.ledger.is_locked_exclusive() {
             return self.run_slow_read(query).await;
         }
         self.shared.replica.answer_query(&query, self.shared.get_monotonic_us())
