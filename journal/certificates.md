@@ -85,8 +85,8 @@ second key and no C library, and any language with Ed25519 can verify a receipt.
 
 The price is paid by large clusters. Verification breaks even at about 100 verifiers, and at 200 BLS was 30% faster end to
 end. Lists also load the network: by calculation, sending one finality certificate to 301 verifiers is 4 MB of sequencer
-egress, against 38 KB. A deployment that is designed for hundreds of verifiers, or that stores a portable receipt for
-every transfer, should start from commit 7e8be82.
+egress, against 38 KB. Relaying the certificates later removed that cost ([large-clusters.md](large-clusters.md)). A deployment that
+is designed for a thousand verifiers, or that stores a portable receipt for every transfer, should start from commit 7e8be82.
 
 ## Wrong guesses
 

@@ -125,5 +125,5 @@ a block, or about 95 MB/s at the measured 24 blocks a second, and finality certi
 repairs, which nodes request when one-core relays are slow; they were not counted separately. With 100 verifiers, where a
 certificate broadcast is a ninth of the size, p99 was 115 and 119 ms.
 
-Next: BLS certificates (see `certificates.md`, where they already win at 200 verifiers), or lock certificates through the
-relays, and a block spacing that grows with the verifier count.
+That guess about repairs was wrong, and the fixed set of relays was later replaced by groups.
+[large-clusters.md](large-clusters.md) continues from here.

@@ -110,3 +110,34 @@ after 3 million. The log's length was not the cause. The newest snapshot had bee
 the id window below its snapshot. A snapshot is now also due when that window has moved on. Afterwards, logs of 1 and 11 million
 transfers took 0.7 and 1.5 s, and 192 and 361 MiB. What remains is the replay of up to one snapshot interval. Lookup of an old
 id took 0.5 and 0.7 ms at the median in the first pair, and 1.1 and 1.5 ms in the second.
+
+## Block spacing, measured properly
+
+Single runs had hidden every effect: one setting gave a p99 of 49 and 39 ms in two of them. Four rounds of six settings in
+turn, each a fresh start and 6 s after 1 s of warm-up, with 1 million accounts and a round trip of 2 ms:
+
+| Setting | Blocks/s | p50 ms | p99 ms | Proposal to finality, ms |
+| --- | --- | --- | --- | --- |
+| 4 ms between blocks | 188 | 27.6, 28.4, 27.1, 27.2 | 45, 44, 40, 64 | 16.4 |
+| **8 ms** | 118 | 26.0, 24.7, 25.5, 24.5 | 39, 39, 41, 44 | 13.8 |
+| 8 ms, shared packets | 118 | 25.8, 24.2, 24.6, 25.8 | 38, 38, 36, 43 | 14.1 |
+| 4 ms, shared packets, 1 unlocked block | 124 | 27.1, 25.9, 26.4, 26.4 | 40, 38, 37, 39 | 15.2 |
+| 8 ms, a quarter of the client's linger | 117 | 24.6, 26.1, 25.1, 25.4 | 37, 43, 38, 99 | 14.4 |
+| 8 ms, every block through the relays | 116 | 30.3, 28.7, 29.6, 30.9 | 45, 40, 42, 82 | 16.0 |
+
+Fewer blocks are faster, although each transfer waits longer for its block: at 4 ms the leader's tunnel is half busy, and
+the bursts of two blocks collide. The first table's "no gain" for 8 ms was noise. The default is now 0.25 ms for each verifier.
+On one machine that cost 2 to 3 ms at the median, because packets are cheap there, so `cluster up` keeps 4 ms.
+
+"Shared packets" (commit 3ae34bc, then removed) holds a lock certificate for up to 3 ms until the next proposal is built, and a
+commit vote until the next attestation, so that each pair takes one packet and one sync. The prediction was 4 to 6 ms. It
+gained nothing at the median and perhaps 2 ms at p99, for two more timers in the voting path.
+
+A wrong reading on the way: `top -H` showed the leader's main thread at 74%, which suggested a saturated consensus thread.
+That row is the whole process.
+
+## Blocks of 32,768
+
+At 1,000,000 transfers/s for 20 s, one run each: a limit of 16,384 operations gave a p99 of 2,267 ms and 925,000/s, and 32,768
+gave 159 ms. The average block was 14,000 in the second run. The leader's four cores were 27% idle, so the limit is the serial
+build, and only larger blocks, which cost less for each transfer, let it work off the backlog of a handover.
