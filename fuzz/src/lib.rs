@@ -16,16 +16,20 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 19] = [
     types::OPERATION,
     types::ENVELOPE,
     types::BLOCK,
     types::STATE_CHUNK,
     types::RECEIPT,
+    types::BLOCK_RECEIPT,
+    types::RECEIPT_INDEX,
     types::BALANCE_PROOF,
+    types::ACCOUNT_MULTIPROOF,
     messages::CLIENT_WIRE,
     messages::CONSENSUS,
     messages::STATE_SYNC,
+    messages::FORWARDING,
     messages::DISSEMINATION,
     files::JOURNAL,
     files::SEGMENT,

@@ -7,15 +7,16 @@ use attestlog_consensus::{
     Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature,
 };
 use attestlog_network::fuzzing::{create_transmission, receive_frames};
+use attestlog_replica::{ForwardedBatch, PooledEnvelope, Submissions};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
-use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
-use attestlog_types::{AbsenceStatement, AccountMultiproof, BlockReceipt, Hash, NodeIndex};
+use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, Refusal, ServerMessage};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Hash, NodeIndex};
 use bytes::Bytes;
 
 use crate::Target;
 use crate::fixture::{CLUSTER, LOG, create_envelopes, decode_canonical, encode_value, prove_finality};
-use crate::types::prove_balance;
+use crate::types::{prove_balance, prove_balances};
 
 const VERIFIER: NodeIndex = 1;
 const NONCE: [u8; 32] = [1; 32];
@@ -75,6 +76,27 @@ pub const STATE_SYNC: Target = Target {
     },
 };
 
+/// An accepting sequencer pools the batch, and then refuses all of it.
+pub const FORWARDING: Target = Target {
+    name: "forwarding",
+    create_seeds: || {
+        let pooled =
+            create_envelopes(1).map(|envelope| PooledEnvelope { hash: envelope.compute_hash(), envelope });
+        let refusals = vec![(pooled[0].hash, Refusal::PartlyLogged { is_logged: vec![true, false] })];
+        vec![ForwardedBatch { envelopes: (1..).zip(pooled).collect(), refusals }.encode().to_vec()]
+    },
+    check_input: |input| {
+        let Some(batch) = ForwardedBatch::decode(input) else { return false };
+        assert_eq!(batch.encode(), input);
+        let mut submissions = Submissions::new(64);
+        submissions.set_accepting(true);
+        submissions.admit_batch(CLUSTER.genesis.get_view_sequencer(1), batch);
+        submissions.set_accepting(false);
+        assert_eq!(submissions.get_pending_operation_count(), 0);
+        true
+    },
+};
+
 /// The input is a list of frames.
 pub const DISSEMINATION: Target = Target {
     name: "dissemination",
@@ -95,12 +117,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
     let answers = [
         Answer::Status(Box::default()),
         Answer::Account { account: None, proof: prove_balance(1).map(Box::new) },
-        Answer::Accounts {
-            proof: AccountMultiproof::merge_proofs(
-                [1, 2].into_iter().filter_map(prove_balance).map(|proof| proof.account).collect(),
-            ),
-            finality: None,
-        },
+        Answer::Accounts { proof: prove_balances(&[1, 2]), finality: None },
         Answer::Lookup(lookup),
         Answer::Finality(prove_finality(2).into()),
     ];

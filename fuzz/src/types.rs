@@ -3,7 +3,10 @@
 use attestlog_ledger::ExecutionPath;
 use attestlog_types::state::{BalanceProof, StateChunk, compute_chunk_root};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
-use attestlog_types::{Block, BlockBody, Envelope, Header, Operation, RangeReceipt};
+use attestlog_types::{
+    AccountMultiproof, Block, BlockBody, BlockReceipt, Envelope, Header, Operation, RangeReceipt,
+    ReceiptIndex,
+};
 use bytes::Bytes;
 
 use crate::Target;
@@ -99,6 +102,64 @@ pub const RECEIPT: Target = Target {
 };
 
 /// Whatever verifies is true.
+pub const BLOCK_RECEIPT: Target = Target {
+    name: "block_receipt",
+    create_seeds: || {
+        let create_seed = |indexes| encode_value(&BlockReceipt::new(&LOG.0[2], indexes, prove_finality(2)));
+        [vec![0], vec![1, 2, 6], vec![0, 3, 4, 7]].map(create_seed).into()
+    },
+    check_input: |input| {
+        let Some(receipt) = decode_canonical::<BlockReceipt>(input) else { return false };
+        let splitter = receipt.create_splitter();
+        if receipt.check_inclusion().and_then(|()| receipt.finality.verify(&CLUSTER.genesis)).is_err() {
+            return false;
+        }
+        let splitter = splitter.expect("a valid receipt has a splitter");
+        let logged_entries: Vec<_> = LOG.0.iter().flat_map(|block| block.iter_entries()).collect();
+        for (index, entry) in receipt.entries.iter().enumerate() {
+            assert_eq!(*entry, logged_entries[receipt.get_position(index) as usize]);
+            assert_eq!(splitter.extract_entry(index).map(|part| part.check_inclusion()), Some(Ok(())));
+        }
+        true
+    },
+};
+
+/// An index that builds gives valid receipts.
+pub const RECEIPT_INDEX: Target = Target {
+    name: "receipt_index",
+    create_seeds: || LOG.0.iter().map(|block| block.as_bytes().to_vec()).collect(),
+    check_input: |input| {
+        let Ok(receipt_index) = ReceiptIndex::build(Bytes::copy_from_slice(input)) else { return false };
+        let header = *receipt_index.get_header();
+        if header.entry_count > 0 {
+            let (indexes, mut finality) = ((0..header.entry_count).step_by(3).collect(), prove_finality(3));
+            finality.header = header;
+            assert_eq!(receipt_index.create_receipt(indexes, finality).check_inclusion(), Ok(()));
+        }
+        true
+    },
+};
+
+/// Whatever verifies is true.
+pub const ACCOUNT_MULTIPROOF: Target = Target {
+    name: "account_multiproof",
+    create_seeds: || {
+        let create_seed = |ids: &[u64]| encode_value(&prove_balances(ids).expect("the accounts exist"));
+        [&[1][..], &[1, 2, 77, 1004]].map(create_seed).into()
+    },
+    check_input: |input| {
+        let Some(proof) = decode_canonical::<AccountMultiproof>(input) else { return false };
+        let Ok(proven) = proof.check_inclusion(LOG.1.get_tip()) else { return false };
+        for account in proven.iter_accounts() {
+            let expected = prove_balance(account.id).expect("a proven account exists").account;
+            assert_eq!(account, expected.get_account());
+            assert_eq!(proven.extract_proof(account.id), Some(expected));
+        }
+        true
+    },
+};
+
+/// Whatever verifies is true.
 pub const BALANCE_PROOF: Target = Target {
     name: "balance_proof",
     create_seeds: || {
@@ -115,6 +176,11 @@ pub const BALANCE_PROOF: Target = Target {
 pub fn prove_balance(id: u64) -> Option<BalanceProof> {
     let account = LOG.1.prove_account(id, LOG.1.get_final_height()).expect("the state is retained")?;
     Some(BalanceProof { finality: prove_finality(LOG.0.len() - 1), account })
+}
+
+pub fn prove_balances(ids: &[u64]) -> Option<AccountMultiproof> {
+    let proofs = ids.iter().filter_map(|id| prove_balance(*id));
+    AccountMultiproof::merge_proofs(proofs.map(|proof| proof.account).collect())
 }
 
 fn encode_operation(operation: &Operation) -> Vec<u8> {
