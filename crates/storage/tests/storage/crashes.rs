@@ -130,6 +130,38 @@ fn torn_writes_lose_nothing_confirmed_and_are_not_damage() {
     check_crash_at_every_operation(CrashMode::TearUnsynced);
 }
 
+/// Batches this large stop the zeroing, so they extend new files and overwrite the records in recycled ones.
+fn append_large_batches(store: &mut Store, confirmed: &mut Confirmed) -> Result<()> {
+    for height in store.reader.get_final_height() + 1..=FINAL_HEIGHT {
+        let padding = Record::Safety { key: VOTE_KEY + 1, value: vec![height as u8; 160 << 10].into() };
+        store.writer.append(&[padding])?;
+        append_final_blocks(store, height..=height)?;
+        (confirmed.voted_height, confirmed.final_height) = (height, height);
+        run_maintenance(store, 6)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn torn_writes_to_files_that_were_not_zeroed_lose_nothing_confirmed() {
+    for success_count in (0..330).step_by(5) {
+        let (mut disk, confirmed) = (Disk::new_initialized(success_count), &mut Confirmed::default());
+        disk.config.journal_file_bytes = 1 << 20;
+        let mut store = disk.open_store().unwrap();
+        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
+        assert!(
+            append_large_batches(&mut store, confirmed).is_err(),
+            "no fault after {success_count} operations"
+        );
+        let mut store = disk.restart(store, CrashMode::TearUnsynced);
+        assert_recovered(&store, confirmed);
+        append_large_batches(&mut store, confirmed).unwrap();
+        let store = disk.restart(store, CrashMode::TearUnsynced);
+        assert_recovered(&store, confirmed);
+        assert_holds_blocks(&store.reader, 1..=FINAL_HEIGHT);
+    }
+}
+
 #[test]
 fn work_continues_after_one_failed_operation_outside_the_journal() {
     for success_count in 0..count_operations() {

@@ -212,6 +212,24 @@ fn scrubber_finds_damage_that_no_read_touched() {
 }
 
 #[test]
+fn scrubber_repairs_an_id_index_that_no_lookup_touched() {
+    const TRAILER_BYTES: usize = 52;
+    let disk = Disk::new_sealed(100);
+    let store = disk.open_store().unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    // The id index precedes the footer, whose length begins the trailer.
+    let path = &disk.list_files(".segment")[0];
+    let content = disk.read_file(path);
+    let (sections, trailer) = content.split_at(content.len() - TRAILER_BYTES);
+    let footer_start = sections.len() - u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
+    disk.file_system.flip_bit(path, 8 * (footer_start as u64 - 1)).unwrap();
+    assert!(audit_disk(&disk).is_err());
+    run_maintenance(&store, 2_000).unwrap();
+    assert_eq!(audit_disk(&disk).unwrap(), 100);
+    assert_finds_ids(&store.reader, 1..=100);
+}
+
+#[test]
 fn journal_block_that_is_damaged_before_sealing_becomes_a_gap() {
     let mut disk = Disk::new_initialized(1);
     disk.config.cache_bytes = 0;
