@@ -29,9 +29,9 @@ LOOKUPS_PER_INDEX_PAGE = 16
 
 def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeout: float) -> None:
     """Every node in `node_names` must catch up and backfill its history within `timeout` seconds."""
-    groups = sample_groups(record)
     for name in [*node_names, GATEWAY]:
         wait_until(partial(has_recovered, cluster, name), f"{name} is ready, votes and holds the whole log", timeout)
+    groups = sample_groups(record)
     events = EventLog(record.events_path)
     resend_groups(cluster, events, groups)
     ids = [transfer["id"] for group in groups for transfer in group]
