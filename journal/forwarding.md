@@ -21,13 +21,13 @@ Only the last was built.
 | Put gateways in front | More machines to run, and it does not help clients of the client port. |
 | Verifiers take submissions | They learn of finality up to 6 ms late, and their CPU is on the critical path. |
 | A standby keeps each envelope and retries it at every change of leader | The client needs the same retries anyway, because the standby may lie. |
-| **A standby forwards once, keeps only the hash, and relays refusals** | At a handover, what was pooled goes back to the client and then directly to the new leader. Under 1% of transfers were refused in the runs with a paused or killed home below. |
+| **A standby forwards once, keeps only the hash, and relays refusals** | At a handover, what was pooled goes back to the client and then directly to the new leader. Under 1% of transfers were refused in the runs with a paused or killed forwarder below. |
 
 A standby already executes every block and gets each finality certificate at once, so it can write the receipt itself, and
 nothing returns over the peer link for an envelope that succeeds.
 
-The first sketch gave each client a fixed home, which leaves the leader a quarter of the clients. A client instead leaves a
-home for as long as that one accepts. p99 is set by the forwarded transfers either way.
+The first sketch gave each client a fixed forwarder, which leaves the leader a quarter of the clients. A client instead leaves a
+forwarder for as long as that one accepts. p99 is set by the forwarded transfers either way.
 
 ## What it gains
 
@@ -62,7 +62,7 @@ hosts gave **p50 46 ms and p99 73 ms** at 25,000/s. The leader built a block in 
 spread the load generator, whose single host had needed as many packets as the leader, so it does not separate the two changes.
 Current figures are in `docs/performance.md`.
 
-## When the client gives up on a home
+## When the client gives up on a forwarder
 
 The first version had a fixed timeout of 250 ms, and sent an envelope directly after any refusal. On starved cores it collapsed:
 once latency passed 250 ms every envelope was sent twice, and the leader had all the packets again when it could least afford
@@ -72,12 +72,12 @@ replaced before it was committed.
 
 - **The timeout is 200 ms plus twice the last latency, at most 800 ms.** The slow runs in the first table, with a p99 above
   350 ms, had no refusal and kept the leader at 3,700 segments/s. A liar could raise that timeout step by step, so a receipt
-  that takes over 200 ms also changes the home, which costs nothing.
-- **`Overloaded` is retried through the next home**, under the same window as a direct retry. After 1 s the envelope goes
+  that takes over 200 ms also changes the forwarder, which costs nothing.
+- **`Overloaded` is retried through the next forwarder**, under the same window as a direct retry. After 1 s the envelope goes
   directly, so even three lying standbys cannot censor it.
 - **The window grew too fast for envelopes of one transfer**, because a quarter was rounded up to 1. It is now fractional.
-- **A home that timed out is used again when it sends any message**, and only as the last choice. A timer would make clients
-  retry a paused home periodically, and a ban would send everybody to the leader after a cluster-wide stall.
+- **A forwarder that timed out is used again when it sends any message**, and only as the last choice. A timer would make clients
+  retry a paused forwarder periodically, and a ban would send everybody to the leader after a cluster-wide stall.
 
 The middle two together, at 80,000/s offered (one run each): 28,000 final transfers/s with 176,000 refusals, against 30,900 with
 906,000 before.
@@ -88,8 +88,8 @@ Faults at 10,000/s with the default term, three runs:
 | --- | --- | --- | --- |
 | Leader killed | 34, 73, 104 | 56, 153, 169 | 171, 213, 221 |
 | Leader paused | 572, 482, 467 | 889, 579, 584 | 955, 720, 705 |
-| A home killed | 124, 37, 42 | 93, 63, 79 | 144, 102, 151 |
-| A home paused | 109, 38, 55 | 277, 266, 285 | 692, 359, 376 |
+| A forwarder killed | 124, 37, 42 | 93, 63, 79 | 144, 102, 151 |
+| A forwarder paused | 109, 38, 55 | 277, 266, 285 | 692, 359, 376 |
 
 ## A faulty standby
 

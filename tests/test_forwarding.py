@@ -45,11 +45,11 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
-@pytest.mark.parametrize("role", ["leader", "home", "every_home"])
+@pytest.mark.parametrize("role", ["leader", "forwarder", "every_forwarder"])
 def test_every_transfer_is_resolved_while_a_sequencer_is_down(faulty_cluster, role, fault):
     cluster = faulty_cluster
     leader, standbys = start_forwarding_cluster(cluster)
-    names = {"leader": [leader], "home": standbys[:1], "every_home": standbys}[role]
+    names = {"leader": [leader], "forwarder": standbys[:1], "every_forwarder": standbys}[role]
     pids = [cluster.get_pids()[name] for name in names]
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(4, "--clients=32", *SMALL_ENVELOPES)
     try:
@@ -70,7 +70,7 @@ def test_every_transfer_is_resolved_while_a_sequencer_is_down(faulty_cluster, ro
     [({"censored_signer": GATEWAY_SIGNER}, "censored an envelope"), ({"client_lie": "result"}, None)],
     ids=["censor", "false_receipt"],
 )
-def test_faulty_homes_cannot_stop_or_falsify_a_transfer(faulty_cluster, fault, log_message):
+def test_faulty_forwarders_cannot_stop_or_falsify_a_transfer(faulty_cluster, fault, log_message):
     cluster = faulty_cluster
     _, standbys = start_forwarding_cluster(cluster)
     cluster.set_faults(standbys, **fault)

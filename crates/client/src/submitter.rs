@@ -2,7 +2,7 @@
 
 mod connection;
 mod engine;
-mod homes;
+mod forwarders;
 mod partition;
 mod recovery;
 mod router;

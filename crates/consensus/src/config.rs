@@ -94,11 +94,12 @@ impl CoreConfig {
     /// A voting round costs the sequencer a message to and from each verifier. Blocks cut faster than that only
     /// queue, and a retransmission timer shorter than a round adds to the queue. See `journal/large-clusters.md`.
     pub fn for_verifier_count(verifier_count: usize) -> Self {
+        const MAX_SCALED_SPACING_US: u64 = 50_000;
         let defaults = Self::default();
         let scale =
             |default_us: u64, us_per_verifier: u64| default_us.max(us_per_verifier * verifier_count as u64);
         Self {
-            min_block_spacing_us: scale(defaults.min_block_spacing_us, 250).min(50_000),
+            min_block_spacing_us: scale(defaults.min_block_spacing_us, 250).min(MAX_SCALED_SPACING_US),
             resend_interval_us: scale(defaults.resend_interval_us, 1_000),
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
             ..defaults

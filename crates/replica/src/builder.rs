@@ -7,7 +7,7 @@ use attestlog_types::{Block, Envelope, Hash};
 use crate::duplicate_filter::DuplicateFilter;
 use crate::{Executor, PooledEnvelope, Replica};
 
-/// With fewer pooled operations a block has room for duplicates, and returning them would only add latency.
+/// With fewer pooled operations a block has capacity for duplicates, and returning them would only add latency.
 const MIN_BACKLOG_OPERATIONS: usize = 8192;
 /// Bounds how long a flood of retries can delay one block.
 const MAX_SELECTION_ROUNDS: usize = 8;
@@ -73,7 +73,7 @@ impl Executor {
     }
 }
 
-/// Takes envelopes from the pool, and more in place of those that are left out.
+/// Takes envelopes from the pool, and more to replace those that are omitted.
 fn fill_block(
     replica: &Replica,
     ledger: &Ledger,

@@ -1,4 +1,4 @@
-//! Returns envelopes that mix many logged ids with new ones, so that retries do not take a backlog's room in
+//! Returns envelopes that mix many logged ids with new ones, so that retries do not displace a backlog from
 //! blocks. Only the signer can remove operations from an envelope. See `journal/retry-floods.md`.
 
 use attestlog_storage::Cache;

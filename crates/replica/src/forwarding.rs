@@ -61,13 +61,13 @@ pub(crate) struct Outbox {
 impl Outbox {
     /// Returns false if the batch is full.
     pub fn push_envelope(&mut self, to: NodeIndex, client: ClientId, pooled: PooledEnvelope) -> bool {
-        let has_room = self.envelope_bytes < MAX_BATCH_ENVELOPE_BYTES
+        let has_capacity = self.envelope_bytes < MAX_BATCH_ENVELOPE_BYTES
             && self.open_batch(to).envelopes.len() < MAX_BATCH_LENGTH;
-        if has_room {
+        if has_capacity {
             self.envelope_bytes += pooled.envelope.as_bytes().len();
             self.open_batch(to).envelopes.push((client, pooled));
         }
-        has_room
+        has_capacity
     }
 
     /// A full batch drops the refusal, and the client then times out.

@@ -80,7 +80,7 @@ pub struct EnvelopePool {
 }
 
 impl EnvelopePool {
-    /// `capacity` counts operations. Clients that are within their shares may exceed it; see `has_room_for`.
+    /// `capacity` counts operations. Clients that are within their shares may exceed it; see `has_capacity_for`.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, sources: BTreeMap::new(), virtual_time: 0, weight: 0, operation_count: 0 }
     }
@@ -89,9 +89,9 @@ impl EnvelopePool {
         self.operation_count
     }
 
-    /// A full pool still has room for a client that holds less than an equal part of its source's share, until
+    /// A full pool still admits a client that holds less than an equal part of its source's share, until
     /// the source holds twice that share, or 1.5 times for a standby.
-    pub fn has_room_for(&self, origin: Origin) -> bool {
+    pub fn has_capacity_for(&self, origin: Origin) -> bool {
         let Some(source) = self.sources.get(&origin.forwarder).filter(|source| source.weight > 0) else {
             return true;
         };
@@ -241,10 +241,10 @@ mod tests {
         let cluster = TestCluster::new(&[1], 1, 0);
         let mut pool = EnvelopePool::new(1000);
         for debit in 0..10 {
-            assert!(pool.has_room_for(FIRST_CLIENT));
+            assert!(pool.has_capacity_for(FIRST_CLIENT));
             pool.push_envelope(FIRST_CLIENT, create_envelope(&cluster, debit, 100));
         }
-        assert!(!pool.has_room_for(FIRST_CLIENT) && pool.has_room_for(SECOND_CLIENT));
+        assert!(!pool.has_capacity_for(FIRST_CLIENT) && pool.has_capacity_for(SECOND_CLIENT));
         assert_eq!(list_debits(&pool.take_block(&[], 250, 0)), [0, 1]);
 
         pool.push_envelope(SECOND_CLIENT, create_envelope(&cluster, 50, 1));

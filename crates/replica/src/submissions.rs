@@ -137,7 +137,7 @@ impl Submissions {
         if let Some(PendingEnvelope { waiters, forwarded_key }) = self.pending.get_mut(&hash) {
             // A faulty standby could otherwise censor an envelope by queueing it behind its own.
             if let Some(key) = forwarded_key.filter(|_| origin.forwarder.is_none()) {
-                if !self.pool.has_room_for(origin) {
+                if !self.pool.has_capacity_for(origin) {
                     return Err(OVERLOADED);
                 }
                 self.pool.move_envelope(key, hash, origin);
@@ -156,7 +156,7 @@ impl Submissions {
         if !self.is_accepting {
             return Err(Refusal::NotSequencer);
         }
-        if !self.pool.has_room_for(origin) {
+        if !self.pool.has_capacity_for(origin) {
             return Err(OVERLOADED);
         }
         let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);

@@ -23,7 +23,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 pub struct AccountRead {
     pub height: u64,
     account: Option<Account>,
-    /// The reply that this read shared with others. Few callers want the kilobytes of a proof of their own.
+    /// The reply that this read shared with others. Few callers need the kilobytes of a proof of their own.
     reply: Option<Arc<VerifiedReply>>,
 }
 

@@ -326,7 +326,7 @@ impl Engine {
     }
 
     fn handle_event(&mut self, index: usize, event: Event) {
-        self.router.homes.record_activity(index);
+        self.router.forwarders.record_activity(index);
         match event {
             Event::Receipt(claim) => return self.handle_receipt(index, claim),
             Event::Refused(request_id, refusal) => return self.handle_refusal(index, request_id, refusal),
@@ -334,7 +334,9 @@ impl Engine {
             Event::Accepting(is_accepting) => {
                 self.router.handle_accepting(index, is_accepting, Instant::now())
             }
-            Event::Forwarding(offers_forwarding) => self.router.homes.set_offer(index, offers_forwarding),
+            Event::Forwarding(offers_forwarding) => {
+                self.router.forwarders.set_offer(index, offers_forwarding)
+            }
             Event::Disconnected(error) => self.handle_disconnect(index, error),
         }
         let is_accepting = self.router.has_accepting_sequencer();
@@ -393,7 +395,7 @@ impl Engine {
             Ok(receipt) => Arc::new(receipt.into()),
             Err(error) => return self.handle_disconnect(index, error),
         };
-        self.router.homes.record_receipt(index, routed.route_time.elapsed());
+        self.router.forwarders.record_receipt(index, routed.route_time.elapsed());
         self.linger = (routed.route_time.elapsed() / LATENCY_PER_LINGER)
             .clamp(self.config.linger, self.config.linger.saturating_mul(MAX_LINGER_FACTOR));
         let mut first_entry_index = 0;

@@ -4,7 +4,7 @@
 //! therefore trade only latency against wasted work, and no sequencer's claim can stop an envelope
 //! from going to another sequencer.
 //!
-//! A small envelope first goes to the client's home, a standby that offers to forward it. If that fails, or
+//! A small envelope first goes to the client's forwarder, a standby that offers to forward it. If that fails, or
 //! the envelope becomes overdue, it goes directly to the accepting sequencers from then on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,7 +14,7 @@ use std::time::Duration;
 use attestlog_types::wire::MAX_FORWARDED_OPERATIONS;
 use tokio::time::Instant;
 
-use super::homes::Homes;
+use super::forwarders::Forwarders;
 
 pub(super) type RequestId = u64;
 
@@ -38,8 +38,8 @@ struct Route {
     operation_count: usize,
     /// Has been unresolved for at least `RESEND_INTERVAL`.
     is_overdue: bool,
-    /// The home to which it was sent and its deadline there, until it is routed again.
-    home: Option<(usize, Instant)>,
+    /// The forwarder to which it was sent and its deadline there, until it is routed again.
+    forwarder: Option<(usize, Instant)>,
 }
 
 struct Sequencer {
@@ -97,11 +97,11 @@ pub(super) struct Router {
     unrouted: BTreeSet<RequestId>,
     /// In order of time. Entries of removed envelopes are skipped.
     resend_timers: VecDeque<(Instant, RequestId)>,
-    pub homes: Homes,
-    /// Envelopes to send to whichever sequencer is the home, oldest first.
-    home_queue: BTreeSet<RequestId>,
-    /// One for each `Route::home`.
-    home_timers: BTreeSet<(Instant, RequestId)>,
+    pub forwarders: Forwarders,
+    /// Envelopes to send to whichever sequencer is the forwarder, oldest first.
+    forwarder_queue: BTreeSet<RequestId>,
+    /// One for each `Route::forwarder`.
+    forwarder_timers: BTreeSet<(Instant, RequestId)>,
 }
 
 impl Router {
@@ -111,17 +111,17 @@ impl Router {
             routes: BTreeMap::new(),
             unrouted: BTreeSet::new(),
             resend_timers: VecDeque::new(),
-            homes: Homes::create_shuffled(sequencer_count),
-            home_queue: BTreeSet::new(),
-            home_timers: BTreeSet::new(),
+            forwarders: Forwarders::create_shuffled(sequencer_count),
+            forwarder_queue: BTreeSet::new(),
+            forwarder_timers: BTreeSet::new(),
         }
     }
 
     pub fn add_envelope(&mut self, request_id: RequestId, operation_count: usize, now: Instant) {
-        self.routes.insert(request_id, Route { operation_count, is_overdue: false, home: None });
+        self.routes.insert(request_id, Route { operation_count, is_overdue: false, forwarder: None });
         self.resend_timers.push_back((now + RESEND_INTERVAL, request_id));
         if operation_count <= MAX_FORWARDED_OPERATIONS {
-            self.home_queue.insert(request_id);
+            self.forwarder_queue.insert(request_id);
         } else {
             self.route_envelope(request_id);
         }
@@ -129,7 +129,7 @@ impl Router {
 
     /// Forgets an envelope. `receipt_sender` is the sequencer that sent its receipt, if one did.
     pub fn remove_envelope(&mut self, request_id: RequestId, receipt_sender: Option<usize>) {
-        self.leave_home(request_id);
+        self.leave_forwarder(request_id);
         let Some(route) = self.routes.remove(&request_id) else { return };
         self.unrouted.remove(&request_id);
         for sequencer in &mut self.sequencers {
@@ -189,7 +189,7 @@ impl Router {
 
     pub fn handle_disconnect(&mut self, index: usize) {
         let old = mem::replace(&mut self.sequencers[index], Sequencer::new());
-        self.homes.set_offer(index, false);
+        self.forwarders.set_offer(index, false);
         self.route_envelopes(old.held.into_iter().chain(old.queued));
     }
 
@@ -211,12 +211,12 @@ impl Router {
         }
         if release == Release::Overloaded {
             sequencer.window = sequencer.held_operation_count as f64;
-            // The overload is the leader's, and direct retries would add to it. A lying home is left.
-            if self.routes[&request_id].home.is_some() {
+            // The overload is the leader's, and direct retries would add to it. A lying forwarder is left.
+            if self.routes[&request_id].forwarder.is_some() {
                 sequencer.pause_sending(now);
-                self.homes.demote_home(index);
-                self.leave_home(request_id);
-                self.home_queue.insert(request_id);
+                self.forwarders.demote_forwarder(index);
+                self.leave_forwarder(request_id);
+                self.forwarder_queue.insert(request_id);
                 return true;
             }
         }
@@ -231,16 +231,16 @@ impl Router {
     /// `send` returns false if the connection cannot take the envelope now.
     pub fn send_envelopes(&mut self, now: Instant, mut send: impl FnMut(usize, RequestId) -> bool) {
         self.run_timers(now);
-        let home = self.homes.find_home(|index| self.sequencers[index].is_accepting);
-        if home.is_none() {
-            let queued = mem::take(&mut self.home_queue);
+        let forwarder = self.forwarders.find_forwarder(|index| self.sequencers[index].is_accepting);
+        if forwarder.is_none() {
+            let queued = mem::take(&mut self.forwarder_queue);
             self.route_envelopes(queued);
         }
         for (index, sequencer) in self.sequencers.iter_mut().enumerate() {
             sequencer.paused_until.take_if(|until| *until <= now);
-            let is_home = home == Some(index);
+            let is_forwarder = forwarder == Some(index);
             while sequencer.paused_until.is_none() {
-                let queued = if is_home { &mut self.home_queue } else { &mut sequencer.queued };
+                let queued = if is_forwarder { &mut self.forwarder_queue } else { &mut sequencer.queued };
                 let Some(&request_id) = queued.first() else { break };
                 let route = self.routes.get_mut(&request_id).expect("a queued envelope has a route");
                 let held_operation_count = sequencer.held_operation_count + route.operation_count;
@@ -254,10 +254,10 @@ impl Router {
                 queued.pop_first();
                 sequencer.held.insert(request_id);
                 sequencer.held_operation_count = held_operation_count;
-                if is_home {
-                    let deadline = now + self.homes.get_timeout();
-                    route.home = Some((index, deadline));
-                    self.home_timers.insert((deadline, request_id));
+                if is_forwarder {
+                    let deadline = now + self.forwarders.get_timeout();
+                    route.forwarder = Some((index, deadline));
+                    self.forwarder_timers.insert((deadline, request_id));
                 }
             }
         }
@@ -267,14 +267,14 @@ impl Router {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let sequencer_deadlines =
             self.sequencers.iter().flat_map(|sequencer| [sequencer.paused_until, sequencer.superseded_at]);
-        let timers = self.resend_timers.front().into_iter().chain(self.home_timers.first());
+        let timers = self.resend_timers.front().into_iter().chain(self.forwarder_timers.first());
         sequencer_deadlines.flatten().chain(timers.map(|timer| timer.0)).min()
     }
 
     fn run_timers(&mut self, now: Instant) {
-        while let Some(&(_, request_id)) = self.home_timers.first().filter(|timer| timer.0 <= now) {
-            if let Some(home) = self.leave_home(request_id) {
-                self.homes.record_timeout(home);
+        while let Some(&(_, request_id)) = self.forwarder_timers.first().filter(|timer| timer.0 <= now) {
+            if let Some(forwarder) = self.leave_forwarder(request_id) {
+                self.forwarders.record_timeout(forwarder);
             }
             self.route_envelope(request_id);
         }
@@ -299,15 +299,15 @@ impl Router {
         }
     }
 
-    /// Takes the envelope off the path through a home, and returns the home to which it was sent.
-    fn leave_home(&mut self, request_id: RequestId) -> Option<usize> {
-        self.home_queue.remove(&request_id);
+    /// Takes the envelope off the path through a forwarder, and returns the forwarder to which it was sent.
+    fn leave_forwarder(&mut self, request_id: RequestId) -> Option<usize> {
+        self.forwarder_queue.remove(&request_id);
         let route = self.routes.get_mut(&request_id)?;
-        let (home, deadline) = route.home.take()?;
-        self.home_timers.remove(&(deadline, request_id));
-        // A home keeps no envelope, so it needs another copy if it starts accepting.
-        self.sequencers[home].release_envelope(request_id, route);
-        Some(home)
+        let (forwarder, deadline) = route.forwarder.take()?;
+        self.forwarder_timers.remove(&(deadline, request_id));
+        // A forwarder keeps no envelope, so it needs another copy if it starts accepting.
+        self.sequencers[forwarder].release_envelope(request_id, route);
+        Some(forwarder)
     }
 
     fn route_envelopes(&mut self, request_ids: impl IntoIterator<Item = RequestId>) {
@@ -317,7 +317,7 @@ impl Router {
     /// Queues the envelope for every accepting sequencer that lacks it. If that reaches none that
     /// is likely to be alive, the next one to start accepting gets it too.
     fn route_envelope(&mut self, request_id: RequestId) {
-        self.leave_home(request_id);
+        self.leave_forwarder(request_id);
         let mut is_routed = false;
         for sequencer in &mut self.sequencers {
             if sequencer.is_accepting && !sequencer.held.contains(&request_id) {

@@ -16,12 +16,12 @@ impl Fixture {
         fixture
     }
 
-    /// Sequencer 0 accepts, every sequencer offers forwarding, and the home, 1, holds envelope 1.
-    fn with_homes() -> Self {
+    /// Sequencer 0 accepts, every sequencer offers forwarding, and the forwarder, 1, holds envelope 1.
+    fn with_forwarders() -> Self {
         let mut fixture = Self { router: Router::new(3), now: Instant::now() };
-        fixture.router.homes = Homes::new(0..3);
-        (0..3).for_each(|index| fixture.router.homes.set_offer(index, true));
-        fixture.router.homes.record_receipt(1, Duration::from_millis(25));
+        fixture.router.forwarders = Forwarders::new(0..3);
+        (0..3).for_each(|index| fixture.router.forwarders.set_offer(index, true));
+        fixture.router.forwarders.record_receipt(1, Duration::from_millis(25));
         fixture.set_accepting(0, true);
         assert_eq!(fixture.send_envelope(1), [(1, 1)]);
         fixture
@@ -148,41 +148,41 @@ fn refusal_from_a_sequencer_without_the_envelope_is_ignored() {
 
 #[test]
 fn only_small_envelopes_go_to_a_standby_that_offers_forwarding() {
-    let mut fixture = Fixture::with_homes();
+    let mut fixture = Fixture::with_forwarders();
     fixture.router.add_envelope(2, MAX_FORWARDED_OPERATIONS + 1, fixture.now);
     assert_eq!(fixture.advance_ms(0), [(0, 2)]);
     fixture.set_accepting(1, true);
     fixture.set_accepting(0, false);
     assert_eq!(fixture.send_envelope(3), [(0, 3)]);
-    [0, 2].into_iter().for_each(|index| fixture.router.homes.set_offer(index, false));
+    [0, 2].into_iter().for_each(|index| fixture.router.forwarders.set_offer(index, false));
     assert_eq!(fixture.send_envelope(4), [(1, 4)]);
 }
 
 #[test]
-fn silent_home_is_bypassed_after_the_timeout_until_it_sends_a_message() {
-    let mut fixture = Fixture::with_homes();
+fn silent_forwarder_is_bypassed_after_the_timeout_until_it_sends_a_message() {
+    let mut fixture = Fixture::with_forwarders();
     assert_eq!(fixture.router.get_next_deadline(), Some(fixture.now + Duration::from_millis(250)));
     assert_eq!(fixture.advance_ms(249), []);
     assert_eq!(fixture.advance_ms(1), [(0, 1)]);
     assert_eq!(fixture.send_envelope(2), [(2, 2)]);
     assert_eq!(fixture.advance_ms(250), [(0, 2)]);
     assert_eq!(fixture.send_envelope(3), [(0, 3)]);
-    fixture.router.homes.record_activity(2);
+    fixture.router.forwarders.record_activity(2);
     assert_eq!(fixture.send_envelope(4), [(2, 4)]);
 }
 
 #[test]
-fn home_that_starts_accepting_gets_a_second_copy_after_the_timeout() {
-    let mut fixture = Fixture::with_homes();
+fn forwarder_that_starts_accepting_gets_a_second_copy_after_the_timeout() {
+    let mut fixture = Fixture::with_forwarders();
     fixture.set_accepting(1, true);
     fixture.set_accepting(0, false);
     assert_eq!(fixture.advance_ms(250), [(1, 1)]);
 }
 
 #[test]
-fn slow_receipt_raises_the_timeout_and_changes_the_home() {
-    let mut fixture = Fixture::with_homes();
-    fixture.router.homes.record_receipt(1, Duration::from_millis(240));
+fn slow_receipt_raises_the_timeout_and_changes_the_forwarder() {
+    let mut fixture = Fixture::with_forwarders();
+    fixture.router.forwarders.record_receipt(1, Duration::from_millis(240));
     fixture.router.remove_envelope(1, Some(1));
     assert_eq!(fixture.send_envelope(2), [(2, 2)]);
     assert_eq!(fixture.advance_ms(679), []);
@@ -190,28 +190,28 @@ fn slow_receipt_raises_the_timeout_and_changes_the_home() {
 }
 
 #[test]
-fn refusing_or_disconnected_home_is_bypassed_at_once() {
-    let mut fixture = Fixture::with_homes();
+fn refusing_or_disconnected_forwarder_is_bypassed_at_once() {
+    let mut fixture = Fixture::with_forwarders();
     fixture.release(1, 1, Release::NotSequencer);
     assert_eq!(fixture.send_envelope(2), [(0, 1), (1, 2)]);
     fixture.router.handle_disconnect(1);
     assert_eq!(fixture.send_envelope(3), [(0, 2), (2, 3)]);
-    assert_eq!(fixture.router.home_timers.len(), 1);
+    assert_eq!(fixture.router.forwarder_timers.len(), 1);
 }
 
 #[test]
-fn envelope_that_a_home_declines_goes_directly_after_the_timeout() {
-    let mut fixture = Fixture::with_homes();
+fn envelope_that_a_forwarder_declines_goes_directly_after_the_timeout() {
+    let mut fixture = Fixture::with_forwarders();
     fixture.release(1, 1, Release::Declined);
     assert_eq!(fixture.advance_ms(249), []);
     assert_eq!(fixture.advance_ms(1), [(0, 1)]);
 }
 
 #[test]
-fn overload_is_retried_through_the_other_homes_until_the_envelope_is_overdue() {
-    let mut fixture = Fixture::with_homes();
-    for (home, next_home) in [(1, 2), (2, 1), (1, 2), (2, 1), (1, 0)] {
-        fixture.release(home, 1, Release::Overloaded);
-        assert_eq!(fixture.advance_ms(200), [(next_home, 1)]);
+fn overload_is_retried_through_the_other_forwarders_until_the_envelope_is_overdue() {
+    let mut fixture = Fixture::with_forwarders();
+    for (forwarder, next_forwarder) in [(1, 2), (2, 1), (1, 2), (2, 1), (1, 0)] {
+        fixture.release(forwarder, 1, Release::Overloaded);
+        assert_eq!(fixture.advance_ms(200), [(next_forwarder, 1)]);
     }
 }
