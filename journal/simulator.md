@@ -94,6 +94,7 @@ I expected the extreme values to hit an arithmetic overflow, since release build
 
 Seeds 0 to 99,999 then passed at commit `845303e`: 562 million events, 118 hours of virtual time, 2.8 million final blocks,
 about 197,000 draws of each kind of fault and 129,000 state syncs, at 37 ms of CPU a seed.
+Seeds 0 to 100,075 passed at commit `0cf7470`.
 
 ## An independent check of those changes
 
