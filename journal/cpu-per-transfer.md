@@ -79,6 +79,32 @@ Wrong guesses:
 - **That shortcuts for constant and random columns would pay.** zstd takes 0.2 to 0.6 ns a byte for those, and 2 to 3.5 for
   sparse ones. They were not built.
 
+## Result on 35 nodes
+
+Seven alternating runs of 20 s each, on two idle machines: `scripts/benchmark 300000 600000`. "After" also has the other
+commits up to 22f4965 (6e433aa in three runs). Cells are the median, with the worst run in brackets.
+
+| Measure, ms | 94b8f00 | After |
+| --- | --- | --- |
+| p99 at 300,000/s | 106 (161) | **66 (71)** |
+| p50 at 600,000/s | 100 (123) | **66 (69)** |
+| p99 at 600,000/s | **240 (375)** | 407 (731) |
+
+The old version always ran first on a new machine, which gave its two worst runs at 300,000/s. Without them its median is 87 ms.
+
+**The p99 at 600,000/s got worse, and the aim is missed.** Runs of 27 s show why. With either version, the disk falls from 1.25
+to about 0.6 GB/s once a run has written 21 to 23 GB, probably because the host's write cache is full.
+
+| Run of 27 s | p99 of a second before the disk slows, ms | The disk slows in second | Written by then, GB |
+| --- | --- | --- | --- |
+| 94b8f00, on a new machine | 152 to 1,909 | 20 | 22.2 |
+| After | 71 to 191 | 19 | 22.2 |
+| 94b8f00 | 74 to 247 | 18 | 21.2 |
+
+The new version's sealer keeps up, so it always reaches that volume before the end of a 20 s run. The old one often lags, and
+likely ends first by leaving segments unwritten. Neither sustains 600,000/s on this disk. Postponing sealing would improve the
+20 s figure and nothing else, so it was not done. Only fewer bytes for each transfer would raise the limit.
+
 ## The remaining distance
 
 Nanoseconds a transfer at 800,000/s, with 5 verifiers, stripes, 4 worker threads, and about 570 transfers an envelope. One run
@@ -109,8 +135,8 @@ more expensive. The distance is work that the floor left out.
 - **A snapshot in progress** adds 126 ns at 40 million accounts, and 32 ns on the executor for its pin. At 1,000,000/s one is
   always in progress. Spacing them would lengthen a restart and leave the peak as it is.
 - **The shared disk** limits the local cluster before its cores do. A transfer costs about 60 bytes on each node, so 600,000/s
-  is 1.3 GB/s. At 700,000/s offered, the disk wrote 1.3 to 1.5 GB/s, a sync took 21 ms, and fewer than 25 cores were busy. On
-  one host the disk also fell to 0.3 to 0.8 GB/s for seconds at a time, which spoiled six runs of eight.
+  is 1.3 GB/s. At 700,000/s offered, the disk wrote 1.3 to 1.5 GB/s, a sync took 21 ms, and fewer than 25 cores were busy. The
+  disk sustains that rate only for about 22 GB.
 
 Not built: writing a block to the journal while it executes. It would hide up to one sync, but it adds a third sync to each block
 on the disk that is the limit, and it stores blocks that nobody has checked.
