@@ -17,6 +17,7 @@ from harness.faults import SCENARIOS, FaultInjector
 from harness.partition import ProxyNetwork
 from harness.record import Record
 from harness.recorder import Recorder
+from harness.workload import TRAFFIC_SHAPES
 
 
 def parse_outage(text: str) -> tuple[int, int]:
@@ -32,6 +33,7 @@ def build_parser() -> argparse.ArgumentParser:
     seed.add_argument("--seed", type=int, default=0)
     load.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     load.add_argument("--duration", type=float, default=60, help="seconds")
+    load.add_argument("--traffic", choices=TRAFFIC_SHAPES, default="steady", help="flood: bursts of retries and reads")
     load.add_argument("--compress", action="store_true", help="keep the history and the log as gzip files")
     faults.add_argument("--scenario", choices=SCENARIOS, default="random")
     faults.add_argument("--soak", action="store_true", help="sample memory and file descriptors, for a check of growth")
@@ -63,7 +65,8 @@ def build_parser() -> argparse.ArgumentParser:
 
 def record_load(arguments: argparse.Namespace) -> None:
     cluster = Cluster(arguments.dir, arguments.binary)
-    recorder = Recorder(cluster, Record(arguments.record), arguments.seed, arguments.compress)
+    shape = TRAFFIC_SHAPES[arguments.traffic]
+    recorder = Recorder(cluster, Record(arguments.record), arguments.seed, shape, arguments.compress)
     print(json.dumps(recorder.record_load(arguments.rate, arguments.duration)), flush=True)
 
 

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,20 +14,21 @@ from contextlib import contextmanager
 from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
 from harness.formats import Json
 from harness.record import COMPRESSION_LEVEL, EventLog, Record, get_compressed_path
-from harness.workload import Workload, create_transfers
+from harness.workload import TrafficShape, Workload, create_transfers
 
 GATEWAY_CLIENT_COUNT = 6
 # Shared by all pollers, so that the recorder's cost does not grow with the node count.
 POLLS_PER_SECOND = 200
 MIN_POLL_INTERVAL_SECONDS = 0.02
+READ_BURST_INTERVAL_SECONDS = 0.5
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster, record: Record, seed: int, is_compressed: bool) -> None:
+    def __init__(self, cluster: Cluster, record: Record, seed: int, shape: TrafficShape, is_compressed: bool) -> None:
         self.cluster = cluster
         self.record = record
         self.is_compressed = is_compressed
-        self.workload = Workload(cluster.directory, seed)
+        self.workload = Workload(cluster.directory, seed, shape)
         self.random = random.Random(seed)
         record.directory.mkdir(parents=True, exist_ok=True)
         if record.events_path.exists():
@@ -42,7 +44,8 @@ class Recorder:
         self.workload.write_trace(self.record.trace_path, rate, duration_seconds)
         wait_until(lambda: self.cluster.get_status(GATEWAY).get("ready"), "the gateway is ready")
         first_position = self.get_next_position()
-        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + 2) as pool:
+        reader_count = self.workload.shape.burst_reader_count
+        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + reader_count + 2) as pool:
             bench = pool.submit(self.run_bench)
             bench.add_done_callback(lambda _: self.stopped.set())
             # `bench` first parses the whole trace.
@@ -51,6 +54,7 @@ class Recorder:
             self.record.write_json("schedule", schedule | {"first_position": first_position})
             tasks = [pool.submit(self.poll_server, name) for name in self.cluster.server_names]
             tasks += [pool.submit(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
+            tasks += [pool.submit(self.run_burst_reader) for _ in range(reader_count)]
             for task in [*tasks, pool.submit(self.toggle_freeze)]:
                 task.result()
             return bench.result()
@@ -106,6 +110,12 @@ class Recorder:
     def read_hot_account(self, client: HttpClient, min_height: int = 0) -> None:
         path = f"/v1/accounts/{self.random.choice(self.workload.hot_account_ids)}"
         self.events.record_read(client, "account", path, min_height=min_height)
+
+    def run_burst_reader(self) -> None:
+        """Every reader wakes at the same multiples of the interval, so the gateway batches their reads."""
+        client = self.cluster.create_client(GATEWAY)
+        while not self.stopped.wait(-time.time() % READ_BURST_INTERVAL_SECONDS):
+            self.events.record_read(client, "account", f"/v1/accounts/{self.workload.choose_account()}")
 
     def run_gateway_client(self, client_index: int) -> None:
         """Client 0 sends the ids near and past the ends of the window, whose answers can take seconds."""

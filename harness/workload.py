@@ -5,14 +5,33 @@ import time
 import uuid
 from collections import deque
 from pathlib import Path
+from typing import NamedTuple
 
 from harness.formats import Json
 from harness.model import load_genesis, load_opening_accounts
 
-CLIENT_COUNT = 16
 HOT_ACCOUNT_COUNT = 32
 MAX_U64 = 2**64 - 1
 Payment = list[tuple[int, int, int]]
+
+
+class TrafficShape(NamedTuple):
+    client_count: int
+    # Send times are rounded down to a multiple of this.
+    burst_interval_us: int
+    retry_share: float
+    # A retry repeats one of the last payments: at most the rate times this, and at most `max_retry_distance`.
+    retry_seconds: int
+    max_retry_distance: int
+    # Gateway clients that read a balance at the same instant.
+    burst_reader_count: int
+
+
+TRAFFIC_SHAPES = {
+    "steady": TrafficShape(16, 1, 0.02, 1, 5000, 0),
+    # Only large envelopes with many logged ids get `PartlyLogged`, and only concurrent reads share a multiproof.
+    "flood": TrafficShape(2, 100_000, 0.4, 10, 250_000, 128),
+}
 
 
 def generate_id(offset_seconds: float = 0) -> str:
@@ -32,7 +51,8 @@ def create_transfers(payment: Payment, offset_seconds: float = 0) -> list[Json]:
 
 
 class Workload:
-    def __init__(self, cluster_directory: Path, seed: int) -> None:
+    def __init__(self, cluster_directory: Path, seed: int, shape: TrafficShape) -> None:
+        self.shape = shape
         self.random = random.Random(seed)
         genesis = load_genesis(cluster_directory)
         self.account_ids: range | list[int] = range(1, genesis["account_count"] + 1)
@@ -59,20 +79,24 @@ class Workload:
         return [(debit, credit, amount)]
 
     def write_trace(self, path: Path, rate: int, duration_seconds: float) -> None:
-        """2% of the payments repeat the ids of a recent one, and a tenth of those change its amounts."""
-        recent_payments: deque[tuple[int, Payment]] = deque(maxlen=min(rate, 5000))
+        """A retry repeats the ids of a recent payment. A tenth of the retries change its amounts."""
+        shape = self.shape
+        retry_distance = min(rate * shape.retry_seconds, shape.max_retry_distance)
+        recent_payments: deque[tuple[int, Payment]] = deque(maxlen=retry_distance)
         row_count = 0
         with path.open("w") as file:
             file.write("at_us,client,debit,credit,amount,linked,retry_of\n")
             while row_count < rate * duration_seconds:
                 draw, first_row = self.random.random(), None
-                if draw < 0.02 and recent_payments:
+                if draw < shape.retry_share and recent_payments:
                     first_row, original = self.random.choice(recent_payments)
-                    payment = [(debit, credit, amount ^ (draw < 0.002)) for debit, credit, amount in original]
+                    is_conflict = draw < shape.retry_share / 10
+                    payment = [(debit, credit, amount ^ is_conflict) for debit, credit, amount in original]
                 else:
                     payment = self.create_payment()
                     recent_payments.append((row_count, payment))
-                prefix = f"{row_count * 1_000_000 // rate},{self.random.getrandbits(16) % CLIENT_COUNT}"
+                at_us = row_count * 1_000_000 // rate // shape.burst_interval_us * shape.burst_interval_us
+                prefix = f"{at_us},{self.random.getrandbits(16) % shape.client_count}"
                 for index, (debit, credit, amount) in enumerate(payment):
                     retry_of = "" if first_row is None else first_row + index
                     file.write(f"{prefix},{debit},{credit},{amount},{int(index < len(payment) - 1)},{retry_of}\n")

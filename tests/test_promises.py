@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from faulty_cluster import GATEWAY_SIGNER
 from harness_cluster import run_harness, write_accounts_file
 from local_cluster import start_cluster
 
@@ -42,6 +43,18 @@ def test_promises_hold_with_forwarding(tmp_path, scenario, duration, expected_fa
 def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, duration, expected_fault):
     tuning = {"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0}
     check_scenario(tmp_path, scenario, duration, expected_fault, **tuning)
+
+
+def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
+    """The outage leaves a backlog of 24,000 transfers, so the sequencer returns envelopes with `PartlyLogged`."""
+    record = Record(tmp_path / "record")
+    with start_cluster(tmp_path, "--sequencers=4", "--stakes=3,2,2,2,1", "--accounts=1000") as cluster:
+        run_harness(
+            cluster, record.directory, "--scenario=no-quorum", "--traffic=flood", "--duration=12", "--rate=4000"
+        )
+    # Every envelope of the flood has new ids, so a row has no entry only if its signer removed it.
+    bench_entry_count = sum(int(entry.signer) > GATEWAY_SIGNER for entry in record.read_entries())
+    assert bench_entry_count < record.read_json("bench")["offered_count"]
 
 
 def check_scenario(tmp_path, scenario, duration, expected_fault, **tuning):
