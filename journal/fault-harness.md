@@ -131,3 +131,90 @@ the 32-core machine. Each scenario ran once, and every check passed.
 | --- | --- | --- |
 | Random faults, seed 1 | 120 s | 479 ms outside the total restarts, 6.1 s with them |
 | SIGKILL for all 37 processes | 25 s | 2.1 s, restart included |
+
+## The check after forwarding, batched reads and relayed certificates
+
+A release build of commit `b83d8d2`. Each run below was made once. No run found a product bug.
+
+### What the harness did not reach
+
+Comparing the documents with the tests showed one gap. No test sent `PartlyLogged` between real processes: it needs envelopes
+of 64 operations with an eighth of their ids logged, and the harness's envelopes averaged 2 to 9 with 2% retries. Its few gateway
+clients also seldom read together. `--traffic flood` adds both. The default trace is byte for byte the same as before.
+
+No metric counts `PartlyLogged`, so the evidence is rows of the trace that have no entry in the log. At 4,000/s for 12 s, 5,208
+of 48,000 rows had none with `no-quorum`. Without faults nothing was refused.
+
+### Separate machines
+
+19 virtual machines: 4 sequencers, 13 verifiers with stakes 1 to 3 and an observer on 2 cores each, and 8 cores for the gateway
+and the recorder. 1 million accounts, 25,000 transfers/s. Every sequencer offered to forward, and two relayed every block and
+certificate. A minority is 8 of the 25 stake. A power loss drops the writes that were not synced.
+
+| Run | Load | Transfers | Balance reads checked | Verdict |
+| --- | --- | --- | --- | --- |
+| 1 | 220 s, seed 1 | 5,500,000 | 79,320 | `audit` failed because of the set-up, see below. Every other check passed. |
+| 2 | 75 s, seed 2 | 1,875,000 | 28,926 | Passed |
+| 3 | 120 s, seed 3, `--traffic flood` | 3,000,000 | 94,376 | Passed. `PartlyLogged` kept at least 58,000 retries out of the log. |
+
+Gaps in receipts, in ms. An empty cell means that the run lacked that fault. An outage ends when the partition is healed or the last
+process is started, without the local scenarios' allowance of 5 s.
+
+| Fault | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| The active sequencer killed | | under 100 | under 200 |
+| The active sequencer paused for 6 s | | 433 | 587 |
+| Three sequencers killed | under 250 | under 100 | under 200 |
+| Three sequencers and a minority paused for 7 s | under 250 | 494 | 313 |
+| Three sequencers, a minority and the gateway killed | under 250 | 108 | 261 |
+| A verifier and a sequencer wiped | under 250 | under 100 | under 200 |
+| Three sequencers and a minority cut off from the other nodes | 569 | | |
+| Two sequencers and a minority cannot send | under 250 | | |
+| Three sequencers and a minority cannot receive | 411 | | |
+| A split without a quorum for 7 s: after its end | 340 | | |
+| Power loss of a minority and a sequencer | under 250 | | |
+| Power loss of every verifier: after the restart | | | 950 |
+| Power loss of every node within 2 s: after the restart | 1,379 | | |
+| Every process killed at one instant, then power loss of every node: after the restart | 1,340 | | 989 |
+
+Run 1's fault script started 12 s late and missed its first two faults, which is why run 2 was added. The sets of three sequencers were
+fixed in advance, so a set need not have included the active one. No node logged an error or exited by itself.
+
+**The failed audit.** `collect` reported that all 18 logs ended at height 0. `audit --node` prefers a local data directory, and
+`init --seed-file` had written an unused first disk for every node on the recorder's host too. On their own machines all 18 disks
+passed `audit --replay` with one state root. With `data/` deleted on the recorder's host, `collect` and `check` passed on the same
+record; the load was not repeated. `docs/promises.md` now has that step. The disks of runs 2 and 3 also passed on their machines.
+
+### One machine
+
+Six cores of the shared 32-core machine for each cluster, at a load average of 19 to 34: 4 sequencers, 7 verifiers with stakes 1 to 3,
+an observer, 1 million accounts and 10,000/s. Each scenario ran with the default settings (seed 1), and with forwarding, stripes and
+two sequencers that relay everything (seed 2). Every check passed. Gaps are the longest outside the declared outages, in ms.
+
+| Scenario | Load | Default | Forwarded and relayed |
+| --- | --- | --- | --- |
+| `none` | 20 s | 13 | 30 |
+| `kill-sequencers` | 30 s | 53 | 59 |
+| `kill-all`, restart included | 25 s | 1,268 | 1,430 |
+| `worst-case` | 40 s | 536 | 489 |
+| `no-quorum` | 30 s | 141 | 132 |
+| `rolling-restart` | 30 s | 91 | 51 |
+| `disks` | 45 s | 124 | 85 |
+| `random` | 60 s | 154 | 517 |
+| `partitions`, at 1,000/s | 60 s | 1,919 | 1,918 |
+
+The gap behind the proxies is within the promised 5 s, but above the target of 1 s that the real partitions met. Its cause was not
+determined. Two more runs of `random` had 12 cores, with forwarding and relays, and passed:
+
+| Cluster | Load | Longest gap | With the total restarts |
+| --- | --- | --- | --- |
+| 31 verifiers with stakes 1 to 20, 200,000 accounts, seed 1 | 120 s at 10,000/s | 359 ms | 6.6 s |
+| The small cluster, `--traffic flood`, seed 3 | 60 s at 25,000/s | 163 ms | 3.8 s |
+
+### A changed assertion
+
+Commit `b6ae3b5` changed `faulty_standby_cannot_exclude_a_direct_client` from "the first envelope is 500" to "the first three are 0,
+1 and 500". It is as strict. The direct client sends 0 and then 500. Its first envelope must still lead the block, and that is now 0,
+because a direct copy moves a forwarded envelope. Envelope 500 follows exactly one of the standby's, as equal shares require. The
+assertion failed for each of four mutations: no move, the standby wins ties, the standby always goes first, and the standby is charged
+too little for an envelope.
