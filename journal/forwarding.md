@@ -60,7 +60,9 @@ because it makes one write certain.
 On separate 4-core machines, where packets are the limit, one run of 8 s with 1 million accounts and the 500 submitters on four
 hosts gave **p50 46 ms and p99 73 ms** at 25,000/s. The leader built a block in 4 ms instead of 10 to 15. That run also
 spread the load generator, whose single host had needed as many packets as the leader, so it does not separate the two changes.
-Current figures are in `docs/performance.md`.
+With 40 million accounts and the same four hosts for both, three alternating runs gave a p99 of 90, 75 and 64 ms, against 161, 126
+and 174 ms for `baseline`, which has no forwarding and also lacks the other changes. So spreading the generator explains some of the
+fall from the earlier 202 to 263 ms.
 
 ## When the client gives up on a forwarder
 

@@ -141,3 +141,18 @@ That row is the whole process.
 At 1,000,000 transfers/s for 20 s, one run each: a limit of 16,384 operations gave a p99 of 2,267 ms and 925,000/s, and 32,768
 gave 159 ms. The average block was 14,000 in the second run. The leader's four cores were 27% idle, so the limit is the serial
 build, and only larger blocks, which cost less for each transfer, let it work off the backlog of a handover.
+
+## The final runs
+
+`docs/performance.md` has them, from commit 9ac7e1e (22f4965 for the table of verifier counts). What they taught:
+
+- Five minutes at 1,000,000/s were no worse than 20 s. The data directories moved to the machines' larger root disks for that.
+- With full envelopes of 2,048 the cluster finalized 1.6 to 1.8 million transfers/s under overload, which is the calculated limit of a
+  verifier's link. With envelopes of 520 it was 1.3 to 1.5 million. What separates 1,000,000/s from those is headroom: the
+  payroll burst doubles the rate, and each handover leaves a backlog.
+- In a flood of retries the cluster answers as fast as under plain overload, so new transfers get only half of that. Answering a
+  duplicate costs about as much as executing a transfer.
+- The first default run had a p99 of 58 ms, and the others 42 and 39. Its slow seconds did not follow the rotation, and `baseline` was
+  slower in that round too. The cause was not identified.
+- Partitions at irregular times hit the active sequencer's site four times in twelve, which the sampled view confirmed. Regular
+  times had locked onto the rotation, because each heal ends a term.
