@@ -4,7 +4,7 @@
 
 With 35 nodes on 32 cores and one disk, every cost counts 35 times. The aims were a p99 of 24 ms at 25,000/s, and
 600,000/s with a p99 of 250 ms. The first measurement gave 34 ms, and 620 ms at 600,000/s. The result is in
-[baseline.md](baseline.md): the first aim is met, and the second is missed at 550,000/s.
+[docs/performance.md](../docs/performance.md#local-cluster): the first aim is met by the median run, and the second is missed.
 
 Times come from `scripts/benchmark --details` on an otherwise idle 32-core virtual machine. **Each row below is one run of
 6 to 11 s**, so small differences are ties. Profiles come from a like machine under other load. The hypervisor spoiled three
@@ -88,9 +88,19 @@ At 600,000/s the nodes use about 8.4 cores for execution, 5.3 for sealing, 4 for
 payroll burst, which doubles the rate for 100 ms and is 2% of all transfers: draining it in 250 ms needs a capacity about
 240,000/s above the mean rate.
 
+## The disk decides the highest rate
+
+The final measurement (ad33c2c) used three like machines, and they disagreed. The first ran rate after rate without a pause, and
+missed 450,000/s three times with a p99 of 1.7 to 3.6 s and half of its cores idle. Those runs came directly after four
+heavier ones, but 500,000/s, which came before them, failed too. The second paused 10 s before each run, and sustained 550,000/s at 153 and
+158 ms, writing 25 GB in a run. Machine and pause changed together, so their effects are not separated. The third missed
+600,000/s three times, yet passed 700,000/s once, at 171 ms, so the cores can carry that rate. The disk was not traced in these
+runs; [cpu-per-transfer.md](cpu-per-transfer.md#result-on-35-nodes) has the traces that show it slowing down.
+
 ## Overload
 
-One run each, at 1,100,000/s offered for 10 to 12 s. The hypervisor withheld 2 to 10 cores on average.
+These figures precede the changes in [retry-floods.md](retry-floods.md). One run each, at 1,100,000/s offered for 10 to 12 s.
+The hypervisor withheld 2 to 10 cores on average.
 
 | Load | Final/s | Unresolved | Peak memory of a node |
 | --- | --- | --- | --- |

@@ -61,19 +61,21 @@ cost, not what separate machines would reach.
 
 ## Results
 
-Three alternating rounds of about 10 s on one 32-core machine with no other work. The hypervisor withheld 0.1 to 1.6 cores
-during attestlog's runs, and 5.9 during its last one with a signature on every transfer.
-Constantinople ran with two compute threads and each batch posted two views ahead.
+Three alternating rounds on one 32-core machine, with attestlog at b83d8d2 (`scripts/benchmark --duration 12s RATE -- --warmup 2s`).
+The machine was idle before each run of the first two rounds. In the third, other work used 1 to 6 cores. The hypervisor
+withheld 2.6 cores during attestlog's first run, and at most 1.2 otherwise. Constantinople ran with two compute threads and
+each batch posted two views ahead, and committed 11,960, 10,373 and 11,200/s. The others kept up with the offered rate.
 
 | System | Offered/s | p50 ms | p99 ms |
 | --- | --- | --- | --- |
-| attestlog | 25,000 | 15, 13, 12 | 28, 23, 20 |
-| Jolteon | 25,000 | 32, 30, 30 | 50, 48, 44 |
-| attestlog | 300,000 | 31, 31, 23 | 290, 201, 142 |
-| Jolteon | 300,000 | 74, 78, 75 | 182, 271, 189 |
-| attestlog, a signature on every transfer | 12,000 | 15, 14, 29 | 26, 24, 56 |
-| Constantinople | 12,000 | 353, 369, 780 | 6,808; 6,096; 9,351 |
+| attestlog | 25,000 | 18, 13, 16 | 34, 20, 24 |
+| Jolteon | 25,000 | 32, 30, 31 | 47, 47, 47 |
+| attestlog | 300,000 | 21, 35, 28 | 46, 91, 64 |
+| Jolteon | 300,000 | 74, 80, 82 | 185, 242, 260 |
+| attestlog, a signature on every transfer | 12,000 | 14, 18, 23 | 21, 29, 36 |
+| Constantinople | 12,000 | 355, 434, 361 | 6,294; 7,198; 6,716 |
 
-The median is under half of Jolteon's at both rates, and p99 about half at 25,000/s. At 300,000/s p99 is no better than
-Jolteon's here, although a quieter machine sustained 550,000/s (`baseline.md`). Constantinople's p99 probably reflects this
-client's missing resends; an earlier measurement gave 1.2 to 1.3 s, so compare its median.
+By the median of the runs, attestlog's latency is about half of Jolteon's at 25,000/s, and a third or less at 300,000/s. An earlier
+version gave a p99 of 290, 201 and 142 ms at 300,000/s, no better than Jolteon's; [cpu-per-transfer.md](cpu-per-transfer.md)
+has the changes since. Constantinople's p99 probably reflects this client's missing resends; an earlier measurement gave 1.2 to
+1.3 s, so compare its median.
