@@ -90,3 +90,14 @@ restarts and 12.5 s with them. Latency was 22 ms at the median, and 8.4 s at p99
 | Gateway | 28, 26, 35 | 30, 30, 32 |
 
 The quarters are upper deciles. The observer's maximum came during a backfill. `collect` took 8.5 minutes, the nodes 31 GB and the record 10 GB.
+
+Two shorter runs used commit `b83d8d2`, which has every change above. Both passed every check. The hour was not repeated on it.
+
+| Run | Resident MB of verifiers | Sequencers | Observer |
+| --- | --- | --- | --- |
+| 300 s of random faults, 5 verifiers, seed 1 | 319, 410, 431 | 288, 368, 382 | 274, 311, 330 |
+| 480 s without faults, 4 verifiers | 352, 350, 356 | 299, 321, 325 | 334, 325, 355 |
+
+The first has the size of the soak that had failed, but its schedule wiped no observer, so it does not repeat that case. Its verifiers
+and sequencers passed narrowly, against limits of 433 and 393. In the second, the sequencers were still rising by about 3 MB a minute.
+Random faults restart processes every minute or so, which would hide such a drift; an hour without faults has not been run.
