@@ -101,3 +101,7 @@ Two shorter runs used commit `b83d8d2`, which has every change above. Both passe
 The first has the size of the soak that had failed, but its schedule wiped no observer, so it does not repeat that case. Its verifiers
 and sequencers passed narrowly, against limits of 433 and 393. In the second, the sequencers were still rising by about 3 MB a minute.
 Random faults restart processes every minute or so, which would hide such a drift; an hour without faults has not been run.
+
+To look for that drift, the same code ran for 13 minutes under `attestlog bench` at 25,000/s, with 4 verifiers and no faults. Sampled once
+a minute, the four sequencers held 218 to 232 MiB at minute 4 and 214 to 237 at minute 13, and never more than 239. So it did not
+appear with that traffic, which has no reads.
