@@ -61,12 +61,12 @@ pub const STATE_SYNC: Target = Target {
         let head = SyncReply::Head { header: header.into(), certificate: CLUSTER.certify_header(&header) };
         let manifest = SyncReply::Manifest(LOG.1.read_manifest(height).expect("the state is retained"));
         [head, manifest]
-            .map(|reply| SyncMessage::Reply(SyncRequest::Manifest { height }, reply).encode().to_vec())
+            .map(|reply| encode_value(&SyncMessage::Reply(SyncRequest::Manifest { height }, reply)))
             .into()
     },
     check_input: |input| {
-        let Some(message) = SyncMessage::decode(input) else { return false };
-        assert_eq!(message.encode(), input);
+        let Ok(message) = SyncMessage::decode(input) else { return false };
+        assert_eq!(encode_value(&message), input);
         if let SyncMessage::Reply(_, SyncReply::Manifest(manifest)) = message
             && manifest.matches_state_root(&LOG.1.get_tip().state_root)
         {
@@ -83,11 +83,11 @@ pub const FORWARDING: Target = Target {
         let pooled =
             create_envelopes(1).map(|envelope| PooledEnvelope { hash: envelope.compute_hash(), envelope });
         let refusals = vec![(pooled[0].hash, Refusal::PartlyLogged { is_logged: vec![true, false] })];
-        vec![ForwardedBatch { envelopes: (1..).zip(pooled).collect(), refusals }.encode().to_vec()]
+        vec![encode_value(&ForwardedBatch { envelopes: (1..).zip(pooled).collect(), refusals })]
     },
     check_input: |input| {
-        let Some(batch) = ForwardedBatch::decode(input) else { return false };
-        assert_eq!(batch.encode(), input);
+        let Ok(batch) = ForwardedBatch::decode(input) else { return false };
+        assert_eq!(encode_value(&batch), input);
         let mut submissions = Submissions::new(64);
         submissions.set_accepting(true);
         submissions.admit_batch(CLUSTER.genesis.get_view_sequencer(1), batch);

@@ -1,14 +1,12 @@
 //! The messages of state sync and backfill. Nothing in a reply is believed without a certificate or a hash.
 
 use attestlog_types::state::StateManifest;
-use attestlog_types::{Certificate, Header};
+use attestlog_types::{Certificate, DecodeError, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::Priority;
 
-/// The first byte of every frame. No consensus message begins with it, so both can share a connection.
-const FRAME_TAG: u8 = 0xff;
 /// The most blocks in one reply.
 pub(crate) const MAX_REPLY_BLOCKS: u64 = 512;
 /// A reply takes no further block once it holds this many block bytes.
@@ -71,12 +69,7 @@ pub enum SyncMessage {
 }
 
 impl SyncMessage {
-    pub fn encode(&self) -> Bytes {
-        borsh::to_vec(&(FRAME_TAG, self)).expect("a vector accepts every write").into()
-    }
-
-    /// Returns `None` if `frame` is malformed or belongs to another protocol.
-    pub fn decode(frame: &[u8]) -> Option<Self> {
-        borsh::from_slice(frame.strip_prefix(&[FRAME_TAG])?).ok()
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        borsh::from_slice(bytes).map_err(|error| DecodeError::new(format!("catch-up message: {error}")))
     }
 }

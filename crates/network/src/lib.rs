@@ -4,7 +4,7 @@
 //! - [`ClientListener`] and [`connect_client`] are the two ends of a node's client port.
 
 mod client;
-mod dissemination;
+pub mod dissemination;
 mod error;
 mod frame;
 mod handshake;
@@ -21,5 +21,5 @@ pub use client::{
 pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
-pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route, Runtimes};
+pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route, RoutePolicy, Runtimes};
 pub use tls::create_tls_provider;

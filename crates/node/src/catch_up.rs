@@ -3,12 +3,13 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use attestlog_catchup::{CatchUp, Output, SyncMessage, SyncReply, SyncRequest};
-use attestlog_network::{Lane, PeerNetwork};
-use attestlog_types::NodeIndex;
+use attestlog_catchup::{CatchUp, Output, SyncMessage};
+use attestlog_driver::{CatchUpEvent, PeerFrame};
+use attestlog_network::PeerNetwork;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::host::send_frame;
 use crate::journal::Journal;
 use crate::shared::{Event, Shared};
 
@@ -18,23 +19,15 @@ const BACKFILL_LOG_INTERVAL_US: u64 = 30_000_000;
 /// Replies handled between two steps, so that new requests keep the link busy.
 const MAX_BATCH_EVENTS: usize = 8;
 
-pub enum CatchUpEvent {
-    StartStateSync {
-        min_height: u64,
-    },
-    /// The permit bounds the bytes that wait for the thread.
-    Reply {
-        from: NodeIndex,
-        request: SyncRequest,
-        reply: SyncReply,
-        _permit: OwnedSemaphorePermit,
-    },
-    Disconnected(NodeIndex),
+pub struct QueuedCatchUpEvent {
+    pub event: CatchUpEvent,
+    /// Bounds the bytes of the replies that wait for the thread.
+    pub _permit: Option<OwnedSemaphorePermit>,
 }
 
 pub struct CatchUpThread {
     pub catch_up: CatchUp,
-    pub events: mpsc::Receiver<CatchUpEvent>,
+    pub events: mpsc::Receiver<QueuedCatchUpEvent>,
     pub network: PeerNetwork,
     pub journal: Arc<Journal>,
     pub runtime: Handle,
@@ -53,8 +46,8 @@ impl CatchUpThread {
             self.publish_progress(shared, &mut last_log_us);
             let timeout = Duration::from_micros(next_step_us.saturating_sub(shared.get_monotonic_us()));
             let first_event = self.events.recv_timeout(timeout).ok();
-            for event in first_event.into_iter().chain(self.events.try_iter()).take(MAX_BATCH_EVENTS) {
-                handle_event(&mut self.catch_up, event, shared.get_monotonic_us());
+            for queued in first_event.into_iter().chain(self.events.try_iter()).take(MAX_BATCH_EVENTS) {
+                queued.event.apply_to(&mut self.catch_up, shared.get_monotonic_us());
             }
         }
     }
@@ -62,7 +55,7 @@ impl CatchUpThread {
     fn perform_output(&mut self, shared: &Shared, output: Output) -> anyhow::Result<()> {
         match output {
             Output::Request { to, request } => {
-                self.network.send(to, Lane::Sync, SyncMessage::Request(request).encode());
+                send_frame(&self.network, [to], &PeerFrame::Sync(SyncMessage::Request(request)));
             }
             Output::Checkpoint(record) => {
                 self.runtime.block_on(self.journal.sync_records(vec![record]))?;
@@ -96,15 +89,5 @@ impl CatchUpThread {
             }
         }
         shared.status.lock().catch_up = progress;
-    }
-}
-
-fn handle_event(catch_up: &mut CatchUp, event: CatchUpEvent, now_us: u64) {
-    match event {
-        CatchUpEvent::StartStateSync { min_height } => catch_up.start_state_sync(min_height, now_us),
-        CatchUpEvent::Reply { from, request, reply, .. } => {
-            catch_up.handle_reply(from, request, reply, now_us)
-        }
-        CatchUpEvent::Disconnected(peer) => catch_up.handle_disconnection(peer, now_us),
     }
 }

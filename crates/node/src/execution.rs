@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_consensus::{ExecutionRequest, Input};
+use attestlog_driver::{ExecutionBatch, ExecutionJob};
 use attestlog_replica::Executor;
 
 use crate::journal::Journal;
@@ -14,14 +15,6 @@ use crate::work_queue::WorkQueue;
 /// How long the ledger's final height may trail the published one when no block follows.
 const MAX_FINALIZE_DELAY: Duration = Duration::from_millis(200);
 
-pub enum ExecutionJob {
-    Request(ExecutionRequest),
-    /// Not urgent: it only frees memory.
-    Finalize {
-        height: u64,
-    },
-}
-
 pub fn start_executor(
     shared: &Arc<Shared>,
     mut executor: Executor,
@@ -31,24 +24,15 @@ pub fn start_executor(
     let jobs = queue.clone();
     shared.spawn_thread("executor", move |shared| {
         loop {
-            let mut final_height = None;
-            for job in jobs.take_items(MAX_FINALIZE_DELAY) {
-                match job {
-                    ExecutionJob::Finalize { height } => final_height = Some(height),
-                    ExecutionJob::Request(request) => {
-                        journal.wait_for_room();
-                        #[cfg(feature = "fault-injection")]
-                        crate::faults::alter_ledger(&shared.replica);
-                        let is_build = matches!(request, ExecutionRequest::Build { .. });
-                        let stage = if is_build { Stage::Build } else { Stage::Execute };
-                        let result = shared.metrics.time_stage(stage, || executor.handle_request(request));
-                        shared.send_event(Event::Input(Input::Executed(result)));
-                    }
-                }
-            }
-            // After the requests, because a vote waits for those.
-            if let Some(height) = final_height {
-                executor.finalize_height(height);
+            let mut batch = ExecutionBatch::new(jobs.take_items(MAX_FINALIZE_DELAY));
+            while let Some(request) = batch.pop_request(&mut executor) {
+                journal.wait_for_capacity();
+                #[cfg(feature = "fault-injection")]
+                crate::faults::alter_ledger(&shared.replica);
+                let is_build = matches!(request, ExecutionRequest::Build { .. });
+                let stage = if is_build { Stage::Build } else { Stage::Execute };
+                let result = shared.metrics.time_stage(stage, || executor.handle_request(request));
+                shared.send_event(Event::Input(Input::Executed(result)));
             }
         }
     })?;

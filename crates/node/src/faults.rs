@@ -20,7 +20,7 @@ use attestlog_types::SignerIndex;
 use parking_lot::RwLock;
 use serde::Deserialize;
 
-pub use self::clients::{LyingService, alter_client_frame, censor_batch, is_censored};
+pub use self::clients::{LyingService, alter_client_frame, censor_frame, is_censored};
 pub use self::consensus::alter_actions;
 pub use self::execution::alter_ledger;
 

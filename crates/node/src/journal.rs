@@ -71,7 +71,7 @@ impl Journal {
         receiver.await.context("the journal has stopped")
     }
 
-    pub fn wait_for_room(&self) {
+    pub fn wait_for_capacity(&self) {
         self.backlog_shrank.wait_while(&mut self.backlog_bytes.lock(), |bytes| *bytes > MAX_BACKLOG_BYTES);
     }
 

@@ -1,4 +1,4 @@
-//! Drives the consensus core and the replica with real sockets, disks, clocks and threads.
+//! Runs `attestlog-driver` and the replica with real sockets, disks, clocks and threads.
 //!
 //! | Thread | Work |
 //! | --- | --- |
@@ -17,18 +17,18 @@ mod catch_up_probe;
 mod catch_up_server;
 mod client_budget;
 mod clients;
-mod driver;
+mod event_loop;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod forwarding;
 mod history;
+mod host;
 mod journal;
 mod liveness;
 mod metrics;
 mod peer_inbox;
 mod peer_receiver;
-mod peer_sender;
 mod reports;
 mod service;
 mod shared;

@@ -3,19 +3,15 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Input, Message};
+use attestlog_driver::{Delivery, PeerFrame, route_disconnection, route_frame};
 use attestlog_network::{Lane, PeerHandler};
-use attestlog_replica::ForwardedBatch;
-use attestlog_types::NodeIndex;
+use attestlog_types::{DecodeError, NodeIndex};
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::catch_up::CatchUpEvent;
-use crate::catch_up_server::ServerJob;
-use crate::forwarding::receive_batch;
 use crate::metrics::Stage;
-use crate::shared::Shared;
+use crate::shared::{Event, Shared};
 
 /// Frames beyond this many bytes from one peer on one lane are dropped while the core is busy. A limit shared
 /// by all peers would let a faulty one cause the loss of honest frames.
@@ -34,6 +30,42 @@ impl PeerReceiver {
         let create_budgets = |_| Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES)));
         Self { queue_budgets: shared.replica.genesis.get_nodes().map(create_budgets).collect(), shared }
     }
+
+    fn decode_and_deliver(
+        &self,
+        from: NodeIndex,
+        bytes: &[u8],
+        permit: OwnedSemaphorePermit,
+    ) -> Result<(), DecodeError> {
+        let (shared, start) = (&self.shared, Instant::now());
+        let frame = PeerFrame::decode(bytes)?;
+        #[cfg(feature = "fault-injection")]
+        let frame = crate::faults::censor_frame(frame);
+        if let PeerFrame::Consensus(message) = &frame {
+            if matches!(message, Message::Proposal { .. }) {
+                shared.metrics.record_stage(Stage::Decode, start.elapsed());
+            }
+            shared.liveness.record_message(from, message, shared.get_monotonic_us());
+        }
+        self.deliver(from, route_frame(&shared.replica, from, frame)?, Some(permit));
+        Ok(())
+    }
+
+    fn deliver(&self, from: NodeIndex, delivery: Delivery, permit: Option<OwnedSemaphorePermit>) {
+        let shared = &self.shared;
+        match delivery {
+            Delivery::Core(input) => shared.send_peer_input(from, input, permit),
+            Delivery::Server(job) => shared.catch_up_server.push_job(from, job),
+            Delivery::CatchUp(event) => shared.send_catch_up_event(event, permit),
+            Delivery::Pool { envelope_count, admission } => {
+                shared.metrics.forwarded_envelopes.inc_by(envelope_count as u64);
+                shared.metrics.refusals.inc_by(admission.overloaded_count);
+                if admission.has_pool_grown {
+                    shared.send_event(Event::PoolGrew);
+                }
+            }
+        }
+    }
 }
 
 impl PeerHandler for PeerReceiver {
@@ -43,46 +75,19 @@ impl PeerHandler for PeerReceiver {
         let Ok(permit) = budget.clone().try_acquire_many_owned(cost) else {
             return;
         };
-        // A frame that fails here is reported below, because it is no consensus message either.
-        match SyncMessage::decode(&frame) {
-            Some(SyncMessage::Request(request)) => {
-                return self.shared.catch_up_server.push_job(from, ServerJob::Sync(request));
-            }
-            Some(SyncMessage::Reply(request, reply)) => {
-                return self.shared.send_catch_up_event(CatchUpEvent::Reply {
-                    from,
-                    request,
-                    reply,
-                    _permit: permit,
-                });
-            }
-            None => {}
-        }
-        if let Some(batch) = ForwardedBatch::decode(&frame) {
-            return receive_batch(&self.shared, from, batch);
-        }
-        let start = Instant::now();
-        match Message::decode(&frame) {
-            Ok(message) => {
-                if matches!(message, Message::Proposal { .. }) {
-                    self.shared.metrics.record_stage(Stage::Decode, start.elapsed());
-                }
-                self.shared.liveness.record_message(from, &message, self.shared.get_monotonic_us());
-                self.shared.send_peer_input(from, Input::Message { from, message }, Some(permit));
-            }
-            Err(error) => {
-                tracing::warn!(peer = self.shared.replica.genesis.get_node(from).name, %error, "dropped a frame")
-            }
+        if let Err(error) = self.decode_and_deliver(from, &frame, permit) {
+            let peer = &self.shared.replica.genesis.get_node(from).name;
+            tracing::warn!(peer, %error, "dropped a frame");
         }
     }
 
     fn handle_connected(&self, peer: NodeIndex) {
-        self.shared.send_peer_input(peer, Input::PeerConnected(peer), None);
+        self.deliver(peer, Delivery::Core(Input::PeerConnected(peer)), None);
     }
 
     fn handle_disconnected(&self, peer: NodeIndex) {
-        self.shared.send_peer_input(peer, Input::PeerDisconnected(peer), None);
-        self.shared.send_catch_up_event(CatchUpEvent::Disconnected(peer));
-        self.shared.replica.submissions.lock().handle_disconnect(peer);
+        for delivery in route_disconnection(&self.shared.replica, peer) {
+            self.deliver(peer, delivery, None);
+        }
     }
 }

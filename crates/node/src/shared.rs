@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use attestlog_consensus::{Input, Time};
+use attestlog_driver::CatchUpEvent;
 use attestlog_replica::Replica;
 use attestlog_types::NodeIndex;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
-use crate::catch_up::CatchUpEvent;
+use crate::catch_up::QueuedCatchUpEvent;
 use crate::catch_up_server::CatchUpServer;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
@@ -42,7 +43,7 @@ pub struct Shared {
     pub events: mpsc::UnboundedSender<Event>,
     /// A message's permit bounds the bytes that wait for the core.
     pub peer_inbox: PeerInbox<(Input, Option<OwnedSemaphorePermit>)>,
-    pub catch_up_events: std::sync::mpsc::Sender<CatchUpEvent>,
+    pub catch_up_events: std::sync::mpsc::Sender<QueuedCatchUpEvent>,
     pub catch_up_server: CatchUpServer,
     pub start: Instant,
 }
@@ -62,9 +63,9 @@ impl Shared {
         self.peer_inbox.pop_item(peer, || self.send_event(Event::PeerInput(peer))).map(|(input, _)| input)
     }
 
-    pub fn send_catch_up_event(&self, event: CatchUpEvent) {
+    pub fn send_catch_up_event(&self, event: CatchUpEvent, permit: Option<OwnedSemaphorePermit>) {
         // The thread is gone only after it has reported a failure.
-        let _ = self.catch_up_events.send(event);
+        let _ = self.catch_up_events.send(QueuedCatchUpEvent { event, _permit: permit });
     }
 
     pub fn get_monotonic_us(&self) -> u64 {

@@ -5,35 +5,36 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use attestlog_api::{ApiState, HttpListener, create_router};
-use attestlog_catchup::{CatchUp, CatchUpConfig, Resources};
+use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, TuningConfig, get_worker_thread_count};
-use attestlog_consensus::{Core, CoreConfig, Input, StateSyncThreshold};
+use attestlog_consensus::Input;
+use attestlog_driver::{Driver, NodeSettings, StateProbe};
 use attestlog_ledger::LedgerConfig;
 use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, Replica, recover_ledger};
 use attestlog_storage::{
     RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
-use attestlog_types::{Genesis, SigningKey};
+use attestlog_types::SigningKey;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::background::{start_maintenance, start_snapshots};
 use crate::catch_up::CatchUpThread;
-use crate::catch_up_probe::{is_probe_worthwhile, is_state_sync_due};
+use crate::catch_up_probe::should_load_state;
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
-use crate::driver::Driver;
+use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
 use crate::forwarding::start_forwarding;
 use crate::history::start_history;
+use crate::host::NodeHost;
 use crate::journal::Journal;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
 use crate::peer_receiver::PeerReceiver;
-use crate::peer_sender::PeerSender;
 use crate::reports::ReportLog;
 use crate::service::NodeService;
 use crate::shared::{Event, Shared};
@@ -42,8 +43,6 @@ use crate::shared::{Event, Shared};
 const MAX_COMPUTE_THREADS: usize = 8;
 const MAX_IO_THREADS: usize = 4;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
-/// Larger blocks save little CPU, and each stage of the pipeline waits for a whole block.
-const MAX_PIPELINED_BLOCK_OPERATIONS: usize = 32_768;
 
 /// Runs the node `name` until SIGTERM, SIGINT or a failure.
 pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
@@ -63,21 +62,21 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
-    let core_config = create_core_config(&config.tuning, &genesis);
+    let settings = NodeSettings::new(&config.tuning, &genesis);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
         data_directory,
         metrics: Metrics::new(genesis.is_sequencer(node)),
-        liveness: VerifierLiveness::new(&genesis, &core_config),
+        liveness: VerifierLiveness::new(&genesis, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl")),
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         events: event_sender,
         peer_inbox: PeerInbox::new(genesis.nodes.len()),
         catch_up_events: catch_up_sender,
-        catch_up_server: CatchUpServer::new(config.tuning.serve_bytes_per_second.map(Into::into)),
+        catch_up_server: CatchUpServer::new(settings.serve_bytes_per_second),
         start: Instant::now(),
     });
     let thread_count = get_worker_thread_count(config.worker_threads);
@@ -85,8 +84,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
     let ledger_config = create_ledger_config(thread_count)?;
-    let probes_peers = is_probe_worthwhile(&shared);
-    if !probes_peers {
+    let probe = StateProbe::new(&shared.replica, &settings, shared.read_clocks().wall_us);
+    if probe.is_none() {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
     }
     let journal = Journal::start(&shared, store.writer)?;
@@ -99,16 +98,15 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let bulk_runtime = create_runtime("bulk", thread_count)?;
     let runtimes =
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
-    let network = start_peer_network(&shared, directory, name, key.clone(), &config.tuning, runtimes)?;
+    let network = start_peer_network(&shared, directory, name, key, &config.tuning, runtimes)?;
     start_catch_up_server(&shared, network.clone())?;
-    if probes_peers {
-        let threshold = create_sync_threshold(&config.tuning, genesis.account_count);
-        if is_state_sync_due(&shared, &network, &catch_up_events, &threshold) {
-            tracing::info!("the state on disk is too old to be worth loading");
-        } else {
-            run_beside_runtime(&control_runtime, || {
+    if let Some(probe) = probe {
+        if should_load_state(&shared, &network, &catch_up_events, probe, settings.probe.timeout_us) {
+            run_while_polling_runtime(&control_runtime, || {
                 load_state(&shared, directory, &ledger_config, &store.snapshots)
             });
+        } else {
+            tracing::info!("the state on disk is too old to be worth loading");
         }
     }
     let resources = Resources {
@@ -118,21 +116,20 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         ledger_config,
     };
     CatchUpThread {
-        catch_up: CatchUp::new(resources, create_catch_up_config(&config.tuning)),
+        catch_up: CatchUp::new(resources, settings.catch_up),
         events: catch_up_events,
         network: network.clone(),
         journal: journal.clone(),
         runtime: bulk_runtime.handle().clone(),
     }
     .start(&shared)?;
-    start_forwarding(&shared, &network, &config.tuning, client_runtime.handle());
-    let peers = PeerSender::new(shared.clone(), network);
-    let core =
-        Core::new(core_config, genesis, node, key, store.recovered, rand::random(), shared.read_clocks());
+    start_forwarding(&shared, &network, client_runtime.handle());
+    let driver =
+        Driver::new(shared.replica.clone(), &settings, store.recovered, rand::random(), shared.read_clocks());
 
     let result = control_runtime.block_on(async {
         forward_signals(&shared)?;
-        Driver::new(shared, core, peers, journal, executor).run(events).await
+        run_event_loop(driver, NodeHost::new(shared, network, journal, executor), events).await
     });
     for runtime in [client_runtime, bulk_runtime, control_runtime] {
         runtime.shutdown_background();
@@ -189,7 +186,7 @@ fn create_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
 }
 
 /// Runs `work` on another thread while this one drives `runtime`, whose connections relay for other nodes.
-fn run_beside_runtime(runtime: &Runtime, work: impl FnOnce() + Send) {
+fn run_while_polling_runtime(runtime: &Runtime, work: impl FnOnce() + Send) {
     let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -215,38 +212,6 @@ fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
         thread_pool: thread_pool.transpose()?.map(Arc::new),
         ..LedgerConfig::default()
     })
-}
-
-fn create_catch_up_config(tuning: &TuningConfig) -> CatchUpConfig {
-    let default = CatchUpConfig::default().backfill_bytes_per_second;
-    CatchUpConfig { backfill_bytes_per_second: tuning.backfill_bytes_per_second.map_or(default, Into::into) }
-}
-
-fn create_sync_threshold(tuning: &TuningConfig, account_count: u64) -> StateSyncThreshold {
-    // Downloading four accounts takes about as long as replaying one entry.
-    let fixed_cost = tuning.max_replay_entries.unwrap_or(2_000_000 + account_count / 4);
-    StateSyncThreshold { cost_per_account: 0, fixed_cost, ..Default::default() }
-}
-
-fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
-    let mut defaults = CoreConfig::for_verifier_count(genesis.get_verifiers().len());
-    if genesis.block_interval_ms.is_none() {
-        defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
-    }
-    let to_us = |duration: Duration| duration.as_micros() as u64;
-    CoreConfig {
-        max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
-        max_unfinalized_blocks: tuning
-            .max_unfinalized_blocks
-            .map_or(defaults.max_unfinalized_blocks, Into::into),
-        min_block_spacing_us: tuning.min_block_spacing.map_or(defaults.min_block_spacing_us, to_us),
-        backlog_operations: tuning.backlog_operations.map_or(defaults.backlog_operations, Into::into),
-        max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
-        term_us: tuning.term.map_or(defaults.term_us, to_us),
-        progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
-        state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
-        ..defaults
-    }
 }
 
 /// Leaves the ledger empty if the disk cannot provide it. The core then downloads a state.

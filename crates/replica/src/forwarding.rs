@@ -6,15 +6,12 @@
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 
-use attestlog_types::wire::{MAX_FORWARDED_OPERATIONS, Refusal, encode_frame};
-use attestlog_types::{Hash, NodeIndex};
+use attestlog_types::wire::{MAX_FORWARDED_OPERATIONS, Refusal};
+use attestlog_types::{DecodeError, Hash, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
 use crate::pool::{ClientId, PooledEnvelope};
 
-/// The first byte of every frame. No consensus or catch-up message begins with it.
-const FRAME_TAG: u8 = 0xfe;
 /// The most envelopes in one batch, and the most refusals.
 const MAX_BATCH_LENGTH: usize = 8192;
 /// A batch takes no further envelope once it holds this many envelope bytes.
@@ -23,7 +20,7 @@ const MAX_BATCH_ENVELOPE_BYTES: usize = 1 << 20;
 const MAX_FRAME_BYTES: usize = 2 * MAX_BATCH_ENVELOPE_BYTES;
 
 /// One frame from a sequencer to another.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ForwardedBatch {
     /// Each with the sender's id of the connection that submitted it.
     pub envelopes: Vec<(ClientId, PooledEnvelope)>,
@@ -32,17 +29,23 @@ pub struct ForwardedBatch {
 }
 
 impl ForwardedBatch {
-    pub fn encode(&self) -> Bytes {
-        encode_frame(&(FRAME_TAG, self))
-    }
-
-    /// Returns `None` if `frame` is malformed, exceeds a limit or belongs to another protocol.
-    pub fn decode(frame: &[u8]) -> Option<Self> {
-        let payload = frame.strip_prefix(&[FRAME_TAG]).filter(|_| frame.len() <= MAX_FRAME_BYTES)?;
-        borsh::from_slice(payload).ok().filter(|batch: &Self| {
-            batch.envelopes.len().max(batch.refusals.len()) <= MAX_BATCH_LENGTH
-                && batch.envelopes.iter().all(|(_, pooled)| is_forwardable(pooled))
-        })
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let check_limit = |field: &str, length: usize, limit: usize| match length <= limit {
+            true => Ok(()),
+            false => {
+                Err(DecodeError::new(format!("forwarded batch: {length} {field}, and the limit is {limit}")))
+            }
+        };
+        check_limit("bytes", bytes.len(), MAX_FRAME_BYTES)?;
+        let batch: Self = borsh::from_slice(bytes)
+            .map_err(|error| DecodeError::new(format!("forwarded batch: {error}")))?;
+        check_limit("envelopes", batch.envelopes.len(), MAX_BATCH_LENGTH)?;
+        check_limit("refusals", batch.refusals.len(), MAX_BATCH_LENGTH)?;
+        for (_, pooled) in &batch.envelopes {
+            let operation_count = pooled.envelope.get_operations().len();
+            check_limit("operations in one envelope", operation_count, MAX_FORWARDED_OPERATIONS)?;
+        }
+        Ok(batch)
     }
 }
 

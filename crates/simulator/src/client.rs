@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use attestlog_consensus::Input;
+use attestlog_driver::DriverEvent;
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Replica};
 use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, Refusal, ServerMessage};
 use attestlog_types::{
@@ -35,6 +35,7 @@ pub(crate) struct Connection {
     client_id: ClientId,
     frames: Arc<FrameQueue>,
     is_accepting: bool,
+    offers_forwarding: bool,
     finality: Option<FinalityProof>,
     /// The indexes of the submissions that the sequencer has not answered.
     pub unanswered: BTreeSet<usize>,
@@ -44,7 +45,14 @@ impl Connection {
     pub fn open(replica: &Replica) -> Self {
         let frames = Arc::new(FrameQueue::default());
         let client_id = replica.submissions.lock().add_client(frames.clone());
-        Self { client_id, frames, is_accepting: false, finality: None, unanswered: BTreeSet::new() }
+        Self {
+            client_id,
+            frames,
+            is_accepting: false,
+            offers_forwarding: false,
+            finality: None,
+            unanswered: BTreeSet::new(),
+        }
     }
 }
 
@@ -125,16 +133,17 @@ impl Client {
         }
     }
 
-    /// Sends each unresolved envelope to each accepting sequencer that does not have it, until its window ends.
+    /// Sends each unresolved envelope to each accepting or forwarding sequencer that does not have it, until its window ends.
     pub fn send_envelopes(&mut self, world: &mut World, processes: &mut [Process]) {
         let id_window_us = u64::from(world.setup.id_window_after_ms) * MILLISECOND;
         for process in processes.iter_mut().filter(|process| process.paused_tasks.is_none()) {
-            let Some(driver) = &mut process.driver else { continue };
-            let Some(connection) = driver.connection.as_mut().filter(|it| it.is_accepting) else { continue };
-            if process.machine.adversary.as_ref().is_some_and(|adversary| adversary.drops_envelopes()) {
+            let Some(runtime) = &mut process.runtime else { continue };
+            let Some(connection) = runtime.connection.as_mut() else { continue };
+            if !(connection.is_accepting || connection.offers_forwarding) || process.machine.drops_envelopes()
+            {
                 continue;
             }
-            let mut submissions = driver.replica.submissions.lock();
+            let mut submissions = runtime.replica.submissions.lock();
             let mut has_filled_pool = false;
             for &index in &self.unresolved {
                 let submission = &self.submissions[index];
@@ -151,16 +160,16 @@ impl Client {
                     has_filled_pool |= was_empty;
                 }
             }
-            let input = Input::PendingOperations(submissions.get_pending_operation_count());
             drop(submissions);
-            if has_filled_pool {
-                process.run_task(world, Task::Input(Box::new(input)));
+            if has_filled_pool || !connection.is_accepting {
+                process.run_task(world, Task::Driver(Box::new(DriverEvent::PoolGrew)));
             }
         }
     }
 
     pub fn receive_frames(&mut self, world: &mut World, process: &mut Process) {
-        let Some(connection) = process.driver.as_mut().and_then(|driver| driver.connection.as_mut()) else {
+        let Some(connection) = process.runtime.as_mut().and_then(|runtime| runtime.connection.as_mut())
+        else {
             return;
         };
         let frames = std::mem::take(&mut *connection.frames.0.lock());
@@ -192,8 +201,8 @@ impl Client {
                     connection.unanswered.remove(&(request_id as usize));
                     self.submissions[request_id as usize].needs_lookup |= refusal == Refusal::AlreadyLogged;
                 }
-                ServerMessage::Forwarding(_) => {
-                    unreachable!("a simulated sequencer does not offer forwarding")
+                ServerMessage::Forwarding(offers_forwarding) => {
+                    connection.offers_forwarding = offers_forwarding
                 }
                 ServerMessage::Reply { .. } => unreachable!("queries do not use the connection"),
             }
@@ -210,11 +219,12 @@ impl Client {
     }
 
     fn run_query(&mut self, world: &mut World, process: &Process, query: &Query) {
-        let Some(driver) = process.driver.as_ref().filter(|driver| driver.status.ready) else { return };
-        let Ok(reply) = driver.replica.answer_query(query, 0) else { return };
+        let is_ready = process.get_status().is_some_and(|status| status.ready);
+        let Some(runtime) = process.runtime.as_ref().filter(|_| is_ready) else { return };
+        let Ok(reply) = runtime.replica.answer_query(query, 0) else { return };
         world.checker.observe_reply(process.machine.index, query, &reply);
         if let Answer::Lookup(answer) = &reply.answer {
-            self.record_pruned_ids(world, &driver.replica, answer);
+            self.record_pruned_ids(world, &runtime.replica, answer);
             self.resolve_ids(world, answer);
         }
     }

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 
 use crate::process::DATA_DIRECTORY;
 use crate::world::Event;
-use crate::{LinkFaults, Simulation};
+use crate::{LinkFaults, Simulation, Uplink};
 
 /// What replaces a node's disk.
 pub enum DiskLoss {
@@ -104,7 +104,7 @@ impl Simulation {
 
     pub fn pause_node(&mut self, node: NodeIndex, duration_us: u64) {
         let process = &mut self.processes[usize::from(node)];
-        if process.driver.is_some() {
+        if process.runtime.is_some() {
             process.paused_tasks.get_or_insert_default();
             self.world.schedule_event(duration_us, Event::Resume(node.into()));
         }
@@ -157,6 +157,10 @@ impl Simulation {
         self.world.network.faults = faults;
     }
 
+    pub fn set_uplink(&mut self, node: NodeIndex, uplink: Uplink) {
+        self.world.network.set_uplink(node.into(), uplink);
+    }
+
     pub fn heal_partitions(&mut self) {
         self.world.network.unblock_links();
         self.world.connect_sequencers();
@@ -170,10 +174,10 @@ impl Simulation {
 
     /// Changes a balance in the memory of `node`, and returns whether the node holds that account.
     pub fn corrupt_account(&mut self, node: NodeIndex, account_id: u64) -> bool {
-        let Some(driver) = &self.processes[usize::from(node)].driver else { return false };
+        let Some(runtime) = &self.processes[usize::from(node)].runtime else { return false };
         self.world.checker.diverging_nodes.insert(node);
         let change = self.world.rng.random_range(1..1 << 30);
-        let mut ledger = driver.replica.ledger.write();
+        let mut ledger = runtime.replica.ledger.write();
         ledger
             .as_mut()
             .is_some_and(|ledger| ledger.corrupt_account(account_id, |account| account.balance += change))

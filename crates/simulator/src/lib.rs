@@ -1,6 +1,6 @@
 //! A seeded, deterministic simulator of a whole cluster. `docs/simulator.md` describes it.
 //!
-//! It runs the production consensus core, replica, ledger and storage on one thread in virtual time. Only
+//! It runs the production driver, consensus core, replica, ledger and storage on one thread in virtual time. Only
 //! the node's threads, its sockets and its disk are replaced.
 
 #![cfg(feature = "fault-injection")]
@@ -19,7 +19,7 @@ mod world;
 pub use adversaries::Behavior;
 pub use checks::{Violation, ViolationKind};
 pub use faults::{DiskLoss, Nondeterminism};
-pub use network::LinkFaults;
+pub use network::{LinkFaults, Uplink};
 pub use random_run::{RunOptions, RunSummary, run_seed};
 pub use setup::Setup;
 pub use simulation::Simulation;

@@ -6,6 +6,7 @@ use attestlog_types::NodeIndex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::SECOND;
 use crate::world::ProcessIndex;
 
 /// Applies to every link. Messages are reordered even without faults, because each has its own delay.
@@ -16,6 +17,14 @@ pub struct LinkFaults {
     pub late_probability: f64,
     /// Bounds the extra delay of late messages and of duplicates.
     pub max_lateness_us: u64,
+}
+
+/// What one process's own link does to everything that it sends.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uplink {
+    pub delay_us: u64,
+    /// `None` is unlimited.
+    pub bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -32,13 +41,16 @@ pub(crate) struct Network {
     boots: Vec<Option<u64>>,
     /// By sender, then by recipient.
     links: Vec<Vec<Link>>,
+    /// By process index, each with the time at which its queue is empty.
+    uplinks: Vec<(Uplink, u64)>,
 }
 
 impl Network {
     pub fn new(nodes: Vec<NodeIndex>) -> Self {
         let count = nodes.len();
         let links = vec![vec![Link::default(); count]; count];
-        Self { faults: LinkFaults::default(), nodes, boots: vec![None; count], links }
+        let uplinks = vec![Default::default(); count];
+        Self { faults: LinkFaults::default(), nodes, boots: vec![None; count], links, uplinks }
     }
 
     pub fn get_processes(&self) -> Range<ProcessIndex> {
@@ -69,6 +81,22 @@ impl Network {
 
     pub fn unblock_links(&mut self) {
         self.links.iter_mut().flatten().for_each(|link| link.is_blocked = false);
+    }
+
+    pub fn set_uplink(&mut self, index: ProcessIndex, uplink: Uplink) {
+        self.uplinks[index].0 = uplink;
+    }
+
+    /// Queues `byte_count` bytes on the uplink of `from`, and returns the delay that this adds.
+    pub fn reserve_uplink(&mut self, from: ProcessIndex, byte_count: usize, now_us: u64) -> u64 {
+        let (uplink, idle_us) = &mut self.uplinks[from];
+        let duration_us = uplink.bytes_per_second.map_or(0, |rate| byte_count as u64 * SECOND / rate);
+        *idle_us = now_us.max(*idle_us) + duration_us;
+        *idle_us - now_us + uplink.delay_us
+    }
+
+    pub fn is_connected(&self, first: ProcessIndex, second: ProcessIndex) -> bool {
+        self.links[first][second].is_connected
     }
 
     /// Returns whether the connection is new.

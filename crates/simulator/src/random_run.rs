@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use attestlog_consensus::StateSyncThreshold;
 use attestlog_consensus::rules::Rule;
 use attestlog_ledger::ExecutionFault;
+use attestlog_network::dissemination::DisseminationMethod;
 use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
 use attestlog_types::NodeIndex;
 use rand::rngs::SmallRng;
@@ -85,6 +86,14 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
     setup.retention_us =
         choose(rng, &[None, None, None, Some(2 * 1000 * u64::from(setup.id_window_after_ms))]);
+    setup.tuning.forwarding_min_connections = choose(rng, &[None, Some(1)]);
+    if rng.random_ratio(1, 4) {
+        setup.tuning.dissemination.method = DisseminationMethod::Stripes;
+        setup.tuning.dissemination.max_direct_egress_bytes = choose(rng, &[0, 3_000]);
+    }
+    if rng.random_bool(0.5) {
+        (setup.probe.min_account_count, setup.probe.min_log_age_us) = (0, 300 * MILLISECOND);
+    }
     choose_adversaries(&mut setup, rng);
     setup
 }

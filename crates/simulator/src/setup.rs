@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use attestlog_config::TuningConfig;
 use attestlog_consensus::CoreConfig;
+use attestlog_driver::{NodeSettings, ProbeSettings};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{GenesisNode, NodeIndex, Role};
+use attestlog_types::{Genesis, GenesisNode, NodeIndex, Role};
 
 use crate::{Behavior, MILLISECOND};
 
@@ -18,7 +20,10 @@ pub struct Setup {
     /// A short window also shortens the part before an id's time, and the permitted clock skew.
     pub id_window_after_ms: u32,
     pub block_interval_ms: Option<u32>,
+    /// `core` replaces the part of it that configures the core.
+    pub tuning: TuningConfig,
     pub core: CoreConfig,
+    pub probe: ProbeSettings,
     pub snapshot_interval_entries: u64,
     /// The age at which nodes prune their logs.
     pub retention_us: Option<u64>,
@@ -37,8 +42,11 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Returns an honest cluster with the production timers.
+    /// Returns an honest cluster with the production settings.
     pub fn new(seed: u64, stakes: &[u64], sequencer_count: usize) -> Self {
+        let tuning = TuningConfig::default();
+        let genesis = TestCluster::new(stakes, sequencer_count, 0).genesis;
+        let NodeSettings { core, probe, .. } = NodeSettings::new(&tuning, &genesis);
         Self {
             seed,
             stakes: stakes.to_vec(),
@@ -47,7 +55,9 @@ impl Setup {
             account_count: 12,
             id_window_after_ms: 60_000,
             block_interval_ms: None,
-            core: CoreConfig::default(),
+            tuning,
+            core,
+            probe,
             snapshot_interval_entries: 1_000,
             retention_us: None,
             adversaries: BTreeMap::new(),
@@ -58,6 +68,14 @@ impl Setup {
             submission_interval_us: 100 * MILLISECOND,
             uses_real_signatures: false,
             prints_trace: false,
+        }
+    }
+
+    pub(crate) fn create_node_settings(&self, genesis: &Genesis) -> NodeSettings {
+        NodeSettings {
+            core: self.core.clone(),
+            probe: self.probe,
+            ..NodeSettings::new(&self.tuning, genesis)
         }
     }
 

@@ -181,8 +181,8 @@ impl Simulation {
                 return false;
             }
             check_us = simulation.get_now_us() + 100 * MILLISECOND;
-            let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
-            let readers: Vec<_> = drivers.map(|driver| driver.replica.chain.get_reader()).collect();
+            let runtimes = simulation.iter_honest_processes().filter_map(|process| process.runtime.as_ref());
+            let readers: Vec<_> = runtimes.map(|runtime| runtime.replica.chain.get_reader()).collect();
             let has_whole_log = |reader: &&LogReader| {
                 (1..=reader.get_final_height()).all(|height| reader.read_block_bytes(height).is_ok())
             };
@@ -198,8 +198,8 @@ impl Simulation {
             it.client.unresolved.is_empty()
         })?;
         self.run_until(timeout_us, "an answer to every submission", |simulation| {
-            let drivers = simulation.iter_honest_processes().filter_map(|process| process.driver.as_ref());
-            drivers.filter_map(|driver| driver.connection.as_ref()).all(|it| it.unanswered.is_empty())
+            let runtimes = simulation.iter_honest_processes().filter_map(|process| process.runtime.as_ref());
+            runtimes.filter_map(|runtime| runtime.connection.as_ref()).all(|it| it.unanswered.is_empty())
         })
     }
 }

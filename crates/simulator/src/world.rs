@@ -6,7 +6,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use attestlog_catchup::SyncMessage;
-use attestlog_consensus::{Input, Message};
+use attestlog_consensus::Message;
+use attestlog_driver::{CatchUpEvent, DriverEvent, PeerFrame};
+use attestlog_network::dissemination::SessionId;
 use attestlog_types::NodeIndex;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use rand::rngs::SmallRng;
@@ -14,6 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::checks::Checker;
 use crate::network::Network;
+use crate::process::RelayTask;
 use crate::{MILLISECOND, Setup};
 
 /// Equals the node index, except that the second process of each twin follows the last node.
@@ -38,21 +41,30 @@ pub(crate) enum Event {
 
 #[derive(Debug)]
 pub(crate) enum Task {
-    Input(Box<Input>),
+    Driver(Box<DriverEvent>),
+    Frame {
+        from: NodeIndex,
+        frame: Box<PeerFrame>,
+    },
+    Connected {
+        peer: NodeIndex,
+        session: SessionId,
+    },
+    Disconnected(NodeIndex),
+    Relay(RelayTask),
     Tick,
     Execute,
     Sync,
     Maintain,
     Misbehave,
-    StartStateSync {
-        min_height: u64,
-    },
-    SyncMessage {
-        from: NodeIndex,
-        message: Box<SyncMessage>,
-    },
+    CatchUpEvent(Box<CatchUpEvent>),
     CatchUp,
-    /// Ends a clean shutdown.
+    Serve,
+    /// Ends the pause after a forwarded batch.
+    Forward,
+    /// The timeout of the state probe.
+    EndProbe,
+    /// Kills a node that is shutting down.
     Exit,
 }
 
@@ -130,15 +142,23 @@ impl World {
         *self.coverage.entry(path).or_default() += 1;
     }
 
-    /// Sends `message` to every process of the node `to`, at least `delay_us` from now.
-    pub fn send_message(&mut self, from: ProcessIndex, to: NodeIndex, message: Message, delay_us: u64) {
-        let message = match self.setup.uses_real_signatures {
-            true => Message::decode(&message.encode()).expect("an encoded message decodes"),
-            false => message,
+    /// Differs between the starts of a process, and between twins.
+    pub fn get_session(&self, index: ProcessIndex, boot: u64) -> SessionId {
+        SessionId(boot << 16 | index as u64)
+    }
+
+    /// Sends `frame` to every process of the node `to`, at least `delay_us` from now.
+    pub fn send_frame(&mut self, from: ProcessIndex, to: NodeIndex, frame: PeerFrame, delay_us: u64) {
+        let frame = match self.setup.uses_real_signatures {
+            true => PeerFrame::decode(&frame.encode()).expect("an encoded frame decodes"),
+            false => frame,
         };
-        self.send_task(from, to, delay_us, |from| {
-            Task::Input(Box::new(Input::Message { from, message: message.clone() }))
-        });
+        let create_task = |from| Task::Frame { from, frame: Box::new(frame.clone()) };
+        self.send_task(from, to, delay_us, frame.compute_length(), create_task);
+    }
+
+    pub fn send_message(&mut self, from: ProcessIndex, to: NodeIndex, message: Message, delay_us: u64) {
+        self.send_frame(from, to, PeerFrame::Consensus(message), delay_us);
     }
 
     pub fn send_sync_message(
@@ -148,19 +168,18 @@ impl World {
         message: SyncMessage,
         delay_us: u64,
     ) {
-        self.send_task(from, to, delay_us, |from| Task::SyncMessage {
-            from,
-            message: Box::new(message.clone()),
-        });
+        self.send_frame(from, to, PeerFrame::Sync(message), delay_us);
     }
 
-    fn send_task(
+    pub fn send_task(
         &mut self,
         from: ProcessIndex,
         to: NodeIndex,
         delay_us: u64,
+        byte_count: usize,
         create_task: impl Fn(NodeIndex) -> Task,
     ) {
+        let delay_us = delay_us + self.network.reserve_uplink(from, byte_count, self.now_us);
         for index in self.network.list_processes(to) {
             self.connect_processes(from, index);
             let base_delay_us = delay_us + self.draw_delay(self.setup.max_network_delay_us);
@@ -174,8 +193,10 @@ impl World {
     /// Tells both ends if this establishes the connection.
     fn connect_processes(&mut self, first: ProcessIndex, second: ProcessIndex) {
         if self.network.open_connection(first, second) {
-            self.notify_process(first, Input::PeerConnected(self.network.get_node(second)));
-            self.notify_process(second, Input::PeerConnected(self.network.get_node(first)));
+            for (index, peer) in [(first, second), (second, first)] {
+                let session = self.get_session(peer, self.network.get_boot(peer).expect("the peer is up"));
+                self.notify_process(index, Task::Connected { peer: self.network.get_node(peer), session });
+            }
         }
     }
 
@@ -192,13 +213,13 @@ impl World {
     pub fn disconnect_process(&mut self, index: ProcessIndex, is_noticed: bool) {
         for peer in self.network.get_processes() {
             if self.network.close_connection(index, peer) && is_noticed {
-                self.notify_process(peer, Input::PeerDisconnected(self.network.get_node(index)));
+                self.notify_process(peer, Task::Disconnected(self.network.get_node(index)));
             }
         }
     }
 
-    fn notify_process(&mut self, index: ProcessIndex, input: Input) {
-        let (boot, task) = (self.network.get_boot(index), Task::Input(Box::new(input)));
+    fn notify_process(&mut self, index: ProcessIndex, task: Task) {
+        let boot = self.network.get_boot(index);
         self.schedule_event(CONNECTION_DELAY_US, Event::Process { index, boot, task });
     }
 }

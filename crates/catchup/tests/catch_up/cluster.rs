@@ -185,9 +185,9 @@ impl Cluster {
                 self.sent_requests.push((to, request));
                 let reply = answer_request(&self.nodes[usize::from(to)].replica, 0, &request, self.now_us);
                 let Some(reply) = (self.filter)(to, request, reply) else { return };
-                let Some(SyncMessage::Reply(request, reply)) =
-                    SyncMessage::decode(&SyncMessage::Reply(request, reply).encode())
-                else {
+                let Ok(SyncMessage::Reply(request, reply)) = SyncMessage::decode(
+                    &attestlog_types::wire::encode_frame(&SyncMessage::Reply(request, reply)),
+                ) else {
                     panic!("the reply to {request:?} does not decode");
                 };
                 self.replies.push((to, request, reply));

@@ -46,7 +46,7 @@ fn slice_with_padding(payload: &Bytes, start: usize, length: usize) -> Bytes {
 /// Enough verified shards for one payload. Decoding takes milliseconds, so it is a separate step that
 /// the caller runs outside its locks.
 #[derive(Debug)]
-pub(crate) struct CompleteShards {
+pub struct CompleteShards {
     /// `data_count` shards, keyed by index.
     pub(super) shards: BTreeMap<usize, Bytes>,
     pub(super) payload_bytes: usize,

@@ -18,7 +18,7 @@ pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
     let key = cluster.node_keys[usize::from(origin)].clone();
     let mut sender = Disseminator::new(cluster.genesis.clone(), origin, key, SESSION);
     let payload = Bytes::from_iter(0..=255);
-    let transmission = sender.send_stripes(&payload, &relays).expect("the cluster has enough relays");
+    let transmission = sender.send_stripes(&payload, &relays);
     // Recovery shards come first, so that the receiver must decode.
     let actions = transmission.recovery_actions.into_iter().chain(transmission.actions);
     actions

@@ -19,7 +19,7 @@ pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 /// Random for each start of a node, and stated in its handshakes. Manifests of any other session are
 /// refused, so a relay cannot replay them and an origin need not store its sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SessionId(pub u64);
+pub struct SessionId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct PayloadId {
@@ -57,7 +57,7 @@ pub(super) enum Message {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum MessageError {
+pub enum MessageError {
     #[error("the message is malformed")]
     Malformed,
     #[error("the manifest is not from the current session of node {origin}")]

@@ -23,10 +23,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use assembly::AssemblyWindow;
-use erasure::CompleteShards;
+pub use erasure::CompleteShards;
 pub(crate) use groups::RelayGroups;
-pub(crate) use message::{MAX_PAYLOAD_BYTES, SessionId};
-use message::{Message, MessageError};
+pub(crate) use message::MAX_PAYLOAD_BYTES;
+use message::Message;
+pub use message::{MessageError, SessionId};
 use origin::Origin;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +66,7 @@ impl Default for DisseminationConfig {
 }
 
 impl DisseminationConfig {
-    pub(crate) fn get_recovery_delay(&self, payload_bytes: usize) -> Duration {
+    pub fn get_recovery_delay(&self, payload_bytes: usize) -> Duration {
         Duration::from_micros(
             u64::from(self.recovery_delay_us_per_megabyte) * payload_bytes as u64 / 1_000_000,
         )
@@ -73,7 +74,7 @@ impl DisseminationConfig {
 }
 
 #[derive(Debug)]
-pub(crate) enum Action {
+pub enum Action {
     Send {
         to: NodeIndex,
         message: Bytes,
@@ -92,7 +93,7 @@ pub(crate) enum Action {
 }
 
 /// The origin's messages for one payload.
-pub(crate) struct Transmission {
+pub struct Transmission {
     pub actions: Vec<Action>,
     /// Sends the recovery shards, which may be delayed.
     pub recovery_actions: Vec<Action>,
@@ -101,7 +102,7 @@ pub(crate) struct Transmission {
 }
 
 /// One node's part as origin, relay and receiver.
-pub(crate) struct Disseminator {
+pub struct Disseminator {
     genesis: Arc<Genesis>,
     node: NodeIndex,
     origin: Origin,
@@ -123,9 +124,13 @@ impl Disseminator {
         }
     }
 
-    /// Picks relays from `candidates`. Returns `None` if they are too few in every group.
-    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
-        self.origin.send_stripes(payload, candidates)
+    /// Picks relays from `candidates`. If they are too few in every group, every node is a direct recipient.
+    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Transmission {
+        self.origin.send_stripes(payload, candidates).unwrap_or_else(|| Transmission {
+            actions: Vec::new(),
+            recovery_actions: Vec::new(),
+            direct_recipients: self.genesis.get_nodes().filter(|node| *node != self.node).collect(),
+        })
     }
 
     pub fn handle_message(

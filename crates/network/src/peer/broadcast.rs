@@ -1,4 +1,4 @@
-//! Chooses how a payload is disseminated, and drives the sans-I/O `dissemination` logic over the mesh.
+//! Drives the sans-I/O `dissemination` logic over the mesh.
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::PeerConfig;
 use super::lane::Lane;
 use super::mesh::Mesh;
+use super::route::{Route, RoutePolicy};
 use crate::dissemination::{
     Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId,
     Transmission,
@@ -20,14 +21,10 @@ use crate::dissemination::{
 use crate::frame::{Frame, FrameKind};
 use crate::queue::FrameQueue;
 
-/// The largest payload on the Control lane, where it delays the votes behind it.
-const MAX_CONTROL_PAYLOAD_BYTES: usize = 64 << 10;
-/// The most that the Control thread encrypts and writes for one payload.
-const MAX_CONTROL_EGRESS_BYTES: usize = 2 << 20;
-
 pub(super) struct Broadcaster {
     config: DisseminationConfig,
     pub is_relayed: bool,
+    pub route_policy: RoutePolicy,
     /// Payloads that wait to be encoded, which would stall the caller's thread for milliseconds.
     payloads: FrameQueue,
     /// Locked only on the background runtime.
@@ -50,6 +47,7 @@ impl Broadcaster {
         Self {
             config: config.dissemination,
             is_relayed,
+            route_policy: RoutePolicy::new(&config.genesis, config.node, &config.dissemination, is_relayed),
             payloads: FrameQueue::new(MAX_PAYLOAD_BYTES, Lane::Bulk.get_max_queued_bytes()),
             disseminator: Mutex::new(disseminator),
             repair_scheduled: Notify::new(),
@@ -66,28 +64,8 @@ fn is_loopback(address: &str) -> bool {
         || address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_loopback())
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    Direct(Lane),
-    Relayed,
-}
-
-pub(super) fn select_route(mesh: &Mesh, payload_bytes: usize) -> Route {
-    let broadcaster = &mesh.broadcaster;
-    let egress_bytes = payload_bytes.saturating_mul(mesh.genesis.nodes.len() - 1);
-    let can_relay = broadcaster.is_relayed && mesh.genesis.is_sequencer(mesh.node);
-    let is_large = egress_bytes > broadcaster.config.max_direct_egress_bytes;
-    if can_relay && is_large && payload_bytes <= MAX_PAYLOAD_BYTES {
-        Route::Relayed
-    } else if payload_bytes <= MAX_CONTROL_PAYLOAD_BYTES && egress_bytes <= MAX_CONTROL_EGRESS_BYTES {
-        Route::Direct(Lane::Control)
-    } else {
-        Route::Direct(Lane::Bulk)
-    }
-}
-
 pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
-    if let Route::Direct(lane) = select_route(mesh, payload.len()) {
+    if let Route::Direct(lane) = mesh.broadcaster.route_policy.select_route(payload.len()) {
         send_directly(mesh, lane, &payload);
     } else if let Err(error) = mesh.broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
         tracing::warn!("cannot disseminate a payload: {error}");
@@ -115,10 +93,8 @@ fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
     let Broadcaster { config, disseminator, .. } = &mesh.broadcaster;
     let candidates: Vec<NodeIndex> =
         mesh.genesis.get_verifiers().filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk)).collect();
-    let transmission = disseminator.lock().send_stripes(payload, &candidates);
-    let Some(Transmission { actions, recovery_actions, direct_recipients }) = transmission else {
-        return send_directly(mesh, Lane::Bulk, payload);
-    };
+    let Transmission { actions, recovery_actions, direct_recipients } =
+        disseminator.lock().send_stripes(payload, &candidates);
     apply_actions(mesh, actions);
     for peer in direct_recipients {
         mesh.send_frame(peer, Lane::Bulk, Frame::from_payload(payload.clone()));

@@ -5,6 +5,7 @@ mod connection;
 mod lane;
 mod link;
 mod mesh;
+mod route;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-pub use broadcast::Route;
 pub use lane::{Lane, LaneStatistics};
+pub use route::{Route, RoutePolicy};
 
 use crate::dissemination::DisseminationConfig;
 use crate::error::StartError;
@@ -105,7 +106,7 @@ impl PeerNetwork {
 
     /// Returns how `disseminate` sends a payload of this size.
     pub fn select_route(&self, payload_bytes: usize) -> Route {
-        broadcast::select_route(&self.mesh, payload_bytes)
+        self.mesh.broadcaster.route_policy.select_route(payload_bytes)
     }
 
     pub fn is_connected(&self, peer: NodeIndex, lane: Lane) -> bool {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use attestlog_api::{QueryService, async_trait};
-use attestlog_replica::{ForwardedBatch, Replica};
+use attestlog_driver::PeerFrame;
+use attestlog_replica::Replica;
 use attestlog_types::wire::{
     Answer, LookupAnswer, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
@@ -34,9 +35,11 @@ pub fn is_censored(envelope: &Envelope) -> bool {
     is_censored
 }
 
-pub fn censor_batch(mut batch: ForwardedBatch) -> ForwardedBatch {
-    batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
-    batch
+pub fn censor_frame(mut frame: PeerFrame) -> PeerFrame {
+    if let PeerFrame::Forwarded(batch) = &mut frame {
+        batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
+    }
+    frame
 }
 
 /// Alters or drops a frame of the submission protocol.

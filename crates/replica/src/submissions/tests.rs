@@ -90,7 +90,7 @@ fn take_batch(submissions: &mut Submissions, to: NodeIndex) -> ForwardedBatch {
         Poll::Ready(mut batches) => batches.remove(&to),
         Poll::Pending => None,
     };
-    ForwardedBatch::decode(&batch.unwrap_or_default().encode()).unwrap()
+    ForwardedBatch::decode(&encode_frame(&batch.unwrap_or_default())).unwrap()
 }
 
 #[test]
@@ -247,16 +247,16 @@ fn full_batch_refuses_with_overload_and_still_decodes() {
         let mut batch = take_batch(&mut fixture.standby, LEADER);
         assert_eq!(refused, Some((batch.envelopes.len() as u64, OVERLOADED)));
         batch.envelopes.extend_from_within(..);
-        assert!(ForwardedBatch::decode(&batch.encode()).is_none());
+        assert!(ForwardedBatch::decode(&encode_frame(&batch)).is_err());
     }
 }
 
 #[test]
 fn malformed_batch_does_not_decode() {
     let envelopes = vec![(1, Fixture::new(1).create_envelope(1, MAX_FORWARDED_OPERATIONS + 1))];
-    let oversized = ForwardedBatch { envelopes, refusals: Vec::new() }.encode();
-    let empty = ForwardedBatch::default().encode();
+    let oversized = encode_frame(&ForwardedBatch { envelopes, refusals: Vec::new() });
+    let empty = encode_frame(&ForwardedBatch::default());
     for frame in [&oversized[..], &empty[1..], &empty[..empty.len() - 1], &[]] {
-        assert!(ForwardedBatch::decode(frame).is_none());
+        assert!(ForwardedBatch::decode(frame).is_err());
     }
 }

@@ -1,78 +1,77 @@
 //! The node's threads that download and serve states and old blocks.
 
-use attestlog_catchup::{Output, SyncMessage, answer_request};
+use attestlog_catchup::{Output, SyncMessage};
 use attestlog_consensus::Input;
+use attestlog_driver::{CatchUpEvent, PeerFrame, ServerJob};
 use attestlog_types::NodeIndex;
 
-use super::workers::Completion;
-use super::{Driver, Exit, Machine};
+use super::workers::{Completion, Workers};
+use super::{Exit, Machine, NodeRuntime};
 use crate::world::{Task, World};
 
-impl Driver {
-    pub(super) fn handle_sync_message(
+impl Workers {
+    pub fn push_server_job(&mut self, machine: &Machine, world: &mut World, peer: NodeIndex, job: ServerJob) {
+        self.server.push_request(peer, job.get_priority(), job);
+        self.schedule_server(machine, world);
+    }
+
+    fn schedule_server(&mut self, machine: &Machine, world: &mut World) {
+        if let Some(ready_us) = self.server.get_ready_us() {
+            self.server_timer.schedule_at(machine, world, ready_us, Task::Serve);
+        }
+    }
+}
+
+impl NodeRuntime {
+    pub(super) fn serve_peer(&mut self, machine: &mut Machine, world: &mut World) {
+        let now_us = machine.read_clocks(world).monotonic_us;
+        if let Some((peer, job)) = self.workers.server.pop_request(now_us) {
+            let reply = job.build_reply(&self.replica, peer, now_us);
+            self.workers.server.record_reply(reply.compute_length(), now_us);
+            machine.send_frame(world, peer, reply);
+        }
+        self.workers.schedule_server(machine, world);
+    }
+
+    pub(super) fn handle_catch_up_event(
         &mut self,
         machine: &mut Machine,
         world: &mut World,
-        from: NodeIndex,
-        message: SyncMessage,
+        event: CatchUpEvent,
     ) -> Result<(), Exit> {
-        let now_us = machine.read_clocks(world).monotonic_us;
-        match message {
-            SyncMessage::Request(request) => {
-                let reply = answer_request(&self.replica, from, &request, now_us);
-                if machine.adversary.is_some() {
-                    machine.run_adversary(world, |it, context| {
-                        it.send_sync_reply(context, from, request, reply)
-                    });
-                } else {
-                    world.send_sync_message(machine.index, from, SyncMessage::Reply(request, reply), 0);
-                }
-                Ok(())
-            }
-            SyncMessage::Reply(request, reply) => {
-                world.print_trace(format_args!(
-                    "process {} <- {from} answers {request:?} with {reply:?}",
-                    machine.index
-                ));
-                self.catch_up.handle_reply(from, request, reply, now_us);
-                self.run_catch_up(machine, world)
-            }
+        world.print_trace(format_args!("process {} <- {event:?}", machine.index));
+        if self.startup.is_some() {
+            return self.handle_probe_event(machine, world, &event);
         }
+        event.apply_to(&mut self.workers.catch_up, machine.read_clocks(world).monotonic_us);
+        self.run_catch_up(machine, world)
     }
 
     pub(super) fn run_catch_up(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
         let (now_us, mut outputs) = (machine.read_clocks(world).monotonic_us, Vec::new());
-        let next_step_us = self.catch_up.run_step(now_us, &mut outputs);
+        let next_step_us = self.workers.catch_up.run_step(now_us, &mut outputs);
         for output in outputs {
             machine.begin_action(world, &output)?;
             match output {
                 Output::Request { to, request } => {
-                    world.send_sync_message(machine.index, to, SyncMessage::Request(request), 0);
+                    machine.send_frame(world, to, PeerFrame::Sync(SyncMessage::Request(request)));
                 }
                 Output::Checkpoint(record) => {
                     let completion = Completion { sequence: None, has_checkpoint: true };
-                    self.journal.push_records(machine, world, vec![record], completion)?;
+                    self.workers.journal.push_records(machine, world, vec![record], completion)?;
                 }
             }
         }
         // Even a step that can run at once takes time, so that a crash can come between any two.
-        let delay_us = (next_step_us - now_us).max(world.draw_delay(world.setup.max_execution_delay_us));
-        self.schedule_catch_up(machine, world, delay_us);
+        let next_step_us = next_step_us.max(now_us + world.draw_delay(world.setup.max_execution_delay_us));
+        self.workers.catch_up_timer.schedule_at(machine, world, next_step_us, Task::CatchUp);
         Ok(())
-    }
-
-    pub(super) fn schedule_catch_up(&mut self, machine: &Machine, world: &mut World, delay_us: u64) {
-        if world.now_us + delay_us < self.catch_up_us {
-            self.catch_up_us = world.now_us + delay_us;
-            machine.schedule_task(world, delay_us, Task::CatchUp);
-        }
     }
 
     pub(super) fn finish_state_sync(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
         machine.begin_action(world, &"install the state")?;
-        let Some(input) = self.catch_up.finish_state_sync(machine.read_clocks(world).monotonic_us) else {
-            return Ok(());
-        };
+        let now_us = machine.read_clocks(world).monotonic_us;
+        let Some(input) = self.workers.catch_up.finish_state_sync(now_us) else { return Ok(()) };
         if let Input::StateInstalled { header, .. } = &input {
             world.checker.observe_head(machine.index, header);
         }

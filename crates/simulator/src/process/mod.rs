@@ -1,20 +1,27 @@
 //! One machine: its disk and its clock, which survive a crash, and the node that runs on it.
 
 mod catch_up;
-mod driver;
+mod host;
+mod relay;
+mod runtime;
+mod startup;
+mod timer;
 mod workers;
 
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use attestlog_consensus::{CoreStatus, Input, Message, Report, Time};
+use attestlog_catchup::SyncMessage;
+use attestlog_consensus::{CoreStatus, Report, Time};
+use attestlog_driver::{DriverEvent, PeerFrame};
 use attestlog_ledger::ExecutionFault;
 use attestlog_storage::{CrashMode, MemoryFileSystem, StorageError, initialize_store};
 use attestlog_types::NodeIndex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-pub(crate) use self::driver::Driver;
+pub(crate) use self::relay::RelayTask;
+pub(crate) use self::runtime::NodeRuntime;
 use crate::adversaries::{Adversary, Context};
 use crate::world::{Event, ProcessIndex, Task, World};
 use crate::{MILLISECOND, ViolationKind};
@@ -26,8 +33,9 @@ const MAX_RESTART_DELAY_US: u64 = 300 * MILLISECOND;
 
 /// Why a running node ends by itself.
 pub(crate) enum Exit {
-    /// The countdown of `Machine::remaining_actions` ended, or a shutdown did.
+    /// The countdown of `Machine::remaining_actions` ended, or a shutdown was cut short.
     PlannedCrash,
+    Shutdown,
     /// The core reached its `CrashPoint`. The machine stays down.
     CrashPoint,
     Storage(StorageError),
@@ -73,12 +81,19 @@ impl Machine {
         );
     }
 
-    fn send_message(&mut self, world: &mut World, to: NodeIndex, message: Message) {
-        match self.adversary.is_some() {
-            true => {
-                self.run_adversary(world, |adversary, context| adversary.send_message(context, to, message))
+    pub fn drops_envelopes(&self) -> bool {
+        self.adversary.as_ref().is_some_and(|adversary| adversary.drops_envelopes())
+    }
+
+    fn send_frame(&mut self, world: &mut World, to: NodeIndex, frame: PeerFrame) {
+        match frame {
+            PeerFrame::Consensus(message) if self.adversary.is_some() => {
+                self.run_adversary(world, |adversary, context| adversary.send_message(context, to, message));
             }
-            false => world.send_message(self.index, to, message, 0),
+            PeerFrame::Sync(SyncMessage::Reply(request, reply)) if self.adversary.is_some() => {
+                self.run_adversary(world, |it, context| it.send_sync_reply(context, to, request, reply));
+            }
+            frame => world.send_frame(self.index, to, frame, 0),
         }
     }
 
@@ -110,7 +125,7 @@ impl Machine {
 pub(crate) struct Process {
     pub machine: Machine,
     /// `None` while the process is down.
-    pub driver: Option<Driver>,
+    pub runtime: Option<NodeRuntime>,
     /// While the process is paused, the tasks that wait for it.
     pub paused_tasks: Option<Vec<Task>>,
     /// The process never starts again.
@@ -138,24 +153,24 @@ impl Process {
             boot_count: 0,
             boot_us: 0,
         };
-        Self { machine, driver: None, paused_tasks: None, is_removed: false }
+        Self { machine, runtime: None, paused_tasks: None, is_removed: false }
     }
 
     pub fn get_status(&self) -> Option<CoreStatus> {
-        self.driver.as_ref().map(|driver| driver.status)
+        self.runtime.as_ref()?.get_status()
     }
 
     pub fn start_node(&mut self, world: &mut World) {
-        if self.driver.is_some() || self.is_removed {
+        if self.runtime.is_some() || self.is_removed {
             return;
         }
         let machine = &mut self.machine;
         machine.boot_count += 1;
         machine.boot_us = world.now_us;
         world.print_trace(format_args!("process {} starts", machine.index));
-        match Driver::start(machine, world) {
-            Ok(driver) => {
-                self.driver = Some(driver);
+        match NodeRuntime::start(machine, world) {
+            Ok(runtime) => {
+                self.runtime = Some(runtime);
                 world.network.set_boot(machine.index, Some(machine.boot_count));
                 world.connect_sequencers();
             }
@@ -170,14 +185,14 @@ impl Process {
         machine.disk.crash(mode);
         machine.disk.set_capacity(None);
         (machine.has_disk_fault, machine.remaining_actions) = (false, None);
-        (self.driver, self.paused_tasks) = (None, None);
+        (self.runtime, self.paused_tasks) = (None, None);
         world.network.set_boot(machine.index, None);
         world.disconnect_process(machine.index, mode == CrashMode::KeepUnsynced);
     }
 
-    /// The node ends its term, exits a little later, and starts again.
+    /// The node ends its term and exits, or is killed a little later, and starts again.
     pub fn shut_down_node(&mut self, world: &mut World) {
-        self.run_task(world, Task::Input(Box::new(Input::EndTerm)));
+        self.run_task(world, Task::Driver(Box::new(DriverEvent::Shutdown)));
         let delay_us = world.draw_delay(MAX_RESTART_DELAY_US);
         self.machine.schedule_task(world, delay_us, Task::Exit);
     }
@@ -186,7 +201,7 @@ impl Process {
         if let Some(tasks) = &mut self.paused_tasks {
             tasks.push(task);
         } else if let Some(Err(exit)) =
-            self.driver.as_mut().map(|it| it.run_task(&mut self.machine, world, task))
+            self.runtime.as_mut().map(|it| it.run_task(&mut self.machine, world, task))
         {
             self.handle_exit(world, exit);
         }
@@ -196,6 +211,7 @@ impl Process {
         match exit {
             Exit::CrashPoint => return self.crash_node(world, CrashMode::DropUnsynced),
             Exit::PlannedCrash => world.record_coverage("crash between two actions"),
+            Exit::Shutdown => world.record_coverage("clean shutdown"),
             Exit::Storage(error) => {
                 world.record_coverage("crash at a failed write or sync");
                 self.machine.check_storage_error(world, &error);

@@ -1,19 +1,33 @@
 //! The node's journal, executor and background threads, each of which runs after a random delay.
 
-use std::collections::VecDeque;
-
+use attestlog_catchup::{CatchUp, ServingQueue};
 use attestlog_consensus::{ExecutionRequest, ExecutionResult, Input};
-use attestlog_replica::{Executor, SnapshotStep};
-use attestlog_storage::JournalWriter;
+use attestlog_driver::{ExecutionBatch, ExecutionJob, ServerJob};
+use attestlog_replica::{Executor, SnapshotStep, Snapshotter};
+use attestlog_storage::{JournalWriter, Maintenance};
 use attestlog_types::record::Record;
 use rand::Rng;
 
-use super::{Driver, Exit, Machine};
+use super::relay::Relay;
+use super::timer::Timer;
+use super::{Exit, Machine, NodeRuntime};
 use crate::MILLISECOND;
 use crate::world::{Task, World};
 
 /// The node syncs records and finalizes the ledger at least this often.
 const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
+
+pub(super) struct Workers {
+    pub journal: Journal,
+    pub execution: ExecutionQueue,
+    pub maintenance: Maintenance,
+    pub snapshotter: Snapshotter,
+    pub catch_up: CatchUp,
+    pub catch_up_timer: Timer,
+    pub server: ServingQueue<ServerJob>,
+    pub server_timer: Timer,
+    pub relay: Relay,
+}
 
 /// What waits for a sync.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -52,6 +66,12 @@ impl Journal {
         if self.is_urgent() { self.begin_sync(machine, world) } else { Ok(()) }
     }
 
+    /// Ends a clean shutdown.
+    pub fn sync_now(&mut self) -> Result<(), Exit> {
+        self.writer.append(&std::mem::take(&mut self.queued_records))?;
+        Ok(self.writer.sync()?)
+    }
+
     fn is_urgent(&self) -> bool {
         self.queued_completion != Completion::default()
     }
@@ -69,52 +89,63 @@ impl Journal {
 
 pub(super) struct ExecutionQueue {
     executor: Executor,
-    requests: VecDeque<ExecutionRequest>,
+    jobs: Vec<ExecutionJob>,
+    batch: ExecutionBatch,
+    /// The requests in `jobs` and `batch`.
+    request_count: usize,
     /// A result that is computed but has not reached the core.
     delayed_result: Option<ExecutionResult>,
     is_scheduled: bool,
-    /// A published height that the ledger has not finalized.
-    pub final_height: Option<u64>,
 }
 
 impl ExecutionQueue {
     pub fn new(executor: Executor) -> Self {
         Self {
             executor,
-            requests: VecDeque::new(),
+            jobs: Vec::new(),
+            batch: ExecutionBatch::default(),
+            request_count: 0,
             delayed_result: None,
             is_scheduled: false,
-            final_height: None,
         }
     }
 
-    pub fn push_request(&mut self, machine: &Machine, world: &mut World, request: ExecutionRequest) {
-        self.requests.push_back(request);
+    pub fn push_job(&mut self, machine: &Machine, world: &mut World, job: ExecutionJob) {
+        self.request_count += usize::from(job.is_urgent());
+        self.jobs.push(job);
         self.schedule_step(machine, world);
     }
 
     fn schedule_step(&mut self, machine: &Machine, world: &mut World) {
-        if !self.is_scheduled && (self.delayed_result.is_some() || !self.requests.is_empty()) {
+        if !self.is_scheduled && (self.delayed_result.is_some() || self.request_count > 0) {
             self.is_scheduled = true;
             let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown);
             machine.schedule_task(world, delay_us, Task::Execute);
         }
     }
 
-    /// Finalization is queued behind the requests that the core issued before it.
+    fn pop_request(&mut self) -> Option<ExecutionRequest> {
+        let request = self.batch.pop_request(&mut self.executor).or_else(|| {
+            self.batch = ExecutionBatch::new(std::mem::take(&mut self.jobs));
+            self.batch.pop_request(&mut self.executor)
+        });
+        request.inspect(|_| self.request_count -= 1)
+    }
+
     fn finalize_if_idle(&mut self) {
-        if let Some(height) = self.final_height.take_if(|_| self.requests.is_empty()) {
-            self.executor.finalize_height(height);
+        if self.request_count == 0 {
+            self.pop_request();
         }
     }
 }
 
-impl Driver {
+impl NodeRuntime {
     pub(super) fn complete_sync(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
-        self.journal.writer.sync()?;
-        let Completion { sequence, has_checkpoint } = self.journal.running_sync.take().unwrap_or_default();
-        if self.journal.is_urgent() {
-            self.journal.begin_sync(machine, world)?;
+        self.workers.journal.writer.sync()?;
+        let Completion { sequence, has_checkpoint } =
+            self.workers.journal.running_sync.take().unwrap_or_default();
+        if self.workers.journal.is_urgent() {
+            self.workers.journal.begin_sync(machine, world)?;
         }
         if has_checkpoint {
             self.finish_state_sync(machine, world)?;
@@ -123,11 +154,11 @@ impl Driver {
     }
 
     pub(super) fn run_executor(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
-        let queue = &mut self.execution;
+        let queue = &mut self.workers.execution;
         queue.is_scheduled = false;
         let result = queue.delayed_result.take();
         if result.is_none()
-            && let Some(request) = queue.requests.pop_front()
+            && let Some(request) = queue.pop_request()
         {
             if let Some(ledger) = self.replica.ledger.write().as_mut() {
                 ledger.set_fault(machine.execution_fault.clone());
@@ -149,23 +180,19 @@ impl Driver {
         machine: &mut Machine,
         world: &mut World,
     ) -> Result<(), Exit> {
-        self.journal.begin_sync(machine, world)?;
-        self.execution.finalize_if_idle();
+        self.workers.journal.begin_sync(machine, world)?;
+        self.workers.execution.finalize_if_idle();
         self.replica.release_served_states(machine.read_clocks(world).monotonic_us);
-        if let Err(error) = self.maintenance.run_step() {
+        if let Err(error) = self.workers.maintenance.run_step() {
             machine.check_storage_error(world, &error);
         }
-        match self.snapshotter.run_step() {
+        match self.workers.snapshotter.run_step() {
             Ok(SnapshotStep::Committed { .. }) => world.record_coverage("snapshot"),
             Ok(SnapshotStep::Idle | SnapshotStep::InProgress) => {}
             Err(error) => machine.check_storage_error(world, &error),
         }
         let delay_us = world.draw_delay(MAX_BACKGROUND_INTERVAL_US);
         machine.schedule_task(world, delay_us, Task::Maintain);
-        if self.replica.take_state_damage() {
-            self.handle_input(machine, world, Input::StateDamaged)
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 }

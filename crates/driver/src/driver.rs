@@ -1,0 +1,206 @@
+//! Passes events to the consensus core, and performs its actions.
+
+use std::sync::Arc;
+
+use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Time};
+use attestlog_replica::Replica;
+use attestlog_types::record::RecoveredState;
+
+use crate::forwarding::ForwardingPolicy;
+use crate::peer_sender::PeerSender;
+use crate::{CatchUpEvent, ExecutionJob, Host, NodeSettings, ServerJob};
+
+const HOUSEKEEPING_INTERVAL_US: u64 = 100_000;
+/// A stopping sequencer stays this long after it last led, to finalize its blocks and send their receipts.
+const SHUTDOWN_DRAIN_US: u64 = 150_000;
+const MAX_SHUTDOWN_DELAY_US: u64 = 2_000_000;
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every execution and sync")]
+pub enum DriverEvent {
+    Input(Input),
+    /// The pool has grown enough to affect when a block is cut.
+    PoolGrew,
+    Shutdown,
+}
+
+struct Shutdown {
+    request_us: u64,
+    exit_us: u64,
+}
+
+/// Every time is monotonic.
+pub struct Driver {
+    replica: Arc<Replica>,
+    core: Core,
+    peers: PeerSender,
+    /// Only a sequencer has one.
+    forwarding: Option<ForwardingPolicy>,
+    /// Retains its capacity between inputs.
+    actions: Vec<Action>,
+    /// `None` before the first input.
+    published_status: Option<CoreStatus>,
+    next_housekeeping_us: u64,
+    shutdown: Option<Shutdown>,
+}
+
+impl Driver {
+    /// `nonce` must be unpredictable and never reused.
+    pub fn new(
+        replica: Arc<Replica>,
+        settings: &NodeSettings,
+        recovered: RecoveredState,
+        nonce: [u8; 32],
+        now: Time,
+    ) -> Self {
+        let (genesis, node, key) = (replica.genesis.clone(), replica.node, replica.key.clone());
+        Self {
+            peers: PeerSender::new(genesis.clone(), node),
+            forwarding: genesis
+                .is_sequencer(node)
+                .then(|| ForwardingPolicy::new(settings.forwarding_min_connections)),
+            core: Core::new(settings.core.clone(), genesis, node, key, recovered, nonce, now),
+            replica,
+            actions: Vec::new(),
+            published_status: None,
+            next_housekeeping_us: now.monotonic_us,
+            shutdown: None,
+        }
+    }
+
+    pub fn get_status(&self) -> CoreStatus {
+        self.published_status.unwrap_or_else(|| self.core.get_status())
+    }
+
+    /// Returns when `run_timers` must be called next. The time may have passed.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        let exit_us = self.shutdown.as_ref().map(|shutdown| shutdown.exit_us);
+        let deadline_us = self.core.get_next_deadline_us().min(self.next_housekeeping_us);
+        exit_us.into_iter().chain(self.peers.get_deadline_us()).fold(deadline_us, u64::min)
+    }
+
+    /// Returns whether a shutdown has drained. The host then syncs the journal and exits.
+    pub fn should_exit(&self, now_us: u64) -> bool {
+        self.shutdown.as_ref().is_some_and(|shutdown| now_us >= shutdown.exit_us)
+    }
+
+    pub fn run_timers<H: Host>(&mut self, host: &mut H) -> Result<(), H::Error> {
+        let now_us = host.read_clocks().monotonic_us;
+        if now_us >= self.core.get_next_deadline_us() {
+            self.handle_input(host, Input::Tick)?;
+        }
+        if self.peers.get_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us) {
+            self.peers.flush_finality_if_due(host, now_us);
+        }
+        if now_us >= self.next_housekeeping_us {
+            self.next_housekeeping_us = now_us + HOUSEKEEPING_INTERVAL_US;
+            self.run_housekeeping(host, now_us)?;
+        }
+        Ok(())
+    }
+
+    pub fn handle_event<H: Host>(&mut self, host: &mut H, event: DriverEvent) -> Result<(), H::Error> {
+        match event {
+            DriverEvent::Input(input @ Input::Executed(ExecutionResult::Built(_))) => {
+                self.handle_input(host, input)?;
+                self.report_pool_size(host)
+            }
+            DriverEvent::Input(input) => self.handle_input(host, input),
+            DriverEvent::PoolGrew => self.report_pool_size(host),
+            DriverEvent::Shutdown => {
+                let now_us = host.read_clocks().monotonic_us;
+                self.shutdown.get_or_insert(Shutdown { request_us: now_us, exit_us: now_us });
+                self.handle_input(host, Input::EndTerm)
+            }
+        }
+    }
+
+    fn report_pool_size<H: Host>(&mut self, host: &mut H) -> Result<(), H::Error> {
+        let operation_count = self.replica.submissions.lock().get_pending_operation_count();
+        self.handle_input(host, Input::PendingOperations(operation_count))
+    }
+
+    fn handle_input<H: Host>(&mut self, host: &mut H, input: Input) -> Result<(), H::Error> {
+        let now = host.read_clocks();
+        host.observe_input(&input);
+        let mut actions = std::mem::take(&mut self.actions);
+        self.core.handle_input(now, input, &mut actions);
+        #[cfg(feature = "fault-injection")]
+        host.alter_actions(&mut self.core, &mut actions);
+        for action in actions.drain(..) {
+            host.begin_action(&action)?;
+            self.perform_action(host, now.monotonic_us, action)?;
+        }
+        self.actions = actions;
+        self.publish_status(host, now.monotonic_us);
+        Ok(())
+    }
+
+    // `Action` is not exhaustive, so only this lint finds a variant without an arm.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn perform_action<H: Host>(&mut self, host: &mut H, now_us: u64, action: Action) -> Result<(), H::Error> {
+        match action {
+            Action::Send { to, message } => self.peers.send_message(host, now_us, to, message),
+            Action::Disseminate(message) => self.peers.disseminate_message(host, now_us, message),
+            Action::Persist { records, sync_sequence } => host.persist_records(records, sync_sequence)?,
+            Action::Execute(request) => host.push_execution_job(ExecutionJob::Request(request)),
+            Action::Finalize { blocks, certificate } => {
+                self.replica.publish_blocks(&blocks, &certificate);
+                host.push_execution_job(ExecutionJob::Finalize { height: certificate.vote.height });
+                host.observe_final_blocks(&blocks, &certificate);
+            }
+            Action::ServeBlocks { to, from_height, max_blocks } => {
+                host.push_server_job(to, ServerJob::Replay { from_height, max_blocks });
+            }
+            Action::StartStateSync { reason, min_height } => {
+                tracing::info!(?reason, min_height, "starting a state sync");
+                host.push_catch_up_event(CatchUpEvent::StartStateSync { min_height });
+            }
+            Action::Report(report) => host.store_report(report),
+            #[cfg(feature = "fault-injection")]
+            Action::Crash => unreachable!("a host that sets a crash point handles the crash"),
+            _ => unreachable!("the driver has an arm for every action"),
+        }
+        Ok(())
+    }
+
+    fn publish_status(&mut self, host: &mut impl Host, now_us: u64) {
+        let status = self.core.get_status();
+        let previous = self.published_status.replace(status);
+        if let Some(shutdown) = &mut self.shutdown
+            && (status.leading || previous.is_some_and(|previous| previous.leading))
+        {
+            shutdown.exit_us = (now_us + SHUTDOWN_DRAIN_US).min(shutdown.request_us + MAX_SHUTDOWN_DELAY_US);
+        }
+        if previous == Some(status) {
+            return;
+        }
+        host.publish_status(&status);
+        let get_admission = |status: CoreStatus| (status.accepting, status.forwarding_target);
+        if previous.map(get_admission) != Some(get_admission(status)) {
+            let mut submissions = self.replica.submissions.lock();
+            submissions.set_forwarding_target(status.forwarding_target);
+            submissions.set_accepting(status.accepting);
+        }
+        let summarize = |status: &CoreStatus| {
+            (status.ready, status.voting, status.stall_reason.as_ref().map(std::mem::discriminant))
+        };
+        if previous.as_ref().map(summarize) != Some(summarize(&status)) {
+            let CoreStatus { ready, voting, view, final_height, .. } = status;
+            let problem = status.stall_reason.map(|reason| reason.to_string());
+            tracing::info!(ready, voting, view, final_height, problem, "status changed");
+        }
+    }
+
+    fn run_housekeeping<H: Host>(&mut self, host: &mut H, now_us: u64) -> Result<(), H::Error> {
+        if self.replica.take_state_damage() {
+            self.handle_input(host, Input::StateDamaged)?;
+        }
+        let status = self.get_status();
+        if let Some(forwarding) = &mut self.forwarding {
+            forwarding.update_submissions(&mut self.replica.submissions.lock(), &status, now_us);
+        }
+        host.observe_core(&self.core);
+        Ok(())
+    }
+}

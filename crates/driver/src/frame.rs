@@ -1,0 +1,94 @@
+//! Every frame that one node sends to another.
+
+use attestlog_catchup::SyncMessage;
+use attestlog_consensus::{Message, TrafficClass};
+use attestlog_network::Lane;
+use attestlog_replica::ForwardedBatch;
+use attestlog_types::DecodeError;
+use borsh::BorshSerialize;
+use bytes::Bytes;
+
+/// A smaller block delays a vote by less than a second connection's wake-ups would.
+const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
+
+/// Encoded as one byte of `FrameKind`, and the payload.
+#[derive(Clone, Debug, BorshSerialize, strum::EnumDiscriminants)]
+#[strum_discriminants(name(FrameKind), derive(strum::FromRepr))]
+pub enum PeerFrame {
+    Consensus(Message),
+    Sync(SyncMessage),
+    Forwarded(ForwardedBatch),
+}
+
+impl FrameKind {
+    /// Returns the kind of the encoded frame `bytes` and its payload, without decoding that.
+    pub fn split_frame(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let (&tag, payload) = bytes.split_first().ok_or_else(|| DecodeError::new("the frame is empty"))?;
+        let kind = Self::from_repr(tag.into());
+        Ok((kind.ok_or_else(|| DecodeError::new(format!("frame kind {tag} is unknown")))?, payload))
+    }
+}
+
+impl PeerFrame {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(self.compute_length());
+        self.serialize(&mut bytes).expect("a vector accepts every write");
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (kind, payload) = FrameKind::split_frame(bytes)?;
+        match kind {
+            FrameKind::Consensus => Message::decode(payload).map(Self::Consensus),
+            FrameKind::Sync => SyncMessage::decode(payload).map(Self::Sync),
+            FrameKind::Forwarded => ForwardedBatch::decode(payload).map(Self::Forwarded),
+        }
+    }
+
+    /// Returns the length of `encode`'s result, without copying a block.
+    pub fn compute_length(&self) -> usize {
+        borsh::object_length(self).expect("a frame's length fits in usize")
+    }
+
+    pub fn select_lane(&self) -> Lane {
+        match self {
+            Self::Consensus(message) => match message.get_traffic_class() {
+                TrafficClass::Bulk if self.compute_length() > MAX_CONTROL_BLOCK_BYTES => Lane::Bulk,
+                TrafficClass::Control | TrafficClass::Bulk => Lane::Control,
+                TrafficClass::Sync => Lane::Sync,
+            },
+            Self::Sync(_) => Lane::Sync,
+            // The recipient's consensus thread would have to decode a frame of the Control lane.
+            Self::Forwarded(_) => Lane::Bulk,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_catchup::SyncRequest;
+
+    use super::*;
+
+    #[test]
+    fn each_kind_decodes_as_itself() {
+        let frames = [
+            PeerFrame::Consensus(Message::CertificatesRequest),
+            PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head)),
+            PeerFrame::Forwarded(ForwardedBatch::default()),
+        ];
+        for frame in frames {
+            let bytes = frame.encode();
+            assert_eq!(bytes.len(), frame.compute_length());
+            assert_eq!(FrameKind::from(PeerFrame::decode(&bytes).unwrap()), FrameKind::from(&frame));
+        }
+    }
+
+    #[test]
+    fn error_names_the_protocol_of_a_malformed_frame() {
+        let describe_error = |bytes: &[u8]| PeerFrame::decode(bytes).unwrap_err().to_string();
+        assert!(describe_error(&[]).contains("empty"));
+        assert!(describe_error(&[9]).contains("frame kind 9"));
+        assert!(describe_error(&[FrameKind::Sync as u8, 200]).contains("catch-up message"));
+    }
+}

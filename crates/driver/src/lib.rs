@@ -1,0 +1,23 @@
+//! What a node does around its consensus core, without sockets, threads or clocks.
+//!
+//! `attestlog-node` and `attestlog-simulator` both run this code. Each supplies a [`Host`], and decides when
+//! the jobs for the executor, the journal and catch-up run.
+
+mod driver;
+mod forwarding;
+mod frame;
+mod host;
+mod jobs;
+mod peer_sender;
+mod routing;
+mod settings;
+mod state_probe;
+
+pub use driver::{Driver, DriverEvent};
+pub use forwarding::{BATCH_INTERVAL_US, poll_forwarded_frames};
+pub use frame::{FrameKind, PeerFrame};
+pub use host::Host;
+pub use jobs::{CatchUpEvent, ExecutionBatch, ExecutionJob, ServerJob};
+pub use routing::{Delivery, route_disconnection, route_frame};
+pub use settings::NodeSettings;
+pub use state_probe::{ProbeSettings, StateProbe};

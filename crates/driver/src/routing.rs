@@ -1,0 +1,43 @@
+//! Decides which worker handles a peer's frame. It runs on the thread that received the frame.
+
+use attestlog_catchup::SyncMessage;
+use attestlog_consensus::Input;
+use attestlog_replica::{BatchAdmission, Replica};
+use attestlog_types::{DecodeError, NodeIndex};
+
+use crate::{CatchUpEvent, PeerFrame, ServerJob};
+
+pub enum Delivery {
+    Core(Input),
+    Server(ServerJob),
+    CatchUp(CatchUpEvent),
+    /// The envelopes are pooled already.
+    Pool {
+        envelope_count: usize,
+        admission: BatchAdmission,
+    },
+}
+
+/// Fails if `from` may not send `frame` to this node.
+pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Result<Delivery, DecodeError> {
+    Ok(match frame {
+        PeerFrame::Consensus(message) => Delivery::Core(Input::Message { from, message }),
+        PeerFrame::Sync(SyncMessage::Request(request)) => Delivery::Server(ServerJob::Sync(request)),
+        PeerFrame::Sync(SyncMessage::Reply(request, reply)) => {
+            Delivery::CatchUp(CatchUpEvent::Reply { from, request, reply })
+        }
+        PeerFrame::Forwarded(batch) => {
+            if !replica.genesis.is_sequencer(from) || !replica.genesis.is_sequencer(replica.node) {
+                return Err(DecodeError::new("only sequencers exchange forwarded batches"));
+            }
+            let envelope_count = batch.envelopes.len();
+            Delivery::Pool { envelope_count, admission: replica.submissions.lock().admit_batch(from, batch) }
+        }
+    })
+}
+
+/// Returns what the core and catch-up must learn when the Control connection to `peer` has closed.
+pub fn route_disconnection(replica: &Replica, peer: NodeIndex) -> [Delivery; 2] {
+    replica.submissions.lock().handle_disconnect(peer);
+    [Delivery::Core(Input::PeerDisconnected(peer)), Delivery::CatchUp(CatchUpEvent::Disconnected(peer))]
+}

@@ -1,0 +1,164 @@
+//! Gives the driver this process's sockets, threads and clocks.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Instant;
+
+use attestlog_consensus::{Core, CoreStatus, ExecutionResult, Input, Message, Report, Time};
+use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, PeerFrame, ServerJob};
+use attestlog_network::{PeerNetwork, Route};
+use attestlog_types::record::Record;
+use attestlog_types::{Block, Certificate, Hash, NodeIndex};
+
+use crate::journal::{Completion, Journal};
+use crate::metrics::Stage;
+use crate::shared::Shared;
+use crate::work_queue::WorkQueue;
+
+const MAX_TIMED_BLOCKS: usize = 64;
+
+/// Encodes `frame` once for all `recipients`, and returns its length times their number.
+pub fn send_frame(
+    network: &PeerNetwork,
+    recipients: impl IntoIterator<Item = NodeIndex>,
+    frame: &PeerFrame,
+) -> usize {
+    let (lane, bytes) = (frame.select_lane(), frame.encode());
+    let send_to = |peer| {
+        network.send(peer, lane, bytes.clone());
+        bytes.len()
+    };
+    recipients.into_iter().map(send_to).sum()
+}
+
+pub struct NodeHost {
+    pub shared: Arc<Shared>,
+    pub journal: Arc<Journal>,
+    network: PeerNetwork,
+    executor: Arc<WorkQueue<ExecutionJob>>,
+    /// When each recent block was built or received.
+    block_arrivals: VecDeque<(Hash, Instant)>,
+}
+
+impl NodeHost {
+    pub fn new(
+        shared: Arc<Shared>,
+        network: PeerNetwork,
+        journal: Arc<Journal>,
+        executor: Arc<WorkQueue<ExecutionJob>>,
+    ) -> Self {
+        shared.status.lock().vote_heights = vec![0; shared.replica.genesis.get_verifiers().len()];
+        Self { shared, journal, network, executor, block_arrivals: VecDeque::new() }
+    }
+}
+
+impl Host for NodeHost {
+    /// A worker's failure arrives as `Event::Failure`.
+    type Error = Infallible;
+
+    fn read_clocks(&self) -> Time {
+        self.shared.read_clocks()
+    }
+
+    fn send_frame(&mut self, recipients: impl Iterator<Item = NodeIndex>, frame: &PeerFrame) {
+        let byte_count = send_frame(&self.network, recipients, frame);
+        if let PeerFrame::Consensus(message) = frame {
+            let labels = [("kind", message.into())];
+            self.shared.metrics.consensus_sent_bytes.get_or_create(&labels).inc_by(byte_count as u64);
+        }
+    }
+
+    fn disseminate_frame(&mut self, frame: &PeerFrame) {
+        self.network.disseminate(frame.encode());
+    }
+
+    fn select_route(&self, frame_bytes: usize) -> Route {
+        self.network.select_route(frame_bytes)
+    }
+
+    fn persist_records(
+        &mut self,
+        records: Vec<Record>,
+        sync_sequence: Option<u64>,
+    ) -> Result<(), Infallible> {
+        self.journal.push_records(records, sync_sequence.map_or(Completion::None, Completion::Sequence));
+        Ok(())
+    }
+
+    fn push_execution_job(&mut self, job: ExecutionJob) {
+        let is_urgent = job.is_urgent();
+        self.executor.push_item(job, is_urgent);
+    }
+
+    fn push_server_job(&mut self, peer: NodeIndex, job: ServerJob) {
+        self.shared.catch_up_server.push_job(peer, job);
+    }
+
+    fn push_catch_up_event(&mut self, event: CatchUpEvent) {
+        self.shared.send_catch_up_event(event, None);
+    }
+
+    fn store_report(&mut self, report: Report) {
+        let mut fields = serde_json::to_value(&report).expect("a report has only string keys");
+        fields["time_us"] = self.shared.read_clocks().wall_us.into();
+        let kind = match report {
+            Report::Equivocation { .. } => "equivocation",
+            Report::Divergence(_) => "divergence",
+            Report::InvalidBlock { .. } => "invalid_block",
+            Report::Amnesia { .. } => "amnesia",
+        };
+        tracing::warn!(report = %fields, "detected a fault");
+        self.shared.metrics.reports.get_or_create(&[("kind", kind)]).inc();
+        self.shared.reports.add_report(fields.to_string());
+    }
+
+    fn publish_status(&mut self, status: &CoreStatus) {
+        let readable_height = status.ready.then_some(status.final_height);
+        self.shared
+            .readable_height
+            .send_if_modified(|height| std::mem::replace(height, readable_height) != readable_height);
+        self.shared.status.lock().core = Some(*status);
+    }
+
+    fn observe_input(&mut self, input: &Input) {
+        if let Input::Executed(ExecutionResult::Built(Some(block)))
+        | Input::Message { message: Message::Proposal { block: Some(block), .. }, .. } = input
+        {
+            self.block_arrivals.truncate(MAX_TIMED_BLOCKS - 1);
+            self.block_arrivals.push_front((block.get_hash(), Instant::now()));
+        }
+    }
+
+    fn observe_final_blocks(&mut self, blocks: &[Arc<Block>], certificate: &Certificate) {
+        let shared = &self.shared;
+        let mut board = shared.status.lock();
+        certificate.iter_signers().for_each(|signer| {
+            let vote_height = &mut board.vote_heights[usize::from(signer)];
+            *vote_height = certificate.vote.height.max(*vote_height);
+        });
+        for block in blocks {
+            shared.metrics.final_entries.inc_by(block.get_header().entry_count.into());
+            if let Some((_, arrival)) = self.block_arrivals.iter().find(|(hash, _)| *hash == block.get_hash())
+            {
+                let latency = arrival.elapsed();
+                shared.metrics.record_stage(Stage::Finality, latency);
+                board.finality_latency_us =
+                    (15 * board.finality_latency_us + latency.as_micros() as u64) / 16;
+            }
+        }
+    }
+
+    fn observe_core(&mut self, core: &Core) {
+        self.shared.record_network_statistics(&self.network);
+        let mut board = self.shared.status.lock();
+        for (height, seen_height) in board.vote_heights.iter_mut().zip(core.get_last_vote_heights()) {
+            *height = (*height).max(*seen_height);
+        }
+    }
+
+    #[cfg(feature = "fault-injection")]
+    fn alter_actions(&mut self, core: &mut Core, actions: &mut Vec<attestlog_consensus::Action>) {
+        crate::faults::alter_actions(&self.shared.replica, core, actions);
+    }
+}
