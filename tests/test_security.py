@@ -54,7 +54,7 @@ def list_requests(cluster):
     requests = [
         (re.sub(r"{\w+}", "1", path), bodies.get(path, {}) if "post" in methods else None)
         for path, methods in paths.items()
-        if path != "/openapi.json"
+        if path not in ["/openapi.json", "/health/live", "/health/ready"]
     ]
     assert len(requests) >= 12
     return requests

@@ -1,5 +1,7 @@
 //! Assembles the routes and their OpenAPI description from the same handler annotations.
 
+mod health;
+
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
@@ -90,7 +92,7 @@ pub fn create_extended_router(
     observe_status: impl Fn(StatusCode) + Send + Sync + 'static,
 ) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(BaseDescription::openapi())
-        .merge(create_read_routes().with_state(state))
+        .merge(create_read_routes().merge(health::create_health_routes()).with_state(state))
         .merge(extra_routes)
         .split_for_parts();
     describe_tokens_and_errors(&mut description);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use attestlog_types::health::HealthProblem;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
 use attestlog_types::{AbsenceStatement, Block, BlockReceipt, TransferId};
 use tokio::sync::Semaphore;
@@ -16,6 +17,17 @@ pub trait QueryService: Send + Sync + 'static {
 
     /// Returns the metrics in the Prometheus or OpenMetrics text format.
     fn encode_metrics(&self) -> String;
+
+    /// Returns the problems of the status. Callers without a token reach it, so a service whose status
+    /// costs network requests overrides this.
+    async fn list_problems(&self) -> Result<Vec<HealthProblem>, QueryError> {
+        let reply = self.run_query(0, Query::Status).await?;
+        let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error()) };
+        Ok(status.problems)
+    }
+
+    /// Called for each request to `/health/ready`.
+    fn record_readiness_probe(&self) {}
 
     /// Runs `Query::Blocks`. A service that holds decoded blocks overrides this to skip decoding them.
     async fn read_blocks(

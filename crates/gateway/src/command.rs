@@ -2,14 +2,20 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_api::{HttpListener, serve};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
 use attestlog_config::{ClusterDirectory, HttpConfig, get_worker_thread_count};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::create_gateway_router;
+use crate::{GatewayHealth, create_gateway_router};
+
+/// A readiness probe within this time shows that a load balancer sends traffic here.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(60);
+const DRAIN_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -31,7 +37,7 @@ pub fn run_gateway(arguments: &GatewayArguments) -> Result<()> {
 }
 
 async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Result<()> {
-    let shutdown = listen_for_shutdown()?;
+    let signals = ShutdownSignals::listen()?;
     let listener = HttpListener::bind(directory.load_gateway_listen_address()?, config)?;
     let tokens = directory.open_token_store()?;
     let addresses = directory.load_addresses()?;
@@ -40,7 +46,9 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Res
     directory.watch_addresses(addresses, move |node, addresses| {
         watched_reader.set_node_address(node, addresses.client.clone());
     })?;
-    let submitter = Submitter::start(&reader, directory.load_gateway_key()?, SubmitterConfig::default())
+    let key = directory.load_gateway_key()?;
+    let public_key = key.get_public_key();
+    let submitter = Submitter::start(&reader, key, SubmitterConfig::default())
         .await
         .context("the gateway's key cannot sign")?;
     tracing::info!(
@@ -48,20 +56,40 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Res
         signer = submitter.get_signer_index(),
         "the gateway is listening"
     );
-    let router = create_gateway_router(reader, submitter, move |token| tokens.authorize(token));
+    let health = GatewayHealth::start(&reader, submitter.clone(), public_key);
+    let shutdown = wait_until_drained(signals, health.clone(), DRAIN_DELAY);
+    let router = create_gateway_router(reader, submitter, health, move |token| tokens.authorize(token));
     // The accept loop runs on a worker, so that a new connection needs no wakeup across threads.
     tokio::spawn(serve(listener, router, shutdown)).await?;
     tracing::info!("the gateway has stopped");
     Ok(())
 }
 
-fn listen_for_shutdown() -> io::Result<impl Future<Output = ()> + use<>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    Ok(async move {
+/// After a signal, a gateway behind a load balancer fails its readiness probes but serves for `drain_delay`
+/// more, so that the balancer stops sending before connections are refused. A second signal ends the delay.
+async fn wait_until_drained(mut signals: ShutdownSignals, health: Arc<GatewayHealth>, drain_delay: Duration) {
+    signals.receive_signal().await;
+    if health.start_draining().is_some_and(|probe_age| probe_age < MAX_PROBE_AGE) {
+        tracing::info!(?drain_delay, "draining: /health/ready answers 503");
+        tokio::time::timeout(drain_delay, signals.receive_signal()).await.ok();
+    }
+    tracing::info!("stopping: answering the requests in progress");
+}
+
+struct ShutdownSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl ShutdownSignals {
+    fn listen() -> io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn receive_signal(&mut self) {
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
         }
-        tracing::info!("stopping: answering the requests in progress");
-    })
+    }
 }

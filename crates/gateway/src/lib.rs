@@ -1,9 +1,11 @@
 //! The JSON front for wallet backends: the verifying client behind HTTP. It keeps no state on disk.
 
 mod command;
+mod health;
 mod metrics;
 mod reads;
 mod request;
+mod status;
 mod submit;
 
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use attestlog_types::wire::Scopes;
 use axum::Router;
 
 pub use command::{GatewayArguments, run_gateway};
+pub use health::GatewayHealth;
 use metrics::Metrics;
 use reads::VerifiedReads;
 
@@ -21,11 +24,12 @@ use reads::VerifiedReads;
 pub fn create_gateway_router(
     reader: Reader,
     submitter: Submitter,
+    health: Arc<GatewayHealth>,
     authorizer: impl Fn(&str) -> Option<Scopes> + Send + Sync + 'static,
 ) -> Router {
     let genesis = reader.get_genesis().clone();
     let metrics = Arc::new(Metrics::new(submitter.clone()));
-    let api_state = ApiState::new(genesis, VerifiedReads::start(reader, metrics.clone()), authorizer);
+    let api_state = ApiState::new(genesis, VerifiedReads::start(reader, metrics.clone(), health), authorizer);
     let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, metrics.clone());
     create_extended_router(api_state, submit_routes, move |status| metrics.count_response(status))
 }

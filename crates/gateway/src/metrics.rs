@@ -53,7 +53,7 @@ impl Metrics {
             registry.register(name, help, ConstCounter::new(value));
         }
         for (name, help, value) in [
-            ("ready", "Whether the restart fence has passed", u64::from(is_ready)),
+            ("ready", "Whether the gateway can pay", u64::from(is_ready)),
             ("verified_height", "The highest height verified, and the floor of reads", floor_height),
             (
                 "in_flight_operations",

@@ -6,30 +6,29 @@ use std::time::Duration;
 
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader, get_unix_time_us};
-use attestlog_config::GATEWAY_NAME;
+use attestlog_types::TransferId;
+use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
-    Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, NodeStatus, Query, QueryError, QueryReply,
+    Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryError, QueryReply,
 };
-use attestlog_types::{FinalityProof, NodeIndex, TransferId};
 
+use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
+use crate::status::read_status;
 
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a status request waits for a verified head before it reports `ready: false`.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a status request waits for the sequencer's votes and latency, which it can do without.
-const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct VerifiedReads {
     reader: Reader,
     metrics: Arc<Metrics>,
+    health: Arc<GatewayHealth>,
     is_past_fence: AtomicBool,
 }
 
 impl VerifiedReads {
     /// Reads get `NotReady` until the restart fence has passed.
-    pub fn start(reader: Reader, metrics: Arc<Metrics>) -> Arc<Self> {
-        let reads = Arc::new(Self { reader, metrics, is_past_fence: false.into() });
+    pub fn start(reader: Reader, metrics: Arc<Metrics>, health: Arc<GatewayHealth>) -> Arc<Self> {
+        let reads = Arc::new(Self { reader, metrics, health, is_past_fence: false.into() });
         tokio::spawn(reads.clone().pass_restart_fence(get_unix_time_us()));
         reads
     }
@@ -75,7 +74,7 @@ impl VerifiedReads {
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
         let reader = &self.reader;
         let answer = match query {
-            Query::Status => return Ok(self.read_status().await),
+            Query::Status => return Ok(read_status(reader, self.collect_problems()).await),
             Query::Account { id, with_proof } => return self.read_account(id, with_proof).await,
             Query::Lookup { ids } => {
                 let (height, results) = self.read_id_results(&ids).await?;
@@ -145,38 +144,15 @@ impl VerifiedReads {
         }
     }
 
-    async fn read_status(&self) -> QueryReply {
-        // Loaded first: a head that was requested before the fence passed may lie below it.
-        let is_ready = self.is_past_fence.load(Ordering::SeqCst);
-        let mut status =
-            match self.reader.with_timeout(STATUS_TIMEOUT).read_finality(BlockSelector::Latest).await {
-                Ok(head) => self.describe_head(&head, is_ready).await,
-                Err(error) => NodeStatus {
-                    problem: Some(format!("cannot verify the final head: {error}")),
-                    // Names no node.
-                    sequencer: NodeIndex::MAX,
-                    ..NodeStatus::default()
-                },
-            };
-        status.name = GATEWAY_NAME.into();
-        QueryReply {
-            height: status.head.map_or(0, |head| head.height),
-            answer: Answer::Status(Box::new(status)),
+    fn collect_problems(&self) -> Vec<HealthProblem> {
+        let mut problems = self.health.list_problems();
+        if !self.is_past_fence.load(Ordering::SeqCst) {
+            problems.push(HealthProblem::new(
+                ProblemKind::Starting,
+                "waiting for a block that is newer than this process",
+            ));
         }
-    }
-
-    /// The head, view and sequencer are those of a verified certificate. The rest is that sequencer's claim.
-    async fn describe_head(&self, head: &FinalityProof, is_ready: bool) -> NodeStatus {
-        let view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
-        let sequencer = self.reader.get_genesis().get_view_sequencer(view);
-        let claims = self.reader.with_timeout(DIAGNOSTICS_TIMEOUT).read_status(sequencer).await;
-        let NodeStatus { problem, finality_latency_us, vote_heights, .. } = claims.unwrap_or_default();
-        let status =
-            NodeStatus { view, sequencer, finality_latency_us, vote_heights, ..NodeStatus::default() };
-        if is_ready {
-            return NodeStatus { ready: true, head: Some(head.header), problem, ..status };
-        }
-        NodeStatus { problem: Some("waiting for a block that is newer than this process".into()), ..status }
+        problems
     }
 }
 
@@ -218,7 +194,16 @@ impl QueryService for VerifiedReads {
     }
 
     fn encode_metrics(&self) -> String {
-        self.metrics.encode_text(self.is_past_fence.load(Ordering::SeqCst), self.reader.get_floor_height())
+        let is_ready = !self.collect_problems().iter().any(|problem| problem.kind.blocks_readiness());
+        self.metrics.encode_text(is_ready, self.reader.get_floor_height())
+    }
+
+    async fn list_problems(&self) -> Result<Vec<HealthProblem>, QueryError> {
+        Ok(self.collect_problems())
+    }
+
+    fn record_readiness_probe(&self) {
+        self.health.record_readiness_probe();
     }
 
     async fn read_blocks(

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use attestlog_client::{Reader, Submitter, SubmitterConfig, generate_id};
 use attestlog_config::{Addresses, NodeAddresses};
-use attestlog_gateway::create_gateway_router;
+use attestlog_gateway::{GatewayHealth, create_gateway_router};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::wire::Scopes;
 use attestlog_types::{Envelope, Operation};
@@ -44,7 +44,9 @@ impl Fixture {
             Reader::new(cluster.genesis.clone(), &Addresses { gateway: address, nodes }, "token").unwrap();
         let config = SubmitterConfig { max_in_flight_operations: IN_FLIGHT_LIMIT, ..Default::default() };
         let submitter = Submitter::start(&reader, derive_test_key("signer-0"), config).await.unwrap();
-        let router = create_gateway_router(reader, submitter.clone(), |token| match token {
+        let health =
+            GatewayHealth::start(&reader, submitter.clone(), derive_test_key("signer-0").get_public_key());
+        let router = create_gateway_router(reader, submitter.clone(), health, |token| match token {
             "all" => Some(Scopes::ALL),
             "read" => Some(Scopes { read: true, ..Scopes::default() }),
             _ => None,

@@ -7,42 +7,50 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use attestlog_consensus::{CoreConfig, Message};
 use attestlog_types::{Genesis, NodeIndex};
 
-const MIN_WINDOW_US: u64 = 5_000_000;
+const MIN_VOTE_WINDOW_US: u64 = 5_000_000;
 
 /// The monotonic times until which a verifier's last messages count.
 #[derive(Default)]
 struct Deadlines {
-    vote_us: AtomicU64,
-    timeout_us: AtomicU64,
+    /// While the log advances.
+    advancing_us: AtomicU64,
+    /// While the log is stalled.
+    stalled_us: AtomicU64,
 }
 
 pub struct VerifierLiveness {
     verifiers: Vec<Deadlines>,
     /// A sequencer receives votes only in its own term, so this spans a whole rotation.
-    window_us: u64,
+    advancing_window_us: u64,
+    /// In a stalled log, each verifier keeps resending its timeout to every sequencer.
+    stalled_window_us: u64,
 }
 
 impl VerifierLiveness {
     pub fn new(genesis: &Genesis, config: &CoreConfig) -> Self {
         let rotation_us = genesis.get_sequencers().len() as u64 * (config.term_us + config.term_grace_us);
-        let verifiers = genesis.get_verifiers().map(|_| Deadlines::default()).collect();
-        Self { verifiers, window_us: rotation_us.max(MIN_WINDOW_US) }
+        Self {
+            verifiers: genesis.get_verifiers().map(|_| Deadlines::default()).collect(),
+            advancing_window_us: rotation_us.max(MIN_VOTE_WINDOW_US),
+            stalled_window_us: (2 * config.progress_timeout_us).max(4 * config.resend_interval_us),
+        }
     }
 
     pub fn record_message(&self, from: NodeIndex, message: &Message, now_us: u64) {
-        let deadline = match (message, self.verifiers.get(usize::from(from))) {
-            (Message::Vote { .. }, Some(verifier)) => &verifier.vote_us,
-            (Message::Timeout(_), Some(verifier)) => &verifier.timeout_us,
+        let Some(deadlines) = self.verifiers.get(usize::from(from)) else { return };
+        match message {
+            Message::Vote { .. } => {
+                deadlines.advancing_us.store(now_us + self.advancing_window_us, Ordering::Relaxed)
+            }
+            // While the log advances, a verifier that sends nothing but timeouts does not help a quorum.
+            Message::Timeout(_) => {}
             _ => return,
-        };
-        deadline.store(now_us + self.window_us, Ordering::Relaxed);
+        }
+        deadlines.stalled_us.store(now_us + self.stalled_window_us, Ordering::Relaxed);
     }
 
-    /// Timeouts count only while the log is stalled: nobody can vote then, whereas at other times a
-    /// verifier that sends nothing but timeouts does not help a quorum.
     pub fn is_live(&self, verifier: NodeIndex, is_log_stalled: bool, now_us: u64) -> bool {
-        let Deadlines { vote_us, timeout_us } = &self.verifiers[usize::from(verifier)];
-        now_us < vote_us.load(Ordering::Relaxed)
-            || (is_log_stalled && now_us < timeout_us.load(Ordering::Relaxed))
+        let Deadlines { advancing_us, stalled_us } = &self.verifiers[usize::from(verifier)];
+        now_us < if is_log_stalled { stalled_us } else { advancing_us }.load(Ordering::Relaxed)
     }
 }

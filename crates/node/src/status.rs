@@ -1,14 +1,19 @@
 //! What a node reports about itself, in its status and its gauges.
 
+mod problems;
+
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
+use attestlog_types::health::{HeadTracker, ProblemBoard};
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
 
 use crate::metrics::LivenessMetrics;
 use crate::shared::Shared;
 
-/// The log counts as stalled once its last block is this old.
+/// The log counts as stalled once no block has become final for this long.
 const STALL_AGE_US: u64 = 2_000_000;
+/// A head that is further below the highest certificate says nothing about the log's present time.
+const MAX_RECENT_HEAD_LAG: u64 = 16;
 
 /// Written by the driver.
 #[derive(Default)]
@@ -18,6 +23,10 @@ pub struct StatusBoard {
     pub catch_up: Option<CatchUpProgress>,
     pub finality_latency_us: u64,
     pub vote_heights: Vec<u64>,
+    /// Set and cleared by whichever thread detects them.
+    pub problems: ProblemBoard,
+    head: HeadTracker,
+    housekeeping_monotonic_us: Option<u64>,
 }
 
 impl Shared {
@@ -46,10 +55,8 @@ impl Shared {
             sequencer: board.core.map_or(replica.genesis.get_view_sequencer(0), |core| core.sequencer),
             history_start_height: ranges.last().map_or(head.height + 1, |range| range.first_height),
             catch_up: board.catch_up.clone().or(replay_progress),
-            problem: match board.core {
-                None => Some("loading the state".into()),
-                Some(core) => core.stall_reason.map(|reason| reason.to_string()),
-            },
+            problems: self.list_problems(&board),
+            clock_us: self.read_clocks().wall_us,
             finality_latency_us: board.finality_latency_us,
             vote_heights: board.vote_heights.clone(),
         }
@@ -80,7 +87,7 @@ impl Shared {
         let missing_blocks: u64 = missing_ranges.iter().map(|range| range.end() + 1 - range.start()).sum();
         metrics.log_missing_blocks.set(missing_blocks as i64);
         if let Some(liveness_metrics) = &metrics.liveness {
-            self.refresh_liveness(liveness_metrics, head.timestamp_us);
+            self.refresh_liveness(liveness_metrics);
         }
 
         if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
@@ -91,9 +98,9 @@ impl Shared {
         }
     }
 
-    fn refresh_liveness(&self, metrics: &LivenessMetrics, head_timestamp_us: u64) {
+    fn refresh_liveness(&self, metrics: &LivenessMetrics) {
         let (genesis, now) = (&self.replica.genesis, self.read_clocks());
-        let is_log_stalled = now.wall_us.saturating_sub(head_timestamp_us) > STALL_AGE_US;
+        let is_log_stalled = self.status.lock().head.get_stall_us(now.monotonic_us) > STALL_AGE_US;
         let mut live_stake = 0;
         for verifier in genesis.get_verifiers() {
             let is_live = self.liveness.is_live(verifier, is_log_stalled, now.monotonic_us);
@@ -104,7 +111,20 @@ impl Shared {
         metrics.live_stake_ratio.set(live_stake as f64 / genesis.get_total_stake() as f64);
     }
 
+    /// Samples the final head, and shows that the driver runs.
+    fn record_housekeeping(&self) {
+        let (head, now_us) = (self.replica.chain.get_head(), self.get_monotonic_us());
+        let mut board = self.status.lock();
+        board.housekeeping_monotonic_us = Some(now_us);
+        let is_latest = board
+            .core
+            .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
+        board.head.record_head(&head, is_latest, now_us);
+    }
+
+    /// The driver calls it several times a second.
     pub fn record_network_statistics(&self, network: &PeerNetwork) {
+        self.record_housekeeping();
         for lane in Lane::ALL {
             let (statistics, labels) = (network.get_statistics(lane), [("lane", lane.get_name())]);
             let totals = [

@@ -17,6 +17,7 @@ pub mod error;
 pub mod genesis;
 pub mod hash;
 pub mod header;
+pub mod health;
 #[cfg(feature = "fault-injection")]
 pub mod mock_signature;
 pub mod operation;

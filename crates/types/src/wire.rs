@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
 use crate::{
     AbsenceStatement, Account, AccountMultiproof, BlockReceipt, Entry, Envelope, FinalityProof, Hash, Header,
@@ -272,8 +273,10 @@ pub struct NodeStatus {
     /// The lowest height from which the node holds every block.
     pub history_start_height: u64,
     pub catch_up: Option<CatchUpProgress>,
-    /// Why the node or the log is not making progress, if that is known.
-    pub problem: Option<String>,
+    /// What is wrong with the node or the log, most fundamental first.
+    pub problems: Vec<HealthProblem>,
+    /// The node's wall clock, in microseconds since the Unix epoch.
+    pub clock_us: u64,
     /// The mean time from receiving a proposal to its finality, over about the last second.
     pub finality_latency_us: u64,
     /// By verifier index: the highest height at which this node saw that verifier's vote.

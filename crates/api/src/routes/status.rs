@@ -1,11 +1,18 @@
 //! The status, genesis, reports and metrics.
 
+use std::sync::atomic::Ordering;
+
+use attestlog_types::health::{DROPPED_LOG_LINE_COUNT, HealthProblem, ProblemKind, describe_problems};
 use attestlog_types::wire::{Answer, BlockSelector, CatchUpProgress, NodeStatus, Query};
 use attestlog_types::{Genesis, Hash, Header};
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -20,9 +27,11 @@ use crate::{ApiState, Problem};
 #[derive(Serialize, ToSchema)]
 pub(super) struct Status {
     name: String,
+    /// The release of the server's binary.
+    version: &'static str,
     #[schema(value_type = String)]
     cluster_id: Hash,
-    /// While false, the fields of the final head are omitted and other reads get 503.
+    /// Whether a node answers reads, or a gateway can pay. While false, the fields of the final head are omitted.
     ready: bool,
     /// Whether this verifier has caught up and is past the restart fence.
     voting: bool,
@@ -36,12 +45,21 @@ pub(super) struct Status {
     history_start_height: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     catch_up: Option<CatchUp>,
-    /// Why the node or the log is not making progress.
+    /// The messages of `problems`, as one text.
     #[serde(skip_serializing_if = "Option::is_none")]
     problem: Option<String>,
+    /// What is wrong with the server or the log, most fundamental first.
+    problems: Vec<StatusProblem>,
     /// The mean time from receiving a proposal to its finality, over about the last second.
     finality_latency_us: u64,
     verifiers: Vec<VerifierStatus>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct StatusProblem {
+    /// A stable name, such as `no_quorum` or `clock_skew`.
+    kind: &'static str,
+    message: String,
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -102,6 +120,7 @@ impl Status {
         Self {
             verifiers: verifiers.collect(),
             name: status.name,
+            version: env!("CARGO_PKG_VERSION"),
             cluster_id: genesis.get_cluster_id(),
             ready: status.ready,
             voting: status.voting,
@@ -117,7 +136,10 @@ impl Status {
                     remaining_seconds,
                 },
             ),
-            problem: status.problem,
+            problem: describe_problems(&status.problems),
+            problems: (status.problems.into_iter())
+                .map(|HealthProblem { kind, message }| StatusProblem { kind: kind.get_name(), message })
+                .collect(),
             finality_latency_us: status.finality_latency_us,
         }
     }
@@ -177,8 +199,9 @@ pub(super) async fn get_metrics(
     _: MonitorAccess,
     State(state): State<ApiState>,
     headers: HeaderMap,
-) -> Response {
-    let text = state.get_service().encode_metrics();
+) -> Result<Response, Problem> {
+    let service = state.get_service();
+    let text = encode_common_metrics(&service.list_problems().await?) + &service.encode_metrics();
     let accepted_types =
         headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let content_type = if text.ends_with("# EOF\n") && accepted_types.contains("application/openmetrics-text")
@@ -187,5 +210,22 @@ pub(super) async fn get_metrics(
     } else {
         "text/plain; version=0.0.4; charset=utf-8"
     };
-    ([(header::CONTENT_TYPE, content_type)], text).into_response()
+    Ok(([(header::CONTENT_TYPE, content_type)], text).into_response())
+}
+
+/// Returns the metrics that nodes and gateways have in common, without an end marker.
+fn encode_common_metrics(problems: &[HealthProblem]) -> String {
+    let gauges = Family::<[(&str, &str); 1], Gauge>::default();
+    for kind in ProblemKind::ALL {
+        let is_present = problems.iter().any(|problem| problem.kind == *kind);
+        gauges.get_or_create(&[("kind", kind.get_name())]).set(is_present.into());
+    }
+    let mut registry = Registry::with_prefix("attestlog");
+    registry.register("problem", "1 while the status has a problem of this kind", gauges);
+    let dropped_lines = ConstCounter::new(DROPPED_LOG_LINE_COUNT.load(Ordering::Relaxed));
+    registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_lines);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode_registry(&mut text, &registry)
+        .expect("a string accepts every write");
+    text
 }

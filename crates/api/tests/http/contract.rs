@@ -35,7 +35,7 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
     let service = MockService::new(&[3, 1]);
     let description = service.send("GET", "/openapi.json", None, "").await.json;
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 12);
+    assert_eq!(paths.len(), 14);
     for (path, item) in paths {
         let (method, uri, body) = make_example_request(path);
         let responses = &item[method.to_lowercase()]["responses"];
@@ -47,6 +47,11 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
             assert_matches_schema(&description, &content["schema"], &reply.json);
         }
 
+        if path.starts_with("/health/") {
+            assert_eq!(item["get"]["security"], json!([{}]));
+            assert_eq!(service.send(method, &uri, None, body).await.status, 200, "{uri}");
+            continue;
+        }
         for token in [None, Some("unknown")] {
             let reply = service.send(method, &uri, token, body.clone()).await;
             reply.assert_problem(401, "");

@@ -1,0 +1,177 @@
+//! Checks in the background whether the gateway can pay, so that a probe costs the cluster nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_client::{ReadError, Reader, Submitter, get_unix_time_us};
+use attestlog_config::GATEWAY_NAME;
+use attestlog_types::health::{HeadTracker, HealthProblem, PROCESS_PROBLEMS, ProblemKind};
+use attestlog_types::wire::BlockSelector;
+use attestlog_types::{Permissions, PublicKey, Signer, SignerIndex};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than the replacement of a failed sequencer, during which payments are only late.
+const MAX_STALL: Duration = Duration::from_secs(3);
+
+pub struct GatewayHealth {
+    reader: Reader,
+    submitter: Submitter,
+    public_key: PublicKey,
+    start_time: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    head: HeadTracker,
+    /// False while only one head has been seen, which may be the last of a stopped log.
+    has_advanced: bool,
+    head_error: Option<ReadError>,
+    /// When a sequencer was last seen to accept envelopes.
+    accepting_time: Option<Instant>,
+    /// The outer `None` means that the signer table has not been read yet.
+    signer: Option<Option<(SignerIndex, Signer)>>,
+    probe_time: Option<Instant>,
+    is_draining: bool,
+}
+
+impl GatewayHealth {
+    /// `public_key` is the one with which `submitter` signs.
+    pub fn start(reader: &Reader, submitter: Submitter, public_key: PublicKey) -> Arc<Self> {
+        let reader = reader.with_timeout(READ_TIMEOUT);
+        let health = Arc::new(Self {
+            reader,
+            submitter,
+            public_key,
+            start_time: Instant::now(),
+            state: Mutex::default(),
+        });
+        tokio::spawn(health.clone().follow_head());
+        tokio::spawn(health.clone().follow_signer());
+        health
+    }
+
+    /// Returns what keeps the gateway from paying, and its other problems, most fundamental first.
+    pub(crate) fn list_problems(&self) -> Vec<HealthProblem> {
+        let (state, genesis) = (self.state.lock(), self.reader.get_genesis());
+        let mut problems = PROCESS_PROBLEMS.list_problems();
+        problems.extend(
+            state.is_draining.then(|| HealthProblem::new(ProblemKind::Draining, "the gateway is stopping")),
+        );
+        problems.extend(state.head.find_clock_problem(
+            genesis,
+            GATEWAY_NAME,
+            self.get_monotonic_us(),
+            get_unix_time_us(),
+        ));
+        problems.extend(self.find_signer_problem(&state));
+        problems.extend(self.find_sequencer_problem(&state));
+        problems.extend(self.find_finality_problem(&state));
+        problems.sort_by_key(|problem| problem.kind);
+        problems
+    }
+
+    pub(crate) fn record_readiness_probe(&self) {
+        self.state.lock().probe_time = Some(Instant::now());
+    }
+
+    /// Makes the gateway report that it is not ready. Returns the age of the last readiness probe.
+    pub(crate) fn start_draining(&self) -> Option<Duration> {
+        let mut state = self.state.lock();
+        state.is_draining = true;
+        state.probe_time.map(|time| time.elapsed())
+    }
+
+    async fn follow_head(self: Arc<Self>) {
+        loop {
+            let mut head = self.reader.read_finality(BlockSelector::Latest).await;
+            // One node that is cut off or lies must not make the log appear stopped.
+            if self.get_stall(&self.state.lock()) > MAX_STALL / 3 {
+                head = self.reader.read_latest_finality().await.or(head);
+            }
+            let is_accepting = self.submitter.get_statistics().has_accepting_sequencer;
+            {
+                let mut state = self.state.lock();
+                if let Ok(head) = &head {
+                    state.has_advanced |= (1..head.header.height).contains(&state.head.get_height());
+                    state.head.record_head(&head.header, true, self.get_monotonic_us());
+                }
+                state.head_error = head.err();
+                state.accepting_time = is_accepting.then(Instant::now).or(state.accepting_time);
+            }
+            sleep(HEAD_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn follow_signer(self: Arc<Self>) {
+        loop {
+            match self.reader.find_signer(self.public_key).await {
+                Ok(signer) => self.state.lock().signer = Some(signer),
+                // The signer table cannot change unless the log advances, which `follow_head` checks.
+                Err(error) => tracing::debug!(%error, "cannot read the gateway's signer"),
+            }
+            sleep(SIGNER_POLL_INTERVAL).await;
+        }
+    }
+
+    fn find_signer_problem(&self, state: &State) -> Option<HealthProblem> {
+        let defect = match state.signer {
+            None => {
+                return Some(HealthProblem::new(
+                    ProblemKind::Starting,
+                    "the signer table has not been read yet",
+                ));
+            }
+            Some(None) => "is not in the ledger's signer table".to_owned(),
+            Some(Some((index, signer))) if signer.revoked => format!("is revoked as signer {index}"),
+            Some(Some((index, signer))) if !signer.permissions.contains(Permissions::TRANSFER) => {
+                format!("lacks the permission `transfer` as signer {index}")
+            }
+            Some(Some(_)) => return None,
+        };
+        let message = format!("the gateway's key {} {defect}", self.public_key);
+        Some(HealthProblem::new(ProblemKind::SignerUnusable, message))
+    }
+
+    fn find_sequencer_problem(&self, state: &State) -> Option<HealthProblem> {
+        let statistics = self.submitter.get_statistics();
+        if statistics.has_accepting_sequencer
+            || state.accepting_time.is_some_and(|time| time.elapsed() < MAX_STALL)
+        {
+            return None;
+        }
+        let sequencer_count = self.reader.get_genesis().get_sequencers().len();
+        let cause = statistics
+            .last_connection_error
+            .map(|error| format!(" (last error: {error})"))
+            .unwrap_or_default();
+        let message =
+            format!("none of the {sequencer_count} sequencers accepts the gateway's envelopes{cause}");
+        Some(HealthProblem::new(ProblemKind::NoSequencer, message))
+    }
+
+    fn find_finality_problem(&self, state: &State) -> Option<HealthProblem> {
+        let (stall, height) = (self.get_stall(state), state.head.get_height());
+        if stall <= MAX_STALL {
+            return (!state.has_advanced)
+                .then(|| HealthProblem::new(ProblemKind::Starting, "waiting for a new final block"));
+        }
+        let cause =
+            state.head_error.as_ref().map(|error| format!(" (last error: {error})")).unwrap_or_default();
+        let message =
+            format!("no block after height {height} has become final for {} s{cause}", stall.as_secs());
+        Some(HealthProblem::new(ProblemKind::NoFinality, message))
+    }
+
+    fn get_stall(&self, state: &State) -> Duration {
+        Duration::from_micros(state.head.get_stall_us(self.get_monotonic_us()))
+    }
+
+    fn get_monotonic_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
+    }
+}

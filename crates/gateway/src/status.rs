@@ -1,0 +1,103 @@
+//! The gateway's status: a verified head, its own problems, and what the nodes claim about their cause.
+
+use std::time::Duration;
+
+use attestlog_client::{Reader, get_unix_time_us};
+use attestlog_config::GATEWAY_NAME;
+use attestlog_types::health::{
+    HealthProblem, ProblemKind, describe_clock_offset, describe_problems, format_list,
+};
+use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, QueryReply};
+use attestlog_types::{Genesis, NodeIndex};
+use futures_util::future::join_all;
+
+/// How long a status request waits for a verified head before it reports `ready: false`.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a status request waits for the sequencer's votes and latency, which it can do without.
+const CLAIMS_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a status request waits for every node's status while the log has stopped.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CLAIM_BYTES: usize = 1024;
+
+/// The head, view and sequencer are those of a verified certificate. The votes and the latency are that
+/// sequencer's claim, and no claim affects `ready`.
+pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem>) -> QueryReply {
+    let genesis = reader.get_genesis();
+    // `NodeIndex::MAX` names no node.
+    let mut status =
+        NodeStatus { name: GATEWAY_NAME.into(), sequencer: NodeIndex::MAX, ..NodeStatus::default() };
+    let is_stalled = problems.iter().any(|problem| problem.kind == ProblemKind::NoFinality);
+    match reader.with_timeout(HEAD_TIMEOUT).read_finality(BlockSelector::Latest).await {
+        Ok(head) => {
+            status.view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
+            status.sequencer = genesis.get_view_sequencer(status.view);
+            status.head = Some(head.header);
+            if let Ok(claims) = reader.with_timeout(CLAIMS_TIMEOUT).read_status(status.sequencer).await {
+                problems.extend(quote_problems(genesis, status.sequencer, &claims).filter(|_| !is_stalled));
+                (status.finality_latency_us, status.vote_heights) =
+                    (claims.finality_latency_us, claims.vote_heights);
+            }
+        }
+        Err(_) if is_stalled => {}
+        Err(error) => {
+            problems.push(HealthProblem::new(
+                ProblemKind::NoFinality,
+                format!("cannot verify the final head: {error}"),
+            ));
+        }
+    }
+    if is_stalled {
+        problems.extend(diagnose_stall(reader).await);
+    }
+    status.ready = !problems.iter().any(|problem| problem.kind.blocks_readiness());
+    status.head = status.head.filter(|_| status.ready);
+    (status.problems, status.clock_us) = (problems, get_unix_time_us());
+    QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
+}
+
+/// Asks every node, and names those that do not answer, those whose clocks are off and a sequencer's problems.
+async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
+    let (genesis, reader) = (reader.get_genesis(), &reader.with_timeout(DIAGNOSIS_TIMEOUT));
+    let replies = join_all(genesis.get_nodes().map(|node| async move {
+        let status = reader.read_status(node).await.ok()?;
+        Some((i128::from(status.clock_us) - i128::from(get_unix_time_us()), status))
+    }))
+    .await;
+    let get_reply = |node: NodeIndex| replies[usize::from(node)].as_ref();
+    let get_name = |node: NodeIndex| &genesis.get_node(node).name;
+    let mut messages = Vec::new();
+
+    let unreachable_names =
+        format_list(genesis.get_nodes().filter(|node| get_reply(*node).is_none()).map(get_name));
+    if !unreachable_names.is_empty() {
+        messages.push(format!("the gateway has no answer from {unreachable_names}"));
+    }
+    let mut offsets_us: Vec<_> = replies.iter().flatten().map(|(offset_us, _)| *offset_us).collect();
+    offsets_us.sort_unstable();
+    let wrong_clocks = format_list(genesis.get_nodes().filter_map(|node| {
+        let offset_us = get_reply(node)?.0 - offsets_us[offsets_us.len() / 2];
+        (offset_us.abs() > 1_000 * i128::from(genesis.max_clock_skew_ms)).then(|| {
+            format!(
+                "the clock of {} is {} the nodes' median",
+                get_name(node),
+                describe_clock_offset(offset_us)
+            )
+        })
+    }));
+    if !wrong_clocks.is_empty() {
+        messages.push(wrong_clocks);
+    }
+    let sequencer_problem =
+        genesis.get_sequencers().find_map(|node| quote_problems(genesis, node, &get_reply(node)?.1));
+    let reports = messages.into_iter().map(|message| HealthProblem::new(ProblemKind::NodeReport, message));
+    reports.chain(sequencer_problem).collect()
+}
+
+fn quote_problems(genesis: &Genesis, node: NodeIndex, claims: &NodeStatus) -> Option<HealthProblem> {
+    let text = describe_problems(&claims.problems)?;
+    let text = &text[..text.floor_char_boundary(MAX_CLAIM_BYTES)];
+    Some(HealthProblem::new(
+        ProblemKind::NodeReport,
+        format!("{} reports: {text}", genesis.get_node(node).name),
+    ))
+}

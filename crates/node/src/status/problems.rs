@@ -1,0 +1,101 @@
+//! Finds the problems that a node reports.
+
+use attestlog_consensus::{CoreStatus, StallReason, Time};
+use attestlog_types::health::{HealthProblem, PROCESS_PROBLEMS, ProblemKind, format_list};
+
+use super::StatusBoard;
+use crate::shared::Shared;
+
+/// The driver runs its housekeeping several times a second.
+const MAX_HOUSEKEEPING_AGE_US: u64 = 30_000_000;
+
+impl Shared {
+    /// Returns every current problem, most fundamental first.
+    pub(super) fn list_problems(&self, board: &StatusBoard) -> Vec<HealthProblem> {
+        let (genesis, now) = (&self.replica.genesis, self.read_clocks());
+        let name = &genesis.get_node(self.replica.node).name;
+        let mut problems = PROCESS_PROBLEMS.list_problems();
+        problems.extend(board.problems.list_problems());
+        problems.extend(board.head.find_clock_problem(genesis, name, now.monotonic_us, now.wall_us));
+        problems.extend(find_driver_problem(board, now));
+        problems.extend(match board.core {
+            Some(core) => self.find_core_problem(&core, now),
+            None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
+        });
+        problems.sort_by_key(|problem| problem.kind);
+        problems
+    }
+
+    fn find_core_problem(&self, core: &CoreStatus, now: Time) -> Option<HealthProblem> {
+        let Some(reason) = core.stall_reason else { return self.find_rejoin_problem(core) };
+        let kind = match reason {
+            StallReason::AwaitingHandshake { .. } => ProblemKind::Handshake,
+            StallReason::StateSync(_) => ProblemKind::StateSync,
+            StallReason::AwaitingBlocks { .. } => ProblemKind::Replay,
+            StallReason::Divergence { .. } => ProblemKind::Divergence,
+            StallReason::Fork { .. } => ProblemKind::Fork,
+            StallReason::NoSequencer => ProblemKind::NoSequencer,
+            StallReason::NoQuorum { view } => {
+                return Some(HealthProblem::new(
+                    ProblemKind::NoQuorum,
+                    self.describe_missing_quorum(view, now),
+                ));
+            }
+        };
+        Some(HealthProblem::new(kind, reason.to_string()))
+    }
+
+    /// Explains why a node whose log advances does not answer reads or does not vote.
+    fn find_rejoin_problem(&self, core: &CoreStatus) -> Option<HealthProblem> {
+        let CoreStatus { view, final_height, certified_height, .. } = core;
+        let progress = format!("at height {final_height} of {certified_height} in view {view}");
+        if !core.ready {
+            return Some(HealthProblem::new(ProblemKind::Replay, format!("catching up, {progress}")));
+        }
+        (self.replica.genesis.is_verifier(self.replica.node) && !core.voting).then(|| {
+            let cause = match core.amnesiac {
+                true => "it has lost its vote record, and waits until its earlier votes cannot matter",
+                false => "it is catching up, or waits for the first view after its restart",
+            };
+            HealthProblem::new(
+                ProblemKind::NotVoting,
+                format!("this verifier does not vote, {progress}: {cause}"),
+            )
+        })
+    }
+
+    fn describe_missing_quorum(&self, view: u64, now: Time) -> String {
+        let genesis = &self.replica.genesis;
+        let total_stake = genesis.get_total_stake();
+        let quorum_stake = 2 * u128::from(total_stake) / 3 + 1;
+        let summary = format!(
+            "the log has stopped in view {view}: a quorum needs stake {quorum_stake} of {total_stake}"
+        );
+        if !genesis.is_sequencer(self.replica.node) {
+            return format!("{summary}, and the status of a sequencer names the verifiers that are missing");
+        }
+        let is_silent = |verifier: &_| !self.liveness.is_live(*verifier, true, now.monotonic_us);
+        let silent_verifiers: Vec<_> = genesis.get_verifiers().filter(is_silent).collect();
+        let silent_stake: u64 = silent_verifiers.iter().map(|verifier| genesis.get_stake(*verifier)).sum();
+        let live_stake = total_stake - silent_stake;
+        let mut message =
+            format!("{summary}, and verifiers with stake {live_stake} of {total_stake} respond");
+        if genesis.is_quorum(live_stake) {
+            message += " but do not vote for one block; compare their clocks and their status";
+        }
+        if silent_stake > 0 {
+            let names =
+                format_list(silent_verifiers.iter().map(|verifier| &genesis.get_node(*verifier).name));
+            message += &format!(" (down, cut off or not voting: {names})");
+        }
+        message
+    }
+}
+
+fn find_driver_problem(board: &StatusBoard, now: Time) -> Option<HealthProblem> {
+    let age_us = now.monotonic_us.saturating_sub(board.housekeeping_monotonic_us?);
+    (age_us > MAX_HOUSEKEEPING_AGE_US).then(|| {
+        let message = format!("the consensus thread has handled no event for {} s", age_us / 1_000_000);
+        HealthProblem::new(ProblemKind::Unresponsive, message)
+    })
+}
