@@ -1,5 +1,6 @@
 //! Maps a cut-off, given as a height or a time, to a certified header.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -21,7 +22,42 @@ impl FromStr for Cutoff {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        text.parse().map(Self::Height).or_else(|_| parse_time_us(text).map(Self::TimeUs))
+        if let Some(height) = text.strip_prefix("height:") {
+            return height.parse().map(Self::Height).map_err(|_| anyhow!("{height:?} is not a height"));
+        }
+        let Ok(height) = text.parse() else { return parse_time_us(text).map(Self::TimeUs) };
+        ensure!(
+            !resembles_time(text, height),
+            "{text} is ambiguous: it may be a height or a date; write height:{height}, or a time with a \
+             UTC offset such as 2027-01-31T23:59:59+03:00"
+        );
+        Ok(Self::Height(height))
+    }
+}
+
+/// Returns whether `text`, whose value is `number`, also spells a date without separators, or a Unix time.
+fn resembles_time(text: &str, number: u64) -> bool {
+    const YEARS: RangeInclusive<u64> = 2020..=2049;
+    /// The start of 2020. A date with a time of day has a higher value too.
+    const MIN_UNIX_TIME: u64 = 1_577_836_800;
+    let is_date =
+        |year, month, day| YEARS.contains(&year) && (1..=12).contains(&month) && (1..=31).contains(&day);
+    let get_digits = |exponent: u32, count: u32| number / 10u64.pow(exponent) % 10u64.pow(count);
+    let (last_pair, middle_pair) = (get_digits(0, 2), get_digits(2, 2));
+    match text.len() {
+        // YYYYMM and YYMMDD.
+        6 => {
+            is_date(get_digits(2, 4), last_pair, 1)
+                || is_date(2000 + get_digits(4, 2), middle_pair, last_pair)
+        }
+        // YYYYMMDD, DDMMYYYY and MMDDYYYY.
+        8 => {
+            let (first_pair, second_pair, year) = (get_digits(6, 2), get_digits(4, 2), get_digits(0, 4));
+            is_date(get_digits(4, 4), middle_pair, last_pair)
+                || is_date(year, second_pair, first_pair)
+                || is_date(year, first_pair, second_pair)
+        }
+        _ => number >= MIN_UNIX_TIME,
     }
 }
 
@@ -40,7 +76,7 @@ pub fn format_time(timestamp_us: u64) -> String {
 
 #[derive(Args, Debug)]
 pub struct CutoffArguments {
-    /// A time with a UTC offset, such as 2027-01-31T23:59:59+03:00, or a height.
+    /// A time with a UTC offset, such as 2027-01-31T23:59:59+03:00, or a height such as 17 or height:17.
     cutoff: Cutoff,
     #[command(flatten)]
     output: OutputArguments,
@@ -94,6 +130,19 @@ mod tests {
         assert_eq!("17".parse::<Cutoff>().unwrap(), Cutoff::Height(17));
         assert_eq!("2027-01-01T00:00:00Z".parse::<Cutoff>().unwrap(), midnight);
         assert_eq!("2027-01-01 03:00+03:00".parse::<Cutoff>().unwrap(), midnight);
+    }
+
+    #[test]
+    fn refuses_numbers_that_may_be_dates_unless_marked_as_heights() {
+        let dates = ["20270131", "31012027", "01312027", "202701", "270131", "202701312359", "1798761600"];
+        for text in dates {
+            assert!(text.parse::<Cutoff>().unwrap_err().to_string().contains("ambiguous"), "{text}");
+            let marked: Cutoff = format!("height:{text}").parse().unwrap();
+            assert_eq!(marked, Cutoff::Height(text.parse().unwrap()));
+        }
+        for height in [0, 2027, 202713, 20271331, 157_680_000] {
+            assert_eq!(height.to_string().parse::<Cutoff>().unwrap(), Cutoff::Height(height));
+        }
     }
 
     #[test]

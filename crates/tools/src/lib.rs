@@ -14,12 +14,14 @@ mod feed;
 mod follow;
 mod import;
 mod output;
+mod private_file;
 mod sink;
 mod source;
 mod state;
 mod table;
 #[cfg(test)]
 mod test_log;
+mod trust_store;
 mod verify;
 
 use anyhow::Result;

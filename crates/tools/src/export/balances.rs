@@ -1,7 +1,6 @@
 //! Exports one row for each account, in order of creation: balances, and statements.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Result, bail};
 use attestlog_types::{Account, Currency, Header};
@@ -9,6 +8,7 @@ use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
 use crate::output::create_progress_bar;
+use crate::private_file::get_directory;
 use crate::source::Source;
 use crate::state::{ChunkFile, Movement, StateFile};
 use crate::table::{Column, ColumnType, Value};
@@ -129,9 +129,4 @@ fn visit_accounts(
         Some(id) => bail!("account {id} does not exist at height {}", state.get_height()),
         None => Ok(()),
     }
-}
-
-/// Temporary files go beside the output, because the system's temporary directory may be in memory.
-fn get_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -6,16 +6,17 @@ mod tests;
 mod transfers;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::io::Write;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use attestlog_config::files::write_file;
 use attestlog_types::{Hash, Header};
 use clap::{Args, Subcommand};
 use serde::{Serialize, Serializer};
 
 use crate::cutoff::{Cutoff, parse_time_us, resolve_cutoff};
 use crate::output::{ChainPoint, OutputArguments};
+use crate::private_file::PrivateFile;
 use crate::source::{Source, SourceArguments};
 use crate::table::{Column, TableWriter, Value};
 pub use balances::{export_balances, export_statement};
@@ -52,7 +53,7 @@ pub enum ExportCommand {
 
 #[derive(Args, Debug)]
 pub struct PeriodArguments {
-    /// The opening cut-off, exclusive: a height, or a time such as 2027-01-31T23:59:59+03:00.
+    /// The opening cut-off, exclusive: a height such as 17 or height:17, or a time such as 2027-01-31T23:59:59+03:00.
     #[arg(long, value_name = "CUTOFF", default_value = "0")]
     from: Cutoff,
     /// The closing cut-off, inclusive [default: the latest height].
@@ -112,19 +113,19 @@ pub struct ExportSummary {
 }
 
 /// An export in progress.
-struct Export<'a> {
-    path: &'a Path,
+struct Export {
+    summary_file: PrivateFile,
     /// Empty selects every account.
     accounts: BTreeSet<u64>,
     table: TableWriter,
     row_count: u64,
 }
 
-impl<'a> Export<'a> {
-    fn create(target: &'a ExportTarget, columns: &[Column]) -> Result<Self> {
+impl Export {
+    fn create(target: &ExportTarget, columns: &[Column]) -> Result<Self> {
         let table = TableWriter::create(&target.path, columns)?;
         Ok(Self {
-            path: &target.path,
+            summary_file: PrivateFile::create(&target.path.with_added_extension("json"))?,
             accounts: target.accounts.iter().copied().collect(),
             table,
             row_count: 0,
@@ -141,7 +142,12 @@ impl<'a> Export<'a> {
     }
 
     /// Publishes the table, then its summary.
-    fn finish(self, start: Option<&Header>, end: &Header, totals: impl Serialize) -> Result<ExportSummary> {
+    fn finish(
+        mut self,
+        start: Option<&Header>,
+        end: &Header,
+        totals: impl Serialize,
+    ) -> Result<ExportSummary> {
         let mut summary = ExportSummary {
             cluster_id: end.cluster_id,
             end: end.into(),
@@ -151,11 +157,10 @@ impl<'a> Export<'a> {
             totals: serde_json::to_value(totals)?,
             sha256: None,
         };
-        summary.sha256 = Some(self.table.finish(serde_json::to_string(&summary)?)?);
-        write_file(
-            &self.path.with_added_extension("json"),
-            &(serde_json::to_string_pretty(&summary)? + "\n"),
-        )?;
+        let (table_file, sha256) = self.table.into_file(serde_json::to_string(&summary)?)?;
+        summary.sha256 = Some(sha256);
+        writeln!(self.summary_file, "{}", serde_json::to_string_pretty(&summary)?)?;
+        table_file.commit_with_summary(self.summary_file)?;
         Ok(summary)
     }
 }

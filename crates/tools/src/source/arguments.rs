@@ -41,7 +41,7 @@ pub struct SourceArguments {
     /// The API token for --url [default: $ATTESTLOG_TOKEN, or the one in --dir].
     #[arg(long, value_name = "FILE", requires = "url")]
     pub token_file: Option<PathBuf>,
-    /// A PEM certificate to trust for --url, instead of the public authorities.
+    /// PEM certificates to trust for --url [default: $CURL_CA_BUNDLE, or the system's authorities].
     #[arg(long, value_name = "FILE", requires = "url")]
     pub ca_file: Option<PathBuf>,
 }

@@ -1,21 +1,17 @@
 //! Reads one node, or the gateway, through `POST /v1/query`.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_network::create_tls_provider;
 use attestlog_types::state::StateChunk;
 use attestlog_types::wire::{
     Answer, BlockSelector, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
 };
 use attestlog_types::{FinalityProof, Header};
 use ureq::Agent;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
+use super::http_agent::create_agent;
 use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct HttpAccess {
     agent: Agent,
@@ -24,20 +20,9 @@ pub struct HttpAccess {
 }
 
 impl HttpAccess {
-    /// `ca_path` names a PEM certificate to trust instead of the public authorities.
     pub fn new(url: &str, token: &str, ca_path: Option<&Path>) -> Result<Self> {
-        let mut tls_config = TlsConfig::builder().unversioned_rustls_crypto_provider(create_tls_provider());
-        if let Some(path) = ca_path {
-            let certificate = Certificate::from_pem(attestlog_config::files::read_text(path)?.as_bytes())
-                .with_context(|| format!("{} holds no PEM certificate", path.display()))?;
-            tls_config = tls_config.root_certs(RootCerts::new_with_certs(&[certificate]));
-        }
-        let config = Agent::config_builder()
-            .timeout_global(Some(REQUEST_TIMEOUT))
-            .http_status_as_error(false)
-            .tls_config(tls_config.build());
         Ok(Self {
-            agent: config.build().into(),
+            agent: create_agent(url, ca_path)?,
             query_url: format!("{}/v1/query", url.trim_end_matches('/')),
             authorization: format!("Bearer {token}"),
         })
@@ -48,6 +33,13 @@ impl HttpAccess {
             let request = self.agent.post(&self.query_url).header("Authorization", &self.authorization);
             let mut response =
                 request.content_type("application/octet-stream").send(&encode_frame(&(0u64, query))[..])?;
+            if let Some(location) =
+                response.headers().get("Location").filter(|_| response.status().is_redirection())
+            {
+                bail!(
+                    "the server redirects to {location:?}; if you trust that address with the token, pass it as --url"
+                );
+            }
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES as u64).read_to_vec()?;
             let excerpt = || String::from_utf8_lossy(&body[..body.len().min(300)]).escape_debug().to_string();
             ensure!(response.status().is_success(), "{}: {}", response.status(), excerpt());

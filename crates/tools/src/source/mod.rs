@@ -4,6 +4,7 @@ mod archive;
 mod arguments;
 mod cluster;
 mod http;
+mod http_agent;
 
 use std::ops::Deref;
 use std::path::PathBuf;

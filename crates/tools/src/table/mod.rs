@@ -7,16 +7,13 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use attestlog_config::files::AtomicFile;
 use attestlog_types::TransferId;
 use sha2::{Digest, Sha256};
 
 pub use self::csv::{append_csv_row, format_column_names};
 use self::parquet::ParquetWriter;
 use crate::cutoff::format_time;
-
-/// One sync of a whole export would delay the votes of nodes on the same disk. See `journal/exports.md`.
-const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+use crate::private_file::PrivateFile;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ColumnType {
@@ -68,39 +65,22 @@ impl Value<'_> {
     }
 }
 
-/// An atomically replaced file that computes its own SHA-256.
+/// A file that computes its own SHA-256.
 pub struct HashedFile {
-    file: AtomicFile,
+    file: PrivateFile,
     digest: Sha256,
-    unsynced_bytes: usize,
 }
 
 impl HashedFile {
     fn create(path: &Path) -> Result<Self> {
-        Ok(Self { file: AtomicFile::create(path)?, digest: Sha256::new(), unsynced_bytes: 0 })
-    }
-
-    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.append(bytes)?;
-        self.digest.update(bytes);
-        self.unsynced_bytes += bytes.len();
-        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-            self.unsynced_bytes = 0;
-            self.file.sync_data()?;
-        }
-        Ok(())
-    }
-
-    fn commit(self) -> Result<String> {
-        self.file.commit()?;
-        Ok(const_hex::encode(self.digest.finalize()))
+        Ok(Self { file: PrivateFile::create(path)?, digest: Sha256::new() })
     }
 }
 
 impl Write for HashedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.append_bytes(bytes).map_err(|error| io::Error::other(format!("{error:#}")))?;
-        Ok(bytes.len())
+        self.digest.update(bytes);
+        self.file.write_all(bytes).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -141,11 +121,17 @@ impl TableWriter {
         }
     }
 
-    /// Returns the file's SHA-256. Parquet keeps `summary` in its metadata; CSV stays a plain table.
-    pub fn finish(self, summary: String) -> Result<String> {
-        match self {
-            Self::Csv { output, .. } => output.into_inner().map_err(|error| error.into_error())?.commit(),
-            Self::Parquet(writer) => writer.finish(summary)?.commit(),
-        }
+    /// Publishes the file. Parquet keeps `summary` in its metadata; CSV stays a plain table.
+    pub fn finish(self, summary: String) -> Result<()> {
+        self.into_file(summary)?.0.commit()
+    }
+
+    /// Like `finish`, but returns the unpublished file and its SHA-256.
+    pub fn into_file(self, summary: String) -> Result<(PrivateFile, String)> {
+        let HashedFile { file, digest } = match self {
+            Self::Csv { output, .. } => output.into_inner().map_err(|error| error.into_error())?,
+            Self::Parquet(writer) => writer.finish(summary)?,
+        };
+        Ok((file, const_hex::encode(digest.finalize())))
     }
 }

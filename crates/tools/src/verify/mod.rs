@@ -1,5 +1,7 @@
 //! `attestlog verify`: checks one proof offline, with the genesis file alone.
 
+mod document;
+
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -17,6 +19,7 @@ use serde_json::{Value, json};
 
 use crate::backend::describe_balance;
 use crate::output::OutputArguments;
+use document::Fields;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -26,6 +29,16 @@ enum ProofKind {
     Balance,
     /// Two conflicting signatures of one node, from an equivocation report.
     Evidence,
+}
+
+impl ProofKind {
+    fn get_proof_field(self) -> &'static str {
+        match self {
+            Self::Receipt => "receipt",
+            Self::Balance => "proof",
+            Self::Evidence => "evidence",
+        }
+    }
 }
 
 #[derive(Args, Debug)]
@@ -59,31 +72,35 @@ fn read_input(path: &Path) -> Result<String> {
 /// Returns what the proof in `text` proves.
 fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Value> {
     let text = text.trim_start_matches('\u{feff}').trim();
-    let document = if text.starts_with('{') { serde_json::from_str(text)? } else { Value::from(text) };
+    let field = kind.get_proof_field();
+    let mut document = text.starts_with('{').then(|| Fields::parse(text)).transpose()?;
+    let digits = document.as_mut().map(|document| document.take_string(field)).transpose()?;
+    let bytes = const_hex::decode(digits.as_deref().unwrap_or(text))
+        .with_context(|| format!("the {field} is not hexadecimal"))?;
     let mut facts = match kind {
-        ProofKind::Receipt => verify_receipt(genesis, &decode_proof(&document, "receipt")?)?,
+        ProofKind::Receipt => verify_receipt(genesis, &decode_proof(&bytes, field)?)?,
         ProofKind::Balance => {
-            let proof: BalanceProof = decode_proof(&document, "proof")?;
+            let proof: BalanceProof = decode_proof(&bytes, field)?;
             describe_balance(proof.verify(genesis)?, &proof.finality.header)
         }
         ProofKind::Evidence => {
-            let evidence: Evidence = decode_proof(&document, "evidence")?;
+            let evidence: Evidence = decode_proof(&bytes, field)?;
             let offender = evidence.verify(genesis)?;
-            json!({"offender": offender, "name": genesis.get_node(offender).name, "view": evidence.get_view()})
+            let name = &genesis.get_node(offender).name;
+            json!({"kind": "equivocation", "offender": offender, "name": name, "view": evidence.get_view()})
         }
     };
-    let is_conflict = document["status"] == "conflict";
-    check_claims(&document, &facts, if is_conflict { &["status", "reason"] } else { &[] })?;
-    check_claims(&document["entry"], &facts, &[])?;
+    if let Some(unproven_field) =
+        document.map(|document| check_claims(kind, document, &facts)).transpose()?.flatten()
+    {
+        facts["unproven_field"] = unproven_field.into();
+    }
     facts["valid"] = true.into();
     Ok(facts)
 }
 
-fn decode_proof<T: BorshDeserialize>(document: &Value, field: &str) -> Result<T> {
-    let text = (document.as_str().or(document[field].as_str()))
-        .with_context(|| format!("the JSON object has no {field:?} field"))?;
-    let bytes = const_hex::decode(text).with_context(|| format!("the {field} is not hexadecimal"))?;
-    borsh::from_slice(&bytes).with_context(|| format!("the {field} is malformed"))
+fn decode_proof<T: BorshDeserialize>(bytes: &[u8], field: &str) -> Result<T> {
+    borsh::from_slice(bytes).with_context(|| format!("the {field} is malformed"))
 }
 
 fn verify_receipt(genesis: &Genesis, receipt: &RangeReceipt) -> Result<Value> {
@@ -101,14 +118,28 @@ fn verify_receipt(genesis: &Genesis, receipt: &RangeReceipt) -> Result<Value> {
     Ok(serde_json::to_value(LogEntry::from(logged))?)
 }
 
-/// People read the fields beside the proof, so those must not contradict it.
-fn check_claims(claims: &Value, facts: &Value, ignored_names: &[&str]) -> Result<()> {
-    for (name, claim) in claims.as_object().into_iter().flatten() {
-        if let Some(fact) = facts.get(name).filter(|_| !ignored_names.contains(&name.as_str())) {
-            ensure!(claim == fact, "the field {name} is {claim}, but the proof gives {fact}");
+/// Checks the fields beside the proof. A server's reply also has one integer that says when it was made,
+/// which no proof covers; if `document` has it, returns its name.
+fn check_claims(kind: ProofKind, mut document: Fields, facts: &Value) -> Result<Option<&'static str>> {
+    let fact_fields = facts.as_object().context("the facts are not an object")?;
+    let unproven = match kind {
+        ProofKind::Receipt => {
+            if let Some(entry) = document.take_field("entry") {
+                Fields::parse(entry.get())
+                    .context("the field entry is invalid")?
+                    .check_against(fact_fields)?;
+            }
+            Some(("read_height", facts["height"].as_u64().unwrap_or_default()))
         }
-    }
-    Ok(())
+        ProofKind::Balance => None,
+        ProofKind::Evidence => Some(("time_us", 0)),
+    };
+    let unproven = unproven.and_then(|(name, minimum)| Some((name, minimum, document.take_field(name)?)));
+    document.check_against(fact_fields)?;
+    let Some((name, minimum, claim)) = unproven else { return Ok(None) };
+    let is_possible = claim.get().parse().is_ok_and(|value: u64| value >= minimum);
+    ensure!(is_possible, "the field {name} is {claim}, but the proof needs an integer of at least {minimum}");
+    Ok(Some(name))
 }
 
 #[cfg(test)]
@@ -142,6 +173,39 @@ mod tests {
         assert!(verify_receipt(&receipt, "251").unwrap_err().to_string().contains("entries_root"));
         let foreign_receipt = create_receipt(&TestCluster::new(&[1, 1, 1, 1], 1, 3));
         assert!(verify_receipt(&foreign_receipt, "250").unwrap_err().to_string().contains("cluster"));
+    }
+
+    #[test]
+    fn every_visible_field_must_be_proven() {
+        let cluster = TestCluster::new(&[1, 1, 1, 1], 1, 2);
+        let digits = const_hex::encode(encode_frame(&create_receipt(&cluster)));
+        let verify_fields = |fields: &str| {
+            verify_document(
+                &cluster.genesis,
+                ProofKind::Receipt,
+                &format!(r#"{{{fields}, "receipt": "{digits}"}}"#),
+            )
+        };
+        let facts =
+            verify_fields(r#""status": "committed", "read_height": 9, "entry": {"reason": null}"#).unwrap();
+        assert_eq!(facts["unproven_field"], "read_height");
+        for (fields, expected) in [
+            (r#""amount": "9000", "amount": "250""#, "appears twice"),
+            (r#""entry": {"amount": "9000", "amount": "250"}"#, "appears twice"),
+            (r#""receipt": "00""#, "appears twice"),
+            (r#""Amount": "9000""#, "does not cover"),
+            (r#""entry": {"currency": "USD"}"#, "does not cover"),
+            (r#""entry": {"entry": {"amount": "9000"}}"#, "does not cover"),
+            (r#""entry": [{"amount": "9000"}]"#, "entry is invalid"),
+            (r#""amount": "\u0032\u00350""#, "escape sequence"),
+            (r#""height": 1.0"#, "field height"),
+            (r#""status": "conflict""#, "field status"),
+            (r#""read_height": 0"#, "field read_height"),
+            (r#""read_height": "paid 9000""#, "field read_height"),
+        ] {
+            let message = format!("{:#}", verify_fields(fields).unwrap_err());
+            assert!(message.contains(expected), "{fields}: {message}");
+        }
     }
 
     #[test]
