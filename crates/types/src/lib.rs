@@ -18,6 +18,7 @@ pub mod genesis;
 pub mod hash;
 pub mod header;
 pub mod health;
+pub mod holdings;
 #[cfg(feature = "fault-injection")]
 pub mod mock_signature;
 pub mod operation;

@@ -1,0 +1,94 @@
+//! Which final blocks a node stores, as it tells its peers and clients.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The most ranges in each list of [`Holdings`].
+pub const MAX_HOLDING_RANGES: usize = 256;
+
+/// Each list ascends, and its ranges are disjoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    /// The final height that a crash cannot lower.
+    pub durable_height: u64,
+    /// The timestamp of the node's final block.
+    pub final_timestamp_us: u64,
+    /// The heights up to `durable_height` whose blocks are in the log, without known damage.
+    pub held_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights in the node's archive directory.
+    pub archived_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights whose loss the node's operator has accepted.
+    pub accepted_losses: Vec<RangeInclusive<u64>>,
+    pub has_retention: bool,
+    /// The blocks up to this height are older than the node's retention, whether or not it has pruned them yet.
+    pub expired_height: u64,
+}
+
+impl Holdings {
+    /// Also ensures that the height after each range does not overflow.
+    pub fn is_well_formed(&self) -> bool {
+        let is_list_well_formed = |ranges: &Vec<RangeInclusive<u64>>| {
+            ranges.len() <= MAX_HOLDING_RANGES
+                && ranges.iter().all(|range| !range.is_empty() && *range.end() < u64::MAX)
+                && ranges.windows(2).all(|pair| pair[0].end() < pair[1].start())
+        };
+        self.expired_height < u64::MAX
+            && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
+                .into_iter()
+                .all(is_list_well_formed)
+    }
+
+    /// Returns the heights up to `durable_height` that the node should hold, and does not.
+    pub fn list_lacked_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let excluded = self.held_ranges.iter().chain(&self.accepted_losses).cloned();
+        subtract_ranges([self.expired_height + 1..=self.durable_height], excluded)
+    }
+}
+
+/// Returns the heights of `ranges` that are not in `excluded`, as ascending disjoint ranges.
+pub fn subtract_ranges(
+    ranges: impl IntoIterator<Item = RangeInclusive<u64>>,
+    excluded: impl IntoIterator<Item = RangeInclusive<u64>>,
+) -> Vec<RangeInclusive<u64>> {
+    let mut heights: rangemap::RangeInclusiveSet<u64> =
+        ranges.into_iter().filter(|range| !range.is_empty()).collect();
+    excluded.into_iter().filter(|range| !range.is_empty()).for_each(|range| heights.remove(range));
+    heights.into_iter().collect()
+}
+
+pub fn has_overlap(ranges: &[RangeInclusive<u64>], heights: &RangeInclusive<u64>) -> bool {
+    ranges.iter().any(|range| range.start().max(heights.start()) <= range.end().min(heights.end()))
+}
+
+pub fn count_heights(ranges: &[RangeInclusive<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end() + 1 - range.start()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lacked_ranges_exclude_held_expired_and_accepted_heights() {
+        let holdings = Holdings {
+            durable_height: 100,
+            held_ranges: vec![30..=39, 90..=100],
+            accepted_losses: vec![50..=59],
+            expired_height: 10,
+            ..Holdings::default()
+        };
+        assert_eq!(holdings.list_lacked_ranges(), [11..=29, 40..=49, 60..=89]);
+        assert_eq!(Holdings::default().list_lacked_ranges(), []);
+    }
+
+    #[test]
+    fn overlapping_unordered_and_unbounded_ranges_are_malformed() {
+        let is_well_formed = |held_ranges| Holdings { held_ranges, ..Holdings::default() }.is_well_formed();
+        assert!(is_well_formed(vec![1..=5, 7..=9]));
+        let too_many = (0..=MAX_HOLDING_RANGES as u64).map(|index| 2 * index..=2 * index).collect();
+        for ranges in [vec![1..=5, 5..=9], vec![7..=9, 1..=5], vec![1..=u64::MAX], too_many] {
+            assert!(!is_well_formed(ranges));
+        }
+    }
+}
