@@ -71,6 +71,12 @@ impl Backfill {
             self.advance_download(resources, requests)
         };
         run().unwrap_or_else(|error| {
+            // The first failure can be due to connections that are not open yet.
+            if let CatchUpError::BlockUnavailable { height } = error
+                && self.retries.contains_key(&height)
+            {
+                resources.maintenance.record_unavailable_height(height);
+            }
             self.postpone_gap(&error, requests);
             false
         })

@@ -1,12 +1,11 @@
 //! `attestlog backup` and `attestlog restore`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use attestlog_config::ClusterDirectory;
-use attestlog_storage::{BackupSummary, RealFileSystem, create_backup, restore_backup};
-use attestlog_types::Genesis;
+use attestlog_storage::{BackupSummary, Completeness, RealFileSystem, StorageError, copy_log};
 use clap::Args;
 use serde_json::json;
 
@@ -37,36 +36,63 @@ struct NodeSelection {
     /// The cluster directory.
     #[arg(long)]
     dir: PathBuf,
+    /// Copy a log that lacks blocks. Only for blocks that no node or backup holds any more.
+    #[arg(long)]
+    allow_gaps: bool,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
 }
 
 impl NodeSelection {
-    fn locate_data(&self) -> Result<(PathBuf, Arc<Genesis>)> {
-        let directory = ClusterDirectory::open(&self.dir)?;
-        Ok((directory.get_data_directory(&self.name)?, directory.load_genesis()?))
+    /// `advice` says what to do about an incomplete `source`.
+    fn copy_log(&self, source: &Path, destination: &Path, advice: &str) -> Result<BackupSummary> {
+        let genesis = ClusterDirectory::open(&self.dir)?.load_genesis()?;
+        let completeness = if self.allow_gaps { Completeness::AllowGaps } else { Completeness::Whole };
+        match copy_log(Arc::new(RealFileSystem), source, destination, genesis, completeness) {
+            Err(error @ StorageError::Incomplete { .. }) => {
+                bail!("{error}. Nothing was copied. {advice}; if no whole log exists, pass --allow-gaps")
+            }
+            result => Ok(result?),
+        }
+    }
+
+    fn get_data_directory(&self) -> Result<PathBuf> {
+        ClusterDirectory::open(&self.dir)?.get_data_directory(&self.name)
     }
 
     fn print_summary(&self, verb: &str, summary: BackupSummary) -> Result<()> {
-        let BackupSummary { final_height, snapshot_height } = summary;
+        let BackupSummary { first_height, final_height, snapshot_height, missing_ranges } = summary;
+        let missing_ranges: Vec<_> =
+            missing_ranges.iter().map(|range| [*range.start(), *range.end()]).collect();
         if self.json {
-            return print_json(&json!({ "height": final_height, "snapshot_height": snapshot_height }));
+            return print_json(&json!({
+                "first_height": first_height,
+                "height": final_height,
+                "snapshot_height": snapshot_height,
+                "missing_ranges": missing_ranges,
+            }));
         }
         let snapshot =
             snapshot_height.map_or("no snapshot".into(), |height| format!("the snapshot of height {height}"));
-        print_line(format!("{verb} {} up to height {final_height}, with {snapshot}", self.name))
+        print_line(format!("{verb} {} up to height {final_height}, with {snapshot}", self.name))?;
+        if first_height > 1 {
+            print_line(format!("retention had pruned the heights below {first_height}"))?;
+        }
+        missing_ranges
+            .iter()
+            .try_for_each(|[first, last]| print_line(format!("heights {first} to {last} are missing")))
     }
 }
 
-pub fn run_backup(arguments: &BackupArguments) -> Result<()> {
-    let (data_directory, genesis) = arguments.node.locate_data()?;
-    let summary = create_backup(Arc::new(RealFileSystem), &data_directory, &arguments.output, genesis)?;
-    arguments.node.print_summary("backed up", summary)
+pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<()> {
+    let advice = "Wait until the node has caught up and backfilled, or back up another node";
+    node.print_summary("backed up", node.copy_log(&node.get_data_directory()?, output, advice)?)
 }
 
-pub fn run_restore(arguments: &RestoreArguments) -> Result<()> {
-    let (data_directory, genesis) = arguments.node.locate_data()?;
-    let summary = restore_backup(Arc::new(RealFileSystem), &arguments.input, &data_directory, genesis)?;
-    arguments.node.print_summary("restored", summary)
+pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Result<()> {
+    node.print_summary(
+        "restored",
+        node.copy_log(input, &node.get_data_directory()?, "Restore another backup")?,
+    )
 }

@@ -23,10 +23,8 @@ pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std:
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(MAINTENANCE_NICENESS);
         loop {
-            sleep(maintenance.run_step().unwrap_or_else(|error| {
-                tracing::error!(%error, "storage maintenance failed");
-                RETRY_DELAY
-            }));
+            // Storage has logged the error, and reports it as a problem.
+            sleep(maintenance.run_step().unwrap_or(Maintenance::FAILURE_PAUSE));
         }
     })
 }
@@ -46,7 +44,13 @@ pub fn start_snapshots(
         let mut start = Instant::now();
         loop {
             shared.replica.release_served_states(shared.get_monotonic_us());
-            let delay = match snapshotter.run_step() {
+            let step = snapshotter.run_step();
+            // Each attempt begins anew, and its first chunks may succeed.
+            if !matches!(step, Ok(SnapshotStep::InProgress)) {
+                let cause = step.as_ref().err().map(ToString::to_string);
+                shared.replica.chain.get_reader().set_maintenance_problem("writing a snapshot", cause);
+            }
+            let delay = match step {
                 Ok(SnapshotStep::InProgress) => {
                     sleep(CHUNK_DELAY);
                     continue;
@@ -57,10 +61,7 @@ pub fn start_snapshots(
                     shared.metrics.snapshots.inc();
                     IDLE_DELAY
                 }
-                Err(error) => {
-                    tracing::error!(%error, "cannot write a snapshot");
-                    RETRY_DELAY
-                }
+                Err(_) => RETRY_DELAY,
             };
             sleep(delay);
             start = Instant::now();

@@ -31,26 +31,28 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     )?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
-        repeat_step(|| {
+        repeat_step(&shared, "indexing the account history", || {
             let result = indexer.index_blocks();
             shared.metrics.history_unindexed_blocks.set(indexer.count_unindexed_blocks() as i64);
             result
         })
     })?;
-    shared.spawn_thread("history-merge", move |_| repeat_step(|| merger.maintain_runs()))?;
+    shared.spawn_thread("history-merge", move |shared| {
+        repeat_step(&shared, "merging the account history", || merger.maintain_runs())
+    })?;
     Ok(Some(index))
 }
 
 /// `run_step` returns whether more work is waiting. A failure delays history queries and nothing else.
-fn repeat_step(run_step: impl Fn() -> Result<bool>) -> ! {
+fn repeat_step(shared: &Shared, task: &'static str, run_step: impl Fn() -> Result<bool>) -> ! {
     loop {
-        match run_step() {
+        let step = run_step();
+        let cause = step.as_ref().err().map(ToString::to_string);
+        shared.replica.chain.get_reader().set_maintenance_problem(task, cause);
+        match step {
             Ok(true) => {}
             Ok(false) => sleep(IDLE_DELAY),
-            Err(error) => {
-                tracing::warn!(%error, "cannot update the account history index");
-                sleep(RETRY_DELAY);
-            }
+            Err(_) => sleep(RETRY_DELAY),
         }
     }
 }

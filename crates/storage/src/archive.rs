@@ -4,14 +4,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
+use attestlog_types::record::RecoveredState;
 
 use crate::catalog::SEGMENT_DIRECTORY;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, FileSystem, RealFileSystem};
-use crate::journal::{JOURNAL_DIRECTORY, ScanMode, replay_journal};
+use crate::journal::{CarriedState, JOURNAL_DIRECTORY, ScanMode, replay_journal};
 use crate::log::{Log, LogState, list_stable_segments};
 use crate::manifest::Manifest;
 use crate::reader::LogReader;
+use crate::store::collect_recovered_state;
 
 /// Enough for the frames that 32 threads read at once.
 const CACHE_BYTES: usize = 384 << 20;
@@ -29,19 +31,29 @@ pub fn open_archive_on(
     path: &Path,
     genesis: Arc<Genesis>,
 ) -> Result<LogReader> {
-    let directory = Directory::new(file_system, path);
+    open_read_only(Directory::new(file_system, path), genesis)
+        .map(|(log, _)| LogReader { log: Arc::new(log) })
+}
+
+/// Returns what a node would recover from the data directory at `path`.
+pub fn read_recovered_state(path: &Path, genesis: Arc<Genesis>) -> Result<RecoveredState> {
+    let (log, carried) = open_read_only(Directory::new(Arc::new(RealFileSystem), path), genesis)?;
+    collect_recovered_state(&log, carried.condition, carried.safety)
+}
+
+fn open_read_only(directory: Directory, genesis: Arc<Genesis>) -> Result<(Log, CarriedState)> {
     let journal_directory = directory.join(JOURNAL_DIRECTORY);
     let mut previous_failure = None;
     let mut attempt_count = 0;
     loop {
         let manifest = Manifest::read(&directory, genesis.get_cluster_id())
             .map_err(|error| attribute_manifest_damage(&directory, error))?;
-        let manifest = manifest.ok_or_else(|| StorageError::NoLog { path: path.to_owned() })?;
+        let manifest = manifest.ok_or_else(|| StorageError::NoLog { path: directory.path.clone() })?;
         let replay = replay_journal(&journal_directory, &genesis, &manifest, ScanMode::Shared)?;
         let Some(damage) = replay.new_damage.or(replay.unused_space_damage) else {
             let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
             let state = LogState::new(replay.chain, &segments, &manifest);
-            return Ok(LogReader { log: Arc::new(Log::new(genesis, directory, None, state, CACHE_BYTES)) });
+            return Ok((Log::new(genesis, directory, None, state, CACHE_BYTES), replay.carried));
         };
         // A scan that races with the node's writes sees false damage, but not the same twice.
         attempt_count += 1;

@@ -3,63 +3,147 @@
 //! A backup holds the final blocks and the latest snapshot, and no voting state. Its manifest says
 //! `Restored`, so a node treats it as an amnesiac's disk however it was copied into place.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
 
 use crate::archive::open_archive_on;
-use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments};
+use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments, list_uncovered_heights};
 use crate::config::StorageConfig;
-use crate::error::Result;
+use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, FileSystem};
-use crate::manifest::{Condition, Manifest};
+use crate::manifest::{Condition, MANIFEST_NAME, Manifest};
 use crate::reader::LogReader;
 use crate::segment::SegmentWriter;
 use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
 use crate::store::lock_empty_directory;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Retention can remove a segment between the opening of the source and its copy.
+const MAX_ATTEMPTS: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupSummary {
+    /// Above 1 if retention has pruned the source.
+    pub first_height: u64,
     pub final_height: u64,
     pub snapshot_height: Option<u64>,
+    /// Empty unless [`Completeness::AllowGaps`] was given.
+    pub missing_ranges: Vec<RangeInclusive<u64>>,
 }
 
-/// Copies the log in `data_directory`, whose node may be running, to the empty `backup_directory`.
-/// Every byte is verified on the way. The manifest comes last, so an interrupted backup cannot be opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completeness {
+    /// Every final block that retention has not pruned, and a state from which a node can start.
+    Whole,
+    /// For a log whose missing blocks no node holds any more.
+    AllowGaps,
+}
+
+/// Makes a whole copy with [`copy_log`].
 pub fn create_backup(
     file_system: Arc<dyn FileSystem>,
     data_directory: &Path,
     backup_directory: &Path,
     genesis: Arc<Genesis>,
 ) -> Result<BackupSummary> {
-    let source = open_archive_on(file_system.clone(), data_directory, genesis.clone())?;
-    let final_height = source.get_final_height();
+    copy_log(file_system, data_directory, backup_directory, genesis, Completeness::Whole)
+}
+
+/// Copies the log in `source_directory`, whose node may be running, to the empty `destination_directory`: a data
+/// directory to a backup, or the reverse. A node starts from the copy with `DiskCondition::Restored`.
+///
+/// Every byte is verified on the way. A failure removes the copied files. The manifest comes last, so an
+/// interrupted copy cannot be opened.
+pub fn copy_log(
+    file_system: Arc<dyn FileSystem>,
+    source_directory: &Path,
+    destination_directory: &Path,
+    genesis: Arc<Genesis>,
+    completeness: Completeness,
+) -> Result<BackupSummary> {
+    let open_source = || open_archive_on(file_system.clone(), source_directory, genesis.clone());
+    let mut source = open_source()?;
+    let destination = Directory::new(file_system.clone(), destination_directory);
+    let _lock = lock_empty_directory(&destination)?;
+    let mut attempt_count = 1;
+    loop {
+        let error = match copy_files(&source, &destination, completeness) {
+            Ok(summary) => return Ok(summary),
+            Err(error) => error,
+        };
+        if remove_copied_files(&destination).is_err()
+            || attempt_count == MAX_ATTEMPTS
+            || !matches!(error, StorageError::Incomplete { .. })
+        {
+            return Err(error);
+        }
+        let pruned_height = source.get_pruned_height();
+        source = open_source()?;
+        if source.get_pruned_height() == pruned_height {
+            return Err(error);
+        }
+        attempt_count += 1;
+    }
+}
+
+fn copy_files(
+    source: &LogReader,
+    destination: &Directory,
+    completeness: Completeness,
+) -> Result<BackupSummary> {
+    let (first_height, final_height) = (source.get_pruned_height() + 1, source.get_final_height());
     let snapshot = SnapshotStore::new(source.log.clone(), usize::MAX).open_latest(final_height)?;
     let snapshot_height = snapshot.as_ref().map(|snapshot| snapshot.get_header().height);
+    let check_summary = |missing_ranges| {
+        let summary = BackupSummary { first_height, final_height, snapshot_height, missing_ranges };
+        match summary.find_defect().filter(|_| completeness == Completeness::Whole) {
+            Some(reason) => Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason }),
+            None => Ok(summary),
+        }
+    };
+    check_summary(source.list_missing_ranges())?;
 
-    let destination = Directory::new(file_system, backup_directory);
-    let _lock = lock_empty_directory(&destination)?;
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
-    source.verify_segments(1..=source.get_final_height(), Some(&segments))?;
-    seal_journal_blocks(&source, segments)?;
+    source.verify_segments(1..=final_height, Some(&segments))?;
+    seal_journal_blocks(source, segments.clone())?;
+    // The source's node may have pruned or repaired a segment meanwhile, so only the copy tells what it holds.
+    let copied_ranges = list_segments(&segments)?.current;
+    let summary = check_summary(list_uncovered_heights(first_height..=final_height, &copied_ranges))?;
     if let Some(snapshot) = snapshot {
         snapshot.copy_to(&snapshots)?;
     }
-    create_manifest(&source).write(&destination, genesis.get_cluster_id())?;
-    Ok(BackupSummary { final_height, snapshot_height })
+    create_manifest(source).write(destination, source.log.genesis.get_cluster_id())?;
+    Ok(summary)
 }
 
-/// Copies a backup to the empty `data_directory`. The node then starts with `DiskCondition::Restored`.
-pub fn restore_backup(
-    file_system: Arc<dyn FileSystem>,
-    backup_directory: &Path,
-    data_directory: &Path,
-    genesis: Arc<Genesis>,
-) -> Result<BackupSummary> {
-    create_backup(file_system, backup_directory, data_directory, genesis)
+impl BackupSummary {
+    fn find_defect(&self) -> Option<String> {
+        if self.final_height == 0 {
+            Some("it holds no final block".into())
+        } else if !self.missing_ranges.is_empty() {
+            Some(format!("it lacks {}", format_heights(&self.missing_ranges)))
+        } else if self.first_height > 1
+            && self.snapshot_height.is_none_or(|height| height < self.first_height)
+        {
+            Some(format!("it begins at height {} and has no readable snapshot above that", self.first_height))
+        } else {
+            None
+        }
+    }
+}
+
+/// `destination` held no log files before the copy.
+fn remove_copied_files(destination: &Directory) -> Result<()> {
+    destination.remove_file(MANIFEST_NAME)?;
+    destination.sync()?;
+    for directory in [SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY].map(|name| destination.join(name)) {
+        directory.list_files()?.iter().try_for_each(|name| directory.remove_file(name))?;
+    }
+    Ok(())
 }
 
 /// Seals the final blocks of the source's journal that no copied segment holds.

@@ -98,6 +98,22 @@ pub(crate) fn coalesce_ranges(sorted_ranges: impl IntoIterator<Item = HeldRange>
     joined
 }
 
+/// Returns the parts of `heights` that `sorted_ranges`, which ascend by first height, do not cover.
+pub(crate) fn list_uncovered_heights(
+    heights: RangeInclusive<u64>,
+    sorted_ranges: &[HeldRange],
+) -> Vec<RangeInclusive<u64>> {
+    let (mut next_height, last_height) = heights.into_inner();
+    let mut gaps = Vec::new();
+    for range in sorted_ranges {
+        gaps.push(next_height..=last_height.min(range.first_height - 1));
+        next_height = next_height.max(range.last_height + 1);
+    }
+    gaps.push(next_height..=last_height);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Segment {
     pub range: HeldRange,
@@ -161,7 +177,9 @@ impl Catalog {
     }
 
     pub fn contains(&self, segment: &Segment) -> bool {
-        self.find_segment(segment.range.first_height).as_ref() == Some(segment)
+        // Last heights are unique. The first height can also lie in an overlapping predecessor.
+        self.get_segments_from(|range| range.last_height >= segment.range.last_height).first()
+            == Some(segment)
     }
 
     pub fn replace_segments(&mut self, removed: &[Segment], added: &[HeldRange]) {

@@ -72,13 +72,16 @@ impl Chain {
         self.final_entries.binary_search_by_key(&height, |entry| entry.header.height).ok()
     }
 
-    /// Returns the unfinalized blocks that descend from the tip, parents first.
+    /// Returns the unfinalized blocks, parents first, except those known not to descend from the tip. A block
+    /// whose parent is missing is included: `attestlog recover` stores a lock's blocks ahead of the catch-up.
     pub fn list_unfinalized(&self) -> Vec<&ChainEntry> {
-        let mut connected = BTreeSet::from([self.get_tip().hash]);
-        let entries = self.unfinalized.values();
-        entries
-            .filter(|entry| connected.contains(&entry.header.parent_hash) && connected.insert(entry.hash))
-            .collect()
+        let (tip, mut abandoned) = (self.get_tip(), BTreeSet::new());
+        let mut is_viable = |entry: &ChainEntry| {
+            let parent_hash = entry.header.parent_hash;
+            let is_rival = entry.header.height == tip.header.height + 1 && parent_hash != tip.hash;
+            !((is_rival || abandoned.contains(&parent_hash)) && abandoned.insert(entry.hash))
+        };
+        self.unfinalized.values().filter(|entry| is_viable(entry)).collect()
     }
 
     /// Returns false if the block is known already or its height is decided.

@@ -1,6 +1,7 @@
 //! The errors of this crate.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use attestlog_types::Hash;
@@ -39,6 +40,10 @@ pub enum StorageError {
     #[error("{} holds no log", path.display())]
     NoLog { path: PathBuf },
 
+    /// The source of a backup or a restore is not whole.
+    #[error("the log in {} is incomplete: {reason}", path.display())]
+    Incomplete { path: PathBuf, reason: String },
+
     #[error("the journal accepts no more records after a failed write or sync; restart the node")]
     Poisoned,
 
@@ -76,6 +81,16 @@ impl StorageError {
             other => other,
         }
     }
+}
+
+/// Formats the first few of `ranges` for a message.
+pub(crate) fn format_heights(ranges: &[RangeInclusive<u64>]) -> String {
+    const MAX_RANGE_COUNT: usize = 4;
+    let listed =
+        ranges.iter().take(MAX_RANGE_COUNT).map(|range| format!("{} to {}", range.start(), range.end()));
+    let rest = (ranges.len() > MAX_RANGE_COUNT)
+        .then(|| format!("and {} more ranges", ranges.len() - MAX_RANGE_COUNT));
+    format!("heights {}", listed.chain(rest).collect::<Vec<_>>().join(", "))
 }
 
 pub(crate) trait IoContext<T> {

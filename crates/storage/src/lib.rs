@@ -24,8 +24,8 @@ mod segment;
 mod snapshot;
 mod store;
 
-pub use archive::{open_archive, open_archive_on};
-pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use archive::{open_archive, open_archive_on, read_recovered_state};
+pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
 pub use cache::Cache;
 pub use catalog::HeldRange;
 pub use config::{RetentionConfig, StorageConfig};

@@ -64,6 +64,8 @@ pub(crate) struct Log {
     /// `None` for a read-only view, whose files another process may change.
     lock: Option<DirectoryLock>,
     pub seal_queue: Mutex<SealQueue>,
+    /// By background task, why its last step could not proceed.
+    pub maintenance_problems: Mutex<BTreeMap<&'static str, String>>,
     /// Apart from `sealed_blocks`, so that a scan of the history cannot evict the newest blocks.
     recent_blocks: Mutex<Cache<Hash, Arc<Block>>>,
     sealed_blocks: Mutex<Cache<u64, Arc<Block>>>,
@@ -204,6 +206,7 @@ impl Log {
             state: RwLock::new(state),
             lock,
             seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
+            maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
             sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * frame_count)),
             open_segments: Mutex::new(Cache::new(cache_bytes / 8, frame_count)),

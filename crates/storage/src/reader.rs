@@ -79,6 +79,25 @@ impl LogReader {
             .collect()
     }
 
+    /// Returns a message for each background task that cannot proceed.
+    pub fn list_maintenance_problems(&self) -> Vec<String> {
+        let problems = self.log.maintenance_problems.lock();
+        problems.iter().map(|(task, cause)| format!("{task} cannot proceed: {cause}")).collect()
+    }
+
+    /// Records the outcome of the latest step of the background `task`, and logs a new `cause`.
+    pub fn set_maintenance_problem(&self, task: &'static str, cause: Option<String>) {
+        let mut problems = self.log.maintenance_problems.lock();
+        match cause {
+            Some(cause) if problems.get(task) == Some(&cause) => {}
+            Some(cause) => {
+                tracing::error!("{task} cannot proceed: {cause}");
+                problems.insert(task, cause);
+            }
+            None => drop(problems.remove(task)),
+        }
+    }
+
     /// Returns the block, checked against its header.
     pub fn read_block(&self, height: u64) -> Result<Arc<Block>> {
         match self.read_unsealed_block(height)? {

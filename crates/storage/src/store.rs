@@ -150,7 +150,7 @@ fn clean_directory(directory: &Directory) -> Result<Vec<HeldRange>> {
     Ok(listing.current)
 }
 
-fn collect_recovered_state(
+pub(crate) fn collect_recovered_state(
     log: &Log,
     condition: Condition,
     safety: BTreeMap<u8, Bytes>,

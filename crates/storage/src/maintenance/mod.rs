@@ -71,19 +71,25 @@ fn compute_delay(byte_count: u64, bytes_per_second: u64) -> Duration {
 
 /// The time until a task runs next. Only the pauses that `run_step` returns count as time, so rates
 /// stay below their limits without a clock.
-#[derive(Default)]
 struct Timer {
+    task: &'static str,
     remaining: Duration,
 }
 
 impl Timer {
-    /// `step` returns the delay until its next run.
-    fn run_if_due(&mut self, step: impl FnOnce() -> Result<Duration>) -> Result<()> {
-        if self.remaining.is_zero() {
-            self.remaining = RETRY_DELAY;
-            self.remaining = step()?;
+    fn new(task: &'static str) -> Self {
+        Self { task, remaining: Duration::ZERO }
+    }
+
+    /// `step` returns the delay until its next run. A failure is a problem of `reader` until a step succeeds.
+    fn run_if_due(&mut self, reader: &LogReader, step: impl FnOnce() -> Result<Duration>) -> Result<()> {
+        if !self.remaining.is_zero() {
+            return Ok(());
         }
-        Ok(())
+        let result = step();
+        reader.set_maintenance_problem(self.task, result.as_ref().err().map(ToString::to_string));
+        self.remaining = *result.as_ref().unwrap_or(&RETRY_DELAY);
+        result.map(drop)
     }
 }
 
@@ -103,6 +109,9 @@ struct Tasks {
 }
 
 impl Maintenance {
+    /// How long to sleep after a failed step.
+    pub const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+
     pub(crate) fn new(
         reader: LogReader,
         journal_files: Arc<JournalFiles>,
@@ -118,12 +127,12 @@ impl Maintenance {
             scrubber: scrub::Scrubber::default(),
             snapshot_scrubber: scrub_snapshots::SnapshotScrubber::default(),
             pruner: prune::Pruner::new(&context)?,
-            zero_timer: Timer::default(),
-            repair_timer: Timer::default(),
-            merge_timer: Timer::default(),
-            scrub_timer: Timer { remaining: context.config.scrub_interval },
-            snapshot_scrub_timer: Timer::default(),
-            prune_timer: Timer::default(),
+            zero_timer: Timer::new("preparing journal files"),
+            repair_timer: Timer::new("repair"),
+            merge_timer: Timer::new("merging"),
+            scrub_timer: Timer { remaining: context.config.scrub_interval, ..Timer::new("scrubbing") },
+            snapshot_scrub_timer: Timer::new("scrubbing snapshots"),
+            prune_timer: Timer::new("pruning"),
             context,
         };
         Ok(Self { reader, tasks: Arc::new(Mutex::new(tasks)) })
@@ -131,22 +140,37 @@ impl Maintenance {
 
     /// Does a bounded amount of work, and returns how long to sleep before the next call.
     ///
-    /// An error means that the disk is full or failing. It loses nothing, and the call may be
-    /// repeated. Damage is not an error: see [`Self::list_damaged_ranges`].
+    /// An error means that the disk is full or failing. It loses nothing, stops no other task, and the call
+    /// may be repeated. Damage is not an error: see [`Self::list_damaged_ranges`].
     pub fn run_step(&self) -> Result<Duration> {
-        let tasks = &mut *self.tasks.lock();
+        let (tasks, reader) = (&mut *self.tasks.lock(), &self.reader);
         let context = &mut tasks.context;
-        tasks.zero_timer.run_if_due(|| match context.journal_files.prepare_spare_step()? {
-            0 => Ok(IDLE_PAUSE),
-            byte_count => Ok(compute_delay(byte_count, context.config.background_bytes_per_second)),
-        })?;
-        let has_backlog = tasks.sealer.run_step(context)?;
-        tasks.repair_timer.run_if_due(|| repair::salvage_damaged_segments(context).map(|()| IDLE_PAUSE))?;
-        tasks.prune_timer.run_if_due(|| tasks.pruner.run_step(context))?;
+        let zeroing = tasks.zero_timer.run_if_due(reader, || {
+            Ok(match context.journal_files.prepare_spare_step()? {
+                0 => IDLE_PAUSE,
+                byte_count => compute_delay(byte_count, context.config.background_bytes_per_second),
+            })
+        });
+        let sealing = tasks.sealer.run_step(context);
+        // A failed sealer starts its segment again, and succeeds until it writes that segment.
+        if !matches!(sealing, Ok(true)) {
+            reader.set_maintenance_problem("sealing", sealing.as_ref().err().map(ToString::to_string));
+        }
+        let has_backlog = matches!(sealing, Ok(true));
+        let repair = || repair::salvage_damaged_segments(context).map(|()| IDLE_PAUSE);
+        // `and` evaluates its argument, so every task runs. Pruning can free the space that the others lack.
+        let mut result = (zeroing.and(sealing.map(drop)))
+            .and(tasks.repair_timer.run_if_due(reader, repair))
+            .and(tasks.prune_timer.run_if_due(reader, || tasks.pruner.run_step(context)));
         if !has_backlog {
-            tasks.merge_timer.run_if_due(|| tasks.merger.run_step(context))?;
-            tasks.scrub_timer.run_if_due(|| tasks.scrubber.run_step(context))?;
-            tasks.snapshot_scrub_timer.run_if_due(|| tasks.snapshot_scrubber.run_step(context))?;
+            result = result
+                .and(tasks.merge_timer.run_if_due(reader, || tasks.merger.run_step(context)))
+                .and(tasks.scrub_timer.run_if_due(reader, || tasks.scrubber.run_step(context)))
+                .and(
+                    tasks
+                        .snapshot_scrub_timer
+                        .run_if_due(reader, || tasks.snapshot_scrubber.run_step(context)),
+                );
         }
         let timers = [
             &mut tasks.zero_timer,
@@ -157,9 +181,13 @@ impl Maintenance {
             &mut tasks.prune_timer,
         ];
         let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);
-        let pause = if has_backlog { BACKLOG_PAUSE } else { next_due.max(BACKLOG_PAUSE) };
+        let pause = match result {
+            Err(_) => Self::FAILURE_PAUSE,
+            Ok(()) if has_backlog => BACKLOG_PAUSE,
+            Ok(()) => next_due.max(BACKLOG_PAUSE),
+        };
         timers.into_iter().for_each(|timer| timer.remaining = timer.remaining.saturating_sub(pause));
-        Ok(pause)
+        result.map(|()| pause)
     }
 
     /// Seals every synced final block now, without pacing.
@@ -186,6 +214,11 @@ impl Maintenance {
         let tasks = &mut *self.tasks.lock();
         repair::salvage_damaged_segments(&tasks.context)?;
         import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates, pool)
+    }
+
+    /// Records that no peer provides the block at `height`. Pruning then stops waiting for that gap.
+    pub fn record_unavailable_height(&self, height: u64) {
+        self.tasks.lock().pruner.record_unavailable_height(height);
     }
 
     /// See [`LogReader::list_damaged_ranges`].

@@ -104,7 +104,8 @@ fn damaged_condition_lasts_until_a_safety_record_and_returns_for_new_damage() {
     let mut store = disk.open_store().unwrap();
     for _ in 0..3 {
         assert_eq!((store.recovered.disk, store.recovered.final_header.height), (DiskCondition::Damaged, 1));
-        assert_eq!((get_voted_height(&store), store.recovered.unfinalized_blocks.len()), (3, 0));
+        assert_eq!(get_voted_height(&store), 3);
+        assert_eq!(store.recovered.unfinalized_blocks, [get_block(3)], "block 2 is lost");
         run_maintenance(&store, 10).unwrap();
         store = disk.restart(store, CrashMode::TearUnsynced);
     }

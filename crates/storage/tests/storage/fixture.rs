@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use attestlog_storage::{
-    CrashMode, LogReader, MemoryFileSystem, Result, StorageConfig, Store, initialize_store, open_archive_on,
-    open_store,
+    BackupSummary, CrashMode, LogReader, MemoryFileSystem, Result, StorageConfig, Store, create_backup,
+    initialize_store, open_archive_on, open_store,
 };
 use attestlog_types::record::Record;
 use attestlog_types::state::{
@@ -227,6 +227,11 @@ impl Disk {
 
     pub fn open_archive(&self, path: &str) -> Result<LogReader> {
         open_archive_on(Arc::new(self.file_system.clone()), Path::new(path), get_genesis())
+    }
+
+    pub fn copy_log(&self, from: &str, to: &str) -> Result<BackupSummary> {
+        let file_system = Arc::new(self.file_system.clone());
+        create_backup(file_system, Path::new(from), Path::new(to), get_genesis())
     }
 
     pub fn restart(&self, store: Store, mode: CrashMode) -> Store {

@@ -1,5 +1,6 @@
 //! Tests of the storage crate through its public API.
 
+mod backup;
 mod crashes;
 mod damage;
 mod diagnosis;

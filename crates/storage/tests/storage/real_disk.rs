@@ -19,9 +19,10 @@ fn reads_archives_and_backups_are_correct_while_the_log_grows() {
     let mut store = open().unwrap();
     assert!(matches!(open(), Err(StorageError::Locked { .. })));
 
+    grow_log(&mut store, 1..=1).unwrap();
     let (reader, maintenance) = (store.reader.clone(), store.maintenance.clone());
     std::thread::scope(|scope| {
-        let writer = scope.spawn(move || grow_log(&mut store, 1..=CHAIN_LENGTH).unwrap());
+        let writer = scope.spawn(move || grow_log(&mut store, 2..=CHAIN_LENGTH).unwrap());
         while !writer.is_finished() {
             maintenance.run_step().unwrap();
             let final_height = reader.get_final_height();

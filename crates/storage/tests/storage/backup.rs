@@ -1,0 +1,188 @@
+//! Backup and restore.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use attestlog_storage::{
+    BackupSummary, Completeness, CrashMode, DirectoryLock, Fault, File, FileSystem, MemoryFileSystem,
+    OpenMode, Result, StorageError, copy_log,
+};
+use attestlog_types::record::DiskCondition;
+
+use crate::fixture::*;
+use crate::retention::create_pruning_disk;
+
+#[test]
+fn restored_backup_holds_the_log_and_no_vote() {
+    let disk = Disk::new_initialized(1);
+    let mut store = disk.open_store().unwrap();
+    grow_log(&mut store, 1..=30).unwrap();
+    write_snapshot(&store, 25).unwrap();
+    append_final_blocks(&mut store, 31..=40).unwrap();
+    let expected = BackupSummary {
+        first_height: 1,
+        final_height: 40,
+        snapshot_height: Some(25),
+        missing_ranges: Vec::new(),
+    };
+    assert_eq!(disk.copy_log(DATA_DIRECTORY, "/backup").unwrap(), expected);
+    assert!(matches!(disk.copy_log("/backup", DATA_DIRECTORY), Err(StorageError::Locked { .. })));
+    assert!(matches!(disk.copy_log(DATA_DIRECTORY, "/backup"), Err(StorageError::NotEmpty { .. })));
+
+    let new_disk = Disk::new_empty(2);
+    for (path, _) in disk.file_system.list_all_files().iter().filter(|(path, _)| path.starts_with("/backup"))
+    {
+        new_disk.file_system.replace_file(path, disk.read_file(path));
+    }
+    assert_eq!(new_disk.copy_log("/backup", DATA_DIRECTORY).unwrap(), expected);
+    let mut store = new_disk.restart(new_disk.open_store().unwrap(), CrashMode::TearUnsynced);
+    assert_eq!((store.recovered.disk, store.recovered.safety.len()), (DiskCondition::Restored, 0));
+    assert_eq!(store.recovered.final_certificate, Some(get_certificate(40)));
+    assert_eq!(
+        store.snapshots.open_latest(40).unwrap().unwrap().read_chunk(0).unwrap(),
+        create_state(100).1[0]
+    );
+    assert_finds_ids(&store.reader, 1..=40);
+    grow_log(&mut store, 41..=50).unwrap();
+    assert_holds_blocks(&store.reader, 1..=50);
+}
+
+#[test]
+fn interrupted_backup_is_complete_or_cannot_be_opened() {
+    let original = Disk::new_sealed(20);
+    for success_count in 0.. {
+        let disk = original.copy();
+        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
+        let result = disk.copy_log(DATA_DIRECTORY, "/backup");
+        disk.file_system.crash(CrashMode::TearUnsynced);
+        match disk.open_archive("/backup") {
+            Ok(backup) => assert_holds_blocks(&backup, 1..=20),
+            Err(error) => assert!(result.is_err() && matches!(error, StorageError::NoLog { .. }), "{error}"),
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[track_caller]
+fn assert_incomplete(result: Result<BackupSummary>, expected_reason: &str) {
+    let error = result.unwrap_err();
+    assert!(
+        matches!(&error, StorageError::Incomplete { reason, .. } if reason.contains(expected_reason)),
+        "{error}"
+    );
+}
+
+#[test]
+fn backup_of_a_wiped_node_fails_until_it_has_backfilled() {
+    let disk = Disk::new_empty(1);
+    let mut store = disk.open_store().unwrap();
+    assert_incomplete(disk.copy_log(DATA_DIRECTORY, "/backup"), "no final block");
+    store.writer.append(&[create_checkpoint(200)]).unwrap();
+    store.writer.sync().unwrap();
+    import_blocks(&store, 150..=200).unwrap();
+    assert_incomplete(disk.copy_log(DATA_DIRECTORY, "/backup"), "heights 1 to 149");
+
+    let (file_system, source) = (Arc::new(disk.file_system.clone()), Path::new(DATA_DIRECTORY));
+    let summary =
+        copy_log(file_system, source, Path::new("/partial"), get_genesis(), Completeness::AllowGaps);
+    assert_eq!(summary.unwrap().missing_ranges, [1..=149]);
+    assert_incomplete(disk.copy_log("/partial", "/restored"), "heights 1 to 149");
+
+    repair_log(&store);
+    disk.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    assert_holds_blocks(&disk.open_archive("/backup").unwrap(), 1..=200);
+}
+
+#[test]
+fn restore_fails_and_leaves_nothing_if_any_file_of_a_pruned_backup_is_missing_or_damaged() {
+    let original = create_pruning_disk(None);
+    let store = original.open_store().unwrap();
+    write_snapshot(&store, 150).unwrap();
+    run_maintenance(&store, 1_000).unwrap();
+    assert!(original.copy_log(DATA_DIRECTORY, "/backup").unwrap().first_height > 1);
+    let files = original.file_system.list_all_files();
+    for (path, length) in files.iter().filter(|(path, _)| path.starts_with("/backup")) {
+        for bit_index in [None, Some(0), Some(8 * length - 1)] {
+            let disk = original.copy();
+            match bit_index {
+                None => disk.file_system.remove_file(path).unwrap(),
+                Some(bit_index) => disk.file_system.flip_bit(path, bit_index).unwrap(),
+            }
+            assert!(disk.copy_log("/backup", "/restored").is_err(), "{path:?}, bit {bit_index:?}");
+            assert!(disk.file_system.list_all_files().iter().all(|(path, _)| !path.starts_with("/restored")));
+        }
+    }
+}
+
+#[test]
+fn backup_that_filled_its_disk_can_be_repeated() {
+    let disk = Disk::new_sealed(200);
+    let files = disk.file_system.list_all_files();
+    disk.file_system.set_capacity(Some(files.iter().map(|(_, length)| length).sum::<u64>() + 30_000));
+    assert!(matches!(disk.copy_log(DATA_DIRECTORY, "/backup"), Err(StorageError::Io { .. })));
+    assert_eq!(disk.file_system.list_all_files(), files);
+    disk.file_system.set_capacity(None);
+    disk.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    assert_holds_blocks(&disk.open_archive("/backup").unwrap(), 1..=200);
+}
+
+/// Calls `before_open` before each file is opened.
+struct ObservedFileSystem<F> {
+    inner: MemoryFileSystem,
+    before_open: Mutex<F>,
+}
+
+impl<F: FnMut() + Send> FileSystem for ObservedFileSystem<F> {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        self.before_open.lock().unwrap()();
+        self.inner.open_file(path, mode)
+    }
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.inner.create_directory(path)
+    }
+    fn list_files(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.inner.list_files(path)
+    }
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.inner.rename_file(from, to)
+    }
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.inner.remove_file(path)
+    }
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.inner.sync_directory(path)
+    }
+    fn lock_directory(&self, path: &Path) -> io::Result<Option<DirectoryLock>> {
+        self.inner.lock_directory(path)
+    }
+}
+
+#[test]
+fn backup_is_whole_when_the_node_prunes_and_merges_at_any_point_of_it() {
+    let original = create_pruning_disk(None);
+    append_final_blocks(&mut original.open_store().unwrap(), 201..=205).unwrap();
+    let mut first_heights = Vec::new();
+    for open_index in 0..24 {
+        let disk = original.copy();
+        let mut store = disk.open_store().unwrap();
+        write_snapshot(&store, 150).unwrap();
+        let mut open_indexes = 0..;
+        let before_open = Mutex::new(move || {
+            if open_indexes.next() == Some(open_index) {
+                grow_log(&mut store, 206..=260).unwrap();
+                run_maintenance(&store, 1_000).unwrap();
+            }
+        });
+        let file_system = Arc::new(ObservedFileSystem { inner: disk.file_system.clone(), before_open });
+        let (source, destination) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
+        let summary = copy_log(file_system, source, destination, get_genesis(), Completeness::Whole).unwrap();
+        let backup = disk.open_archive("/backup").unwrap();
+        assert_eq!(backup.list_missing_ranges(), [], "open_index {open_index}");
+        assert_holds_blocks(&backup, summary.first_height..=summary.final_height);
+        first_heights.push(summary.first_height);
+    }
+    assert!(first_heights.iter().any(|height| *height > 1), "the node pruned during no backup");
+}
