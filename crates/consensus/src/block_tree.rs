@@ -157,6 +157,10 @@ impl BlockTree {
         self.recent_hashes.iter().rev().nth(depth as usize).copied()
     }
 
+    pub fn record_fork(&mut self, height: u64) {
+        self.fork_height.get_or_insert(height);
+    }
+
     pub fn get_fork_height(&self) -> Option<u64> {
         self.fork_height
     }
@@ -217,7 +221,7 @@ impl BlockTree {
             let known_hash =
                 self.certified_hashes.get(&id.height).copied().or(self.find_final_hash(id.height));
             if known_hash.is_some_and(|hash| hash != id.hash) {
-                self.fork_height.get_or_insert(id.height);
+                self.record_fork(id.height);
             }
             if known_hash.is_some() || id.height <= self.get_final_height() {
                 return;

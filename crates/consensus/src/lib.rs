@@ -35,5 +35,5 @@ pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, Timeo
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
 pub use message::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, TrafficClass};
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
-pub use safety_store::create_recovery_records;
+pub use safety_store::{create_recovery_records, read_stored_certificates};
 pub use signed::{Dissent, HandshakeReply, Proposal};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::handover::get_lock_rank;
 use crate::rules::{Rank, VoteRecord};
-use crate::{HandoverCertificate, Proposal};
+use crate::{Certificates, HandoverCertificate, Proposal};
 
 const VOTES_KEY: u8 = 0;
 const LOCK_KEY: u8 = 1;
@@ -96,19 +96,34 @@ impl SafetyWriter {
     }
 }
 
+/// Returns the lock and the handover certificate among `safety`, which is `RecoveredState::safety`.
+pub fn read_stored_certificates(safety: &BTreeMap<u8, Bytes>) -> Certificates {
+    Certificates {
+        handover: decode_value(safety, HANDOVER_KEY).ok().flatten(),
+        lock: decode_value(safety, LOCK_KEY).ok().flatten(),
+        finality: None,
+    }
+}
+
 /// Returns the records that end a verifier's amnesia by operator decision, for when a third or more of the
 /// stake is amnesiac and no handshake can complete. The caller appends and syncs them while the node is
-/// stopped. `safety` is `RecoveredState::safety`, of which everything that decodes is kept.
+/// stopped. `safety` is `RecoveredState::safety`, of which the vote record is kept if it decodes.
 ///
-/// The verifier then answers handshakes, times out of every view up to `last_view`, and votes above it.
+/// The verifier then holds `lock`, a verified certificate of either phase, if that is given. It answers
+/// handshakes, times out of every view up to `last_view`, and votes above it.
 ///
 /// # Risk
 ///
 /// `last_view` must be at least the highest view in which the verifier ever signed, or it can equivocate.
-/// Even then its lock is lost: a final block that no reachable node has a certificate for can be replaced.
-pub fn create_recovery_records(safety: &BTreeMap<u8, Bytes>, last_view: u64) -> Vec<Record> {
+/// A final block above `lock` can be replaced.
+pub fn create_recovery_records(
+    safety: &BTreeMap<u8, Bytes>,
+    last_view: u64,
+    lock: Option<&Certificate>,
+) -> Vec<Record> {
     let mut votes: StoredVotes = decode_value(safety, VOTES_KEY).ok().flatten().unwrap_or_default();
     votes.record.is_amnesiac = false;
     votes.record.forgotten_view = votes.record.forgotten_view.max(last_view);
-    vec![encode_record(VOTES_KEY, &votes)]
+    let lock = lock.map(|lock| encode_record(LOCK_KEY, lock));
+    lock.into_iter().chain([encode_record(VOTES_KEY, &votes)]).collect()
 }

@@ -1,25 +1,24 @@
 //! `attestlog recover`: lets a verifier that lost its vote record vote again without a handshake quorum.
 
+mod peers;
+mod survey;
+
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::create_recovery_records;
 use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
-use attestlog_types::Genesis;
-use attestlog_types::wire::NodeStatus;
+use attestlog_types::record::Record;
 use clap::Args;
 use serde_json::json;
-use tokio::task::JoinSet;
 
 use crate::output::{print_json, print_line};
+use survey::Survey;
 
 /// Covers views that the verifier entered and no reachable node has heard of.
 const VIEW_MARGIN: u64 = 10;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct RecoverArguments {
@@ -29,10 +28,10 @@ pub struct RecoverArguments {
     #[arg(long)]
     dir: PathBuf,
     /// The highest view in which the verifier can have signed. Every view up to it is skipped, at about 50 ms
-    /// each [default: the highest view that a running node reports, plus 10]
+    /// each [default: the highest view that a node proves, plus 10]
     #[arg(long, value_name = "VIEW")]
     last_view: Option<u64>,
-    /// Accept that a confirmed block can be replaced if no reachable node holds its certificate. Without this,
+    /// Accept that a confirmed block can be replaced if none of the nodes that answer holds it. Without this,
     /// the command only says what it would do.
     #[arg(long)]
     accept_risk: bool,
@@ -44,51 +43,55 @@ pub struct RecoverArguments {
 pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
     let genesis = directory.load_genesis()?;
-    let is_verifier = genesis.find_node(name).is_some_and(|node| genesis.is_verifier(node));
-    ensure!(is_verifier, "the genesis has no verifier named {name:?}; other roles need no recovery");
+    let node = (genesis.find_node(name).filter(|node| genesis.is_verifier(*node))).with_context(|| {
+        format!("the genesis has no verifier named {name:?}; other roles need no recovery")
+    })?;
     let path = directory.get_data_directory(name)?;
     let mut store = open_store(Arc::new(RealFileSystem), &path, genesis.clone(), StorageConfig::default())
         .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
 
-    let stored_view =
-        store.recovered.final_certificate.as_ref().map_or(0, |certificate| certificate.vote.view);
+    let mut survey = Survey::collect(&directory, &genesis, node, &store.recovered)?;
+    ensure!(
+        survey.has_running_node() || arguments.last_view.is_some(),
+        "no node is reachable; start the nodes that still have their disks, or pass --last-view"
+    );
+    let (view_holder, view) = survey.get_highest_view();
     let (last_view, basis) = match arguments.last_view {
-        Some(view) => (view, "from --last-view".to_owned()),
-        None => {
-            let status = find_highest_status(&directory, &genesis)?;
-            let last_view = status.view.max(stored_view).saturating_add(VIEW_MARGIN);
-            (last_view, format!("{} reports view {}", status.name, status.view))
-        }
+        Some(last_view) => (last_view, "from --last-view".to_owned()),
+        None => (view.saturating_add(VIEW_MARGIN), format!("{view_holder} proves view {view}")),
     };
     ensure!(
-        last_view >= stored_view,
-        "--last-view is {last_view}, but the log of {name} reaches view {stored_view}"
+        last_view >= view,
+        "--last-view is {last_view}, but the log of {view_holder} reaches view {view}"
     );
+
+    let lock = survey.select_lock()?;
+    let (height, holder) =
+        lock.as_ref().map_or((0, name), |lock| (lock.certificate.vote.height, &lock.holder));
+    let unreachable_nodes = survey.list_unreachable_nodes();
+    let plan = format!("after view {last_view} ({basis}), from height {height} (held by {holder})");
+    let unreachable = match &unreachable_nodes[..] {
+        [] => "Every node was consulted".to_owned(),
+        names => format!("These nodes were not consulted: {}", names.join(", ")),
+    };
     ensure!(
         arguments.accept_risk,
-        "{name} would vote again after view {last_view} ({basis}). Its locks are lost, so a confirmed block can be \
-         replaced if no reachable node holds its certificate. Start every node that still has its disk, then \
-         repeat this command with --accept-risk"
+        "{name} would vote again {plan}. Any confirmed block above that height would be replaced. {unreachable}. \
+         Start every node that still has its disk, then repeat this command with --accept-risk"
     );
-    store.writer.append(&create_recovery_records(&store.recovered.safety, last_view))?;
+    let blocks = lock.iter().flat_map(|lock| &lock.blocks).cloned().map(Record::Block);
+    let certificate = lock.as_ref().map(|lock| &lock.certificate);
+    let safety_records = create_recovery_records(&store.recovered.safety, last_view, certificate);
+    store.writer.append(&blocks.chain(safety_records).collect::<Vec<_>>())?;
     store.writer.sync()?;
     if arguments.json {
-        return print_json(&json!({ "name": name, "last_view": last_view }));
+        return print_json(&json!({
+            "name": name,
+            "last_view": last_view,
+            "height": height,
+            "holder": holder,
+            "unreachable_nodes": unreachable_nodes,
+        }));
     }
-    print_line(format!("{name} will vote after view {last_view} ({basis}); start it now"))
-}
-
-/// Returns the status with the highest view.
-fn find_highest_status(directory: &ClusterDirectory, genesis: &Genesis) -> Result<NodeStatus> {
-    let statuses = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let reader = Reader::from_directory(directory)?.with_timeout(STATUS_TIMEOUT);
-        let read_status = |node| {
-            let reader = reader.clone();
-            async move { reader.read_status(node).await.ok() }
-        };
-        anyhow::Ok(genesis.get_nodes().map(read_status).collect::<JoinSet<_>>().join_all().await)
-    });
-    let statuses = statuses.context("cannot ask the nodes for their views; pass --last-view")?;
-    let highest = statuses.into_iter().flatten().max_by_key(|status| status.view);
-    highest.context("no node is reachable; start the nodes that still have their disks, or pass --last-view")
+    print_line(format!("{name} will vote {plan}. {unreachable}. Start it now"))
 }

@@ -139,6 +139,14 @@ impl Core {
             }
         }
         if phase == Phase::Commit {
+            // By A2, no later view certifies a height below a final one. Hashes are kept only for recent heights.
+            if let Some(known) = self.get_highest_finality().map(|known| known.vote)
+                && known.view != lock.view
+                && known.height != lock.block.height
+                && (known.view < lock.view) != (known.height < lock.block.height)
+            {
+                self.tree.record_fork(known.height.min(lock.block.height));
+            }
             self.tree.insert_certificate(certificate);
             if lock.block.height > self.get_certified_height() {
                 self.certificates.highest.finality = Some(certificate.clone());

@@ -86,13 +86,12 @@ impl Core {
         self.get_transit_delay_us(id.height) + replay_us
     }
 
-    /// Orders the peers to ask: connected holders, other connected verifiers, then the remaining holders.
+    /// Orders the peers to ask: connected holders, other connected nodes, then the remaining holders.
     fn list_fetch_peers(&self, mut holders: Vec<NodeIndex>) -> Vec<NodeIndex> {
         let offset = usize::from(self.node) % holders.len().max(1);
         holders.rotate_left(offset);
-        let others = self
-            .genesis
-            .get_verifiers()
+        // After a recovery, an observer can be the only holder.
+        let others = (self.genesis.get_verifiers().chain(self.genesis.get_observers()))
             .filter(|peer| self.peers.is_connected(*peer) && !holders.contains(peer));
         let mut peers: Vec<_> =
             holders.iter().copied().chain(others).filter(|peer| *peer != self.node).collect();

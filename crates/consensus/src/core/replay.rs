@@ -233,17 +233,18 @@ impl Core {
         }
     }
 
-    /// Iterates round-robin over the verifiers and sequencers that have no request.
+    /// Iterates round-robin over the peers that have no request.
     fn iter_idle_peers(&self) -> impl Iterator<Item = NodeIndex> {
-        let peer_count = self.genesis.get_sequencers().end;
+        let peer_count = self.genesis.get_nodes().end;
         let peers = (1..=peer_count).map(move |offset| (self.replay.last_peer + offset) % peer_count);
         peers.filter(|peer| *peer != self.node && !self.replay.requests.contains_key(peer))
     }
 
-    /// Spares the view's sequencer, whose bandwidth the live blocks need.
+    /// Spares the view's sequencer, whose bandwidth the live blocks need, and observers, which serve reads.
     fn is_preferred_peer(&self, peer: NodeIndex) -> bool {
         self.peers.is_connected(peer)
             && peer != self.get_view_sequencer()
+            && !self.genesis.get_observers().contains(&peer)
             && self.replay.retry_times_us.get(&peer).is_none_or(|time| *time <= self.clock.get_now_us())
     }
 

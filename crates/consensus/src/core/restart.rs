@@ -18,13 +18,20 @@ pub(super) struct Handshake {
     nonce: [u8; 32],
     replied_verifiers: BTreeSet<NodeIndex>,
     request_us: u64,
+    observer_request_us: u64,
     /// The height of the lock adopted by the completed handshake. Reads are served from this height on.
     ready_height: Option<u64>,
 }
 
 impl Handshake {
     pub fn new(nonce: [u8; 32]) -> Self {
-        Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0, ready_height: None }
+        Self {
+            nonce,
+            replied_verifiers: BTreeSet::new(),
+            request_us: 0,
+            observer_request_us: 0,
+            ready_height: None,
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -82,7 +89,26 @@ impl Core {
         self.sum_stake(self.handshake.replied_verifiers.iter().copied().chain(own_reply))
     }
 
+    /// A verifier that operators recovered has forgotten its locks, and an observer can hold the only copy.
+    /// Unlike the other roles, observers send no certificate unless they are asked.
+    fn request_observer_certificates(&mut self) {
+        let record = self.rules.get_record();
+        let is_recovering = !record.is_amnesiac
+            && record.forgotten_view > 0
+            && self.rules.get_lock().view <= record.forgotten_view;
+        if is_recovering
+            && self
+                .clock
+                .poll_periodic(&mut self.handshake.observer_request_us, self.config.resend_interval_us)
+        {
+            for observer in self.genesis.get_observers() {
+                self.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
+            }
+        }
+    }
+
     pub(super) fn advance_handshake(&mut self) {
+        self.request_observer_certificates();
         if self.handshake.is_complete() {
             return;
         }

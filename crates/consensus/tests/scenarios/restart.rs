@@ -1,9 +1,9 @@
 //! Restarts with current, old and empty disks.
 
-use attestlog_consensus::{CoreConfig, Report, StallReason, create_recovery_records};
-use attestlog_types::NodeIndex;
+use attestlog_consensus::{CoreConfig, Input, Message, Report, StallReason, create_recovery_records};
 use attestlog_types::record::DiskCondition;
-use attestlog_types::testing::TestCluster;
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{Certificate, GenesisNode, NodeIndex, Phase, Role, Vote};
 
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::node::Disk;
@@ -118,14 +118,83 @@ fn log_stops_while_a_third_is_amnesiac_until_operators_recover_it() {
     assert_eq!(cluster.get_status(2).stall_reason, Some(StallReason::NoQuorum { view }));
 
     for verifier in [0, 1] {
-        cluster.kill_node(verifier);
-        let disk = &mut cluster.get_node(verifier).disk;
-        disk.records.extend(create_recovery_records(&disk.read_safety(), view + 3));
-        disk.mark_synced(disk.records.len());
-        cluster.start_node(verifier);
+        recover_verifier(&mut cluster, verifier, view + 3, None);
     }
     cluster.wait_until_healthy(SECOND);
     assert!(cluster.get_view() > view + 3);
+}
+
+fn recover_verifier(cluster: &mut Cluster, verifier: NodeIndex, last_view: u64, lock: Option<&Certificate>) {
+    cluster.kill_node(verifier);
+    let disk = &mut cluster.get_node(verifier).disk;
+    disk.records.extend(create_recovery_records(&disk.read_safety(), last_view, lock));
+    disk.mark_synced(disk.records.len());
+    cluster.start_node(verifier);
+}
+
+const OBSERVER: NodeIndex = 8;
+
+/// Returns a cluster in which every node but the observer has lost `lost_us` of the log, and its last view.
+fn restore_all_but_observer(lost_us: u64) -> (Cluster, u64) {
+    let keys = TestCluster::with_changes(&[1; 4], 4, 1, |document| {
+        let public_key = derive_test_key("observer").get_public_key();
+        document.nodes.push(GenesisNode {
+            name: "observer-0".into(),
+            role: Role::Observer,
+            stake: 0,
+            public_key,
+        });
+    });
+    let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+    cluster.run_for(SECOND);
+    let mut backup = cluster.get_node(OBSERVER).disk.clone();
+    backup.condition = DiskCondition::Restored;
+    backup.synced_count = backup.records.len();
+    cluster.run_for(lost_us);
+    let (height, view) = (cluster.get_height(), cluster.get_view());
+    cluster.wait_until(SECOND, |cluster| cluster.get_status(OBSERVER).final_height >= height);
+    (0..OBSERVER).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(100 * MS);
+    for node in 0..OBSERVER {
+        cluster.get_node(node).disk = backup.clone();
+        cluster.get_node(node).served_height = 0;
+        cluster.start_node(node);
+    }
+    (cluster, view + 10)
+}
+
+/// The event loop checks that no final block is replaced.
+#[test]
+fn recovered_cluster_fetches_the_blocks_of_its_lock_from_an_observer() {
+    for lost_us in [100 * MS, 30 * SECOND] {
+        let (mut cluster, last_view) = restore_all_but_observer(lost_us);
+        cluster.filter =
+            Box::new(|from, _, message| from != OBSERVER || !matches!(message, Message::Certificates(_)));
+        let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
+        (0..3).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, lock.as_ref()));
+        cluster.wait_until_healthy(5 * SECOND);
+    }
+}
+
+#[test]
+fn observer_that_returns_before_the_recovered_cluster_resumes_keeps_its_blocks() {
+    let (mut cluster, last_view) = restore_all_but_observer(10 * SECOND);
+    cluster.pause_node(OBSERVER);
+    (0..2).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, None));
+    cluster.run_for(SECOND);
+    cluster.resume_node(OBSERVER);
+    recover_verifier(&mut cluster, 2, last_view, None);
+    cluster.wait_until_healthy(5 * SECOND);
+}
+
+#[test]
+fn observer_far_ahead_of_a_recovered_cluster_reports_the_fork() {
+    let (mut cluster, last_view) = restore_all_but_observer(30 * SECOND);
+    let block_hash = cluster.genesis.get_header().compute_hash();
+    let vote = Vote { phase: Phase::Commit, view: last_view + 1, height: 100, block_hash };
+    let message = Message::Certificate(cluster.keys.sign_certificate(vote, 0..3));
+    cluster.apply_input(OBSERVER, Input::Message { from: 4, message });
+    assert_eq!(cluster.get_status(OBSERVER).stall_reason, Some(StallReason::Fork { height: 100 }));
 }
 
 #[test]

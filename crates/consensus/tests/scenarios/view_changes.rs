@@ -71,7 +71,7 @@ fn log_continues_near_the_largest_view() {
     for verifier in 0..3 {
         cluster.kill_node(verifier);
         let disk = &mut cluster.get_node(verifier).disk;
-        disk.records.extend(attestlog_consensus::create_recovery_records(&disk.read_safety(), view));
+        disk.records.extend(attestlog_consensus::create_recovery_records(&disk.read_safety(), view, None));
         disk.mark_synced(disk.records.len());
         cluster.start_node(verifier);
     }

@@ -1,0 +1,103 @@
+//! Asks running nodes over the peer protocol, with the key of the stopped verifier.
+//!
+//! Every role answers there whether or not it is ready, and no token is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use attestlog_config::{ClusterDirectory, NodeAddresses};
+use attestlog_consensus::Message;
+use attestlog_network::{Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes};
+use attestlog_types::{Genesis, NodeIndex};
+use bytes::Bytes;
+use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(250);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_QUEUED_FRAMES: usize = 64;
+
+pub struct PeerClient {
+    network: PeerNetwork,
+    frames: mpsc::Receiver<(NodeIndex, Bytes)>,
+    addresses: Vec<NodeAddresses>,
+    runtime: Runtime,
+}
+
+struct FrameSender(mpsc::SyncSender<(NodeIndex, Bytes)>);
+
+impl PeerHandler for FrameSender {
+    fn handle_frame(&self, from: NodeIndex, _: Lane, frame: Bytes) {
+        // The request of a dropped reply is sent again.
+        let _ = self.0.try_send((from, frame));
+    }
+    fn handle_connected(&self, _: NodeIndex) {}
+    fn handle_disconnected(&self, _: NodeIndex) {}
+}
+
+impl PeerClient {
+    pub fn start(directory: &ClusterDirectory, genesis: &Arc<Genesis>, node: NodeIndex) -> Result<Self> {
+        let (name, addresses) = (&genesis.get_node(node).name, directory.load_addresses()?);
+        let addresses = addresses.list_nodes(genesis)?;
+        let config = PeerConfig {
+            genesis: genesis.clone(),
+            node,
+            key: directory.load_node_key(name)?,
+            listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
+            peer_addresses: addresses.iter().map(|node| node.peer.clone()).collect(),
+            dissemination: Default::default(),
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let runtimes = Runtimes { control: runtime.handle().clone(), background: runtime.handle().clone() };
+        let (sender, frames) = mpsc::sync_channel(MAX_QUEUED_FRAMES + 2 * addresses.len());
+        let network = PeerNetwork::start(config, runtimes, Arc::new(FrameSender(sender)))?;
+        Ok(Self { network, frames, addresses: addresses.into_iter().cloned().collect(), runtime })
+    }
+
+    /// Returns those of `nodes` with an open port. While a node loads its state, only its client port is open.
+    pub fn filter_started_nodes(&self, nodes: impl Iterator<Item = NodeIndex>) -> BTreeSet<NodeIndex> {
+        let probe_port = |(node, address): (NodeIndex, String)| async move {
+            matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_))).then_some(node)
+        };
+        let ports = nodes.flat_map(|node| {
+            let NodeAddresses { peer, client, .. } = &self.addresses[usize::from(node)];
+            [(node, peer.clone()), (node, client.clone())]
+        });
+        let results =
+            self.runtime.block_on(async { ports.map(probe_port).collect::<JoinSet<_>>().join_all().await });
+        results.into_iter().flatten().collect()
+    }
+
+    /// Sends `request` to each of `nodes` until `parse_reply` has accepted a message of each, `timeout` has
+    /// passed, or `max_reply_count` have replied.
+    pub fn collect_replies<T>(
+        &self,
+        nodes: &BTreeSet<NodeIndex>,
+        request: &Message,
+        timeout: Duration,
+        max_reply_count: usize,
+        parse_reply: impl Fn(Message) -> Option<T>,
+    ) -> BTreeMap<NodeIndex, T> {
+        let (mut replies, start) = (BTreeMap::new(), Instant::now());
+        let mut resend_time = start;
+        while replies.len() < nodes.len().min(max_reply_count) && start.elapsed() < timeout {
+            if Instant::now() >= resend_time {
+                resend_time = Instant::now() + RESEND_INTERVAL;
+                for node in nodes.iter().filter(|node| !replies.contains_key(*node)) {
+                    self.network.send(*node, Lane::Control, request.encode());
+                }
+            }
+            if let Ok((from, frame)) = self.frames.recv_timeout(RESEND_INTERVAL)
+                && nodes.contains(&from)
+                && let Some(reply) = Message::decode(&frame).ok().and_then(&parse_reply)
+            {
+                replies.insert(from, reply);
+            }
+        }
+        replies
+    }
+}
