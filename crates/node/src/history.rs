@@ -31,14 +31,14 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     )?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
-        repeat_step(&shared, "indexing the account history", || {
+        repeat_step(shared, "indexing the account history", || {
             let result = indexer.index_blocks();
             shared.metrics.history_unindexed_blocks.set(indexer.count_unindexed_blocks() as i64);
             result
         })
     })?;
     shared.spawn_thread("history-merge", move |shared| {
-        repeat_step(&shared, "merging the account history", || merger.maintain_runs())
+        repeat_step(shared, "merging the account history", || merger.maintain_runs())
     })?;
     Ok(Some(index))
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use attestlog_config::{ClusterDirectory, NodeAddresses};
 use attestlog_consensus::Message;
+use attestlog_driver::PeerFrame;
 use attestlog_network::{Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes};
 use attestlog_types::{Genesis, NodeIndex};
 use bytes::Bytes;
@@ -83,17 +84,18 @@ impl PeerClient {
         parse_reply: impl Fn(Message) -> Option<T>,
     ) -> BTreeMap<NodeIndex, T> {
         let (mut replies, start) = (BTreeMap::new(), Instant::now());
-        let mut resend_time = start;
+        let (frame, mut resend_time) = (PeerFrame::Consensus(request.clone()).encode(), start);
         while replies.len() < nodes.len().min(max_reply_count) && start.elapsed() < timeout {
             if Instant::now() >= resend_time {
                 resend_time = Instant::now() + RESEND_INTERVAL;
                 for node in nodes.iter().filter(|node| !replies.contains_key(*node)) {
-                    self.network.send(*node, Lane::Control, request.encode());
+                    self.network.send(*node, Lane::Control, frame.clone());
                 }
             }
             if let Ok((from, frame)) = self.frames.recv_timeout(RESEND_INTERVAL)
                 && nodes.contains(&from)
-                && let Some(reply) = Message::decode(&frame).ok().and_then(&parse_reply)
+                && let Ok(PeerFrame::Consensus(message)) = PeerFrame::decode(&frame)
+                && let Some(reply) = parse_reply(message)
             {
                 replies.insert(from, reply);
             }
