@@ -14,6 +14,7 @@ mod config;
 mod container;
 mod error;
 mod file_system;
+mod holdings;
 mod journal;
 mod log;
 mod maintenance;

@@ -14,6 +14,7 @@ use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ra
 use crate::chain::{BlockSource, Chain};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
+use crate::holdings::HistoryPolicy;
 use crate::manifest::{CertifiedHeader, Manifest};
 use crate::seal_queue::SealQueue;
 use crate::segment::{FrameHeaders, SegmentFile};
@@ -45,6 +46,7 @@ pub(crate) struct LogState {
     pub catalog: Catalog,
     pub checkpoints: Vec<CertifiedHeader>,
     pub pruned_height: u64,
+    pub policy: HistoryPolicy,
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
     /// The final height at the start, or of a later checkpoint. The ledger was restored at or below
@@ -85,6 +87,7 @@ impl LogState {
             catalog,
             checkpoints: manifest.checkpoints.clone(),
             pruned_height: manifest.pruned_height,
+            policy: HistoryPolicy::default(),
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
         }

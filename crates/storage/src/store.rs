@@ -63,7 +63,8 @@ pub fn open_store(
         Arc::new(JournalFiles::new(journal_directory.clone(), config.journal_file_bytes, &mut replay)?);
 
     let journal_end = replay.get_journal_end();
-    let state = LogState::new(replay.chain, &segments, &manifest);
+    let mut state = LogState::new(replay.chain, &segments, &manifest);
+    state.apply_retention(config.retention.as_ref(), replay.carried.condition.into());
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
     let writer = JournalWriter::start(log.clone(), files.clone(), journal_end)?;
     // The journal now records the disk's condition, so the evidence of damage may go.
@@ -71,6 +72,9 @@ pub fn open_store(
     journal_directory.sync()?;
     manifest.durable_sequence = files.find_needed_sequences(0).1;
     manifest.write(&log.directory, log.genesis.get_cluster_id())?;
+
+    // Only maintenance persists this, so a command that opens the store without the node's settings does not.
+    manifest.pruned_height = log.state.read().pruned_height;
 
     let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);

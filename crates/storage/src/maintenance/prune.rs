@@ -41,7 +41,11 @@ impl Pruner {
             Ok(Some(manifest)) if manifest.durable_sequence > 0 => {
                 Err(StorageError::NotEmpty { path: archive.path })
             }
-            _ => Ok(Self { _archive_lock: Some(lock), ..Self::default() }),
+            _ => {
+                let archived = list_segments(&archive.join(SEGMENT_DIRECTORY))?;
+                context.log.state.write().policy.add_archived_ranges(&archived.current);
+                Ok(Self { _archive_lock: Some(lock), ..Self::default() })
+            }
         }
     }
 
@@ -73,6 +77,7 @@ impl Pruner {
                 Err(error) if !error.is_damage() => return Err(error),
                 _ => return Ok(SEARCH_INTERVAL),
             }
+            context.log.state.write().policy.add_archived_ranges(&[segment.range]);
         }
         remove_segment(context, segment)?;
         Ok(Duration::ZERO)

@@ -1,0 +1,99 @@
+//! Which blocks the log holds, lacks and has given up on purpose.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use attestlog_types::holdings::{Holdings, MAX_HOLDING_RANGES, count_heights, subtract_ranges};
+use attestlog_types::record::DiskCondition;
+
+use crate::catalog::HeldRange;
+use crate::config::RetentionConfig;
+use crate::log::LogState;
+use crate::reader::LogReader;
+
+/// What the node's configuration and its operator say about old blocks.
+#[derive(Default)]
+pub(crate) struct HistoryPolicy {
+    max_age: Option<Duration>,
+    archived_ranges: Vec<RangeInclusive<u64>>,
+    accepted_losses: Vec<RangeInclusive<u64>>,
+}
+
+impl HistoryPolicy {
+    pub fn add_archived_ranges(&mut self, ranges: &[HeldRange]) {
+        let added = ranges.iter().map(HeldRange::get_heights);
+        self.archived_ranges = subtract_ranges(self.archived_ranges.drain(..).chain(added), []);
+    }
+}
+
+impl LogState {
+    /// The stored `pruned_height` is the result of an earlier retention, or that of a backup's source. This
+    /// resets it if `retention` keeps more, so that the pruned blocks count as missing and are backfilled.
+    pub fn apply_retention(&mut self, retention: Option<&RetentionConfig>, disk: DiskCondition) {
+        self.policy.max_age = retention.map(|retention| retention.max_age);
+        let keeps_more = self.compute_expiry_us().is_none_or(|expiry_us| {
+            let first_range = self.compute_ranges().first().copied();
+            disk == DiskCondition::Restored
+                && first_range.is_none_or(|range| range.first_timestamp_us > expiry_us)
+        });
+        if keeps_more {
+            self.pruned_height = 0;
+        }
+    }
+
+    /// Returns the timestamp before which blocks have expired, or `None` without retention.
+    fn compute_expiry_us(&self) -> Option<u64> {
+        let max_age_us = u64::try_from(self.policy.max_age?.as_micros()).unwrap_or(u64::MAX);
+        Some(self.chain.get_tip().header.timestamp_us.saturating_sub(max_age_us))
+    }
+}
+
+/// Keeps the longest ranges. An omitted range only makes a node claim less.
+fn limit_ranges(mut ranges: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>> {
+    ranges.sort_by_key(|range| std::cmp::Reverse(range.end() - range.start()));
+    ranges.truncate(MAX_HOLDING_RANGES);
+    ranges.sort_by_key(|range| *range.start());
+    ranges
+}
+
+impl LogReader {
+    /// With retention, this reads the headers of one frame.
+    pub fn read_holdings(&self) -> Holdings {
+        let damaged_ranges = self.list_damaged_ranges();
+        let state = self.log.state.read();
+        let (ranges, expiry_us) = (state.compute_ranges(), state.compute_expiry_us());
+        let excluded = damaged_ranges.into_iter().chain([state.durable_height + 1..=u64::MAX]);
+        let mut holdings = Holdings {
+            durable_height: state.durable_height,
+            final_timestamp_us: state.chain.get_tip().header.timestamp_us,
+            held_ranges: limit_ranges(subtract_ranges(ranges.iter().map(HeldRange::get_heights), excluded)),
+            archived_ranges: limit_ranges(state.policy.archived_ranges.clone()),
+            accepted_losses: limit_ranges(state.policy.accepted_losses.clone()),
+            has_retention: expiry_us.is_some(),
+            expired_height: state.pruned_height,
+        };
+        drop(state);
+        if let Some(height) = expiry_us.and_then(|expiry_us| self.find_expired_height(&ranges, expiry_us)) {
+            holdings.expired_height = holdings.expired_height.max(height);
+        }
+        holdings
+    }
+
+    /// Returns the highest held height before `expiry_us`. The times of the blocks in a gap are unknown.
+    fn find_expired_height(&self, ranges: &[HeldRange], expiry_us: u64) -> Option<u64> {
+        let range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us)?;
+        Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
+    }
+
+    /// Counts the final blocks that are missing or damaged, except those that were pruned or accepted as lost.
+    pub fn count_missing_blocks(&self) -> u64 {
+        let ranges = self.list_missing_ranges().into_iter().chain(self.list_damaged_ranges());
+        count_heights(&subtract_ranges(ranges, self.log.state.read().policy.accepted_losses.clone()))
+    }
+
+    /// Replaces the heights whose loss the operator has accepted. The log does not store them, because they
+    /// must outlast its disk.
+    pub fn set_accepted_losses(&self, ranges: Vec<RangeInclusive<u64>>) {
+        self.log.state.write().policy.accepted_losses = subtract_ranges(ranges, [u64::MAX..=u64::MAX]);
+    }
+}
