@@ -40,18 +40,20 @@ def encode_entry(operation, result=Result.COMMITTED):
     return ENTRY_LAYOUT.pack(operation.id.bytes, *operation[1:], 0, result)
 
 
-def build_receipt(operation, result=Result.COMMITTED, height=1, **certificate_options):
+def build_receipt(operation, result=Result.COMMITTED, height=1, position=0, **certificate_options):
     entry = encode_entry(operation, result)
-    header = build_header(height=height, entry_count=1, entries_root=compute_entries_root([entry]))
+    entries_root = compute_entries_root([entry])
+    header = build_header(height=height, first_position=position, entry_count=1, entries_root=entries_root)
     return build_finality(header, **certificate_options) + bytes(4) + encode_list([entry]) + encode_list([])
 
 
-def build_block(parent, operations):
+def build_block(parent, operations, **fields):
     """Returns the header and the reply of `GET /v1/blocks/{height}?body=true`."""
     body = struct.pack("<HH", 0, len(operations)) + b"".join(map(encode_compact, operations)) + bytes(64)
     entries_root = compute_entries_root([encode_entry(operation) for operation in operations])
-    body_hash = compute_hash("body", body)
-    header = build_header(parent, entry_count=len(operations), entries_root=entries_root, body_hash=body_hash)
+    body = body if operations else b""
+    fields |= {"entry_count": len(operations), "entries_root": entries_root, "body_hash": compute_hash("body", body)}
+    header = build_header(parent, **fields)
     block = HEADER_LAYOUT.pack(*header) + body + bytes(len(operations))
     return header, {"block": block.hex(), "finality_proof": build_finality(header).hex()}
 

@@ -1,12 +1,12 @@
 """The client against a real cluster, and the examples of docs/python-client.md."""
 
 import itertools
+import multiprocessing
 import os
 import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from uuid import UUID
 
 import attestlog
 import pytest
@@ -16,7 +16,6 @@ from local_cluster import SMALL_CLUSTER_OPTIONS, start_cluster
 from nacl.signing import SigningKey
 
 from harness.cluster import wait_until
-from harness.workload import generate_id
 
 
 @pytest.fixture(scope="module")
@@ -85,14 +84,25 @@ def test_every_kind_of_operation(cluster):
     assert client.submit_operation(attestlog.create_revoke_signer(signer.index)).status is Status.COMMITTED
 
 
-def test_expired_requires_statements_from_verifiers(cluster):
-    transfer = create_transfer(1, 2, 1)._replace(id=UUID(generate_id(offset_seconds=-3600)))
-    outcome = create_client(cluster).submit_operation(transfer)
-    assert outcome.status is Status.EXPIRED
-    assert attestlog.ProofVerifier(cluster.client_genesis).is_expired(transfer.id, outcome.absence)
-    unproven = create_client(cluster, node_urls=[]).submit_operation(transfer, timeout=5)
-    assert unproven.status is Status.PENDING
-    assert "node_urls" in unproven.detail
+def test_client_is_usable_in_forked_children_and_their_parent(cluster):
+    client = create_client(cluster, node_urls=[], timeout=20)
+    client.read_account(30)
+
+    def read_accounts(account_id):
+        for _ in range(100):
+            assert client.read_account(account_id).id == account_id
+            with pytest.raises(RequestError, match=f"account {account_id + 1000} does not exist"):
+                client.read_account(account_id + 1000)
+
+    children = [multiprocessing.get_context("fork").Process(target=read_accounts, args=(31 + i,)) for i in range(3)]
+    for child in children:
+        child.start()
+    try:
+        read_accounts(30)
+    finally:
+        for child in children:
+            child.join()
+    assert [child.exitcode for child in children] == [0, 0, 0]
 
 
 def test_refusals_name_their_cause(cluster):

@@ -1,11 +1,7 @@
 """The client against mock servers that fail or return false replies."""
 
 import itertools
-import json
-import threading
 import time
-from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from uuid import uuid4
 
 import pytest
@@ -19,61 +15,17 @@ from attestlog import (
     create_freeze,
     create_transfer,
 )
+from mock_server import CLOSE_CONNECTION, create_client, format_receipts, serve_blocks
 from proof_builder import GENESIS, VECTORS, build_absence, build_block, build_receipt, flip_bit
 from test_client_proofs import BALANCE_ACCOUNT_ID
 
 TRANSFER = create_transfer(1, 2, 250)
-CLOSE_CONNECTION = object()
-
-
-class MockHandler(BaseHTTPRequestHandler):
-    def do_GET(self):
-        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
-        self.server.requests.append((self.path, body))
-        self.server.authorization = self.headers["Authorization"]
-        reply = self.server.get_reply(self.path)
-        if reply is CLOSE_CONNECTION:
-            return
-        self.send_response(reply if isinstance(reply, int) else 200)
-        if reply == 429:
-            self.send_header("Retry-After", "50")
-        self.end_headers()
-        self.wfile.write(reply if isinstance(reply, bytes) else json.dumps(reply).encode())
-
-    do_POST = do_GET
-
-
-@pytest.fixture
-def start_server():
-    """Returns a function that serves its arguments in order, repeating the last. An integer is a status code."""
-
-    def start(*replies, get_reply=None):
-        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), MockHandler))
-        remaining = itertools.chain(replies, itertools.cycle(replies[-1:]))
-        server.get_reply = get_reply or (lambda path: next(remaining))
-        server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-        stack.callback(server.shutdown)
-        return server
-
-    with ExitStack() as stack:
-        yield start
-
-
-def create_client(*gateways, nodes=(), **options):
-    urls = {"gateway_urls": [server.url for server in gateways], "node_urls": [server.url for server in nodes]}
-    return Client(GENESIS, gateway_token="submit", node_token="read", **urls, **options)
-
-
-def format_receipts(*receipts):
-    return {"results": [{"status": "committed", "position": 99, "receipt": receipt.hex()} for receipt in receipts]}
-
-
 COMMITTED = format_receipts(build_receipt(TRANSFER))
 FALSE_REPLIES = [
     CLOSE_CONNECTION,
     500,
     302,
+    499,
     b"not json",
     b"[" * 100_000,
     {"results": []},
@@ -104,7 +56,7 @@ def test_status_and_position_come_from_the_receipt(start_server):
 
 def test_retry_sends_whole_groups_and_omits_final_ones(start_server):
     group = [create_transfer(1, 2, 1, linked=True), create_transfer(2, 3, 1)]
-    receipts = [build_receipt(operation) for operation in (TRANSFER, *group)]
+    receipts = [build_receipt(operation, position=index) for index, operation in enumerate((TRANSFER, *group))]
     gateway = start_server(format_receipts(*receipts[:2]), format_receipts(*receipts[1:]))
     outcomes = create_client(gateway).submit_operations([TRANSFER, *group])
     assert [outcome.status for outcome in outcomes] == [Status.COMMITTED] * 3
@@ -178,15 +130,6 @@ def test_balance_of_another_account_and_a_false_404_cause_failover(start_server)
     assert create_client(start_server(404), honest).read_account(BALANCE_ACCOUNT_ID).balance == 1_000_000
     with pytest.raises(UnavailableError, match="expected 1"):
         create_client(honest).read_account(1, timeout=1)
-
-
-def serve_blocks(blocks, get_entries):
-    def get_reply(path):
-        if path.startswith("/v1/blocks/"):
-            return blocks[int(path.removeprefix("/v1/blocks/").partition("?")[0]) - 1]
-        return {"height": len(blocks), "entries": get_entries(path)}
-
-    return get_reply
 
 
 @pytest.mark.parametrize("false_entries", [[], [{"height": 2}]], ids=["withheld", "skipped"])

@@ -2,7 +2,8 @@
 
 from .blocks import Block, Entry, Header, Result
 from .client import Client
-from .errors import AttestlogError, RequestError, UnavailableError, VerificationError
+from .errors import AttestlogError, LogDivergedError, RequestError, UnavailableError, VerificationError
+from .follower import Cursor, LogFollower
 from .genesis import Genesis, Verifier
 from .operations import (
     Kind,
@@ -14,9 +15,11 @@ from .operations import (
     create_revoke_signer,
     create_transfer,
     create_unfreeze,
+    deserialize_operations,
     generate_id,
+    serialize_operations,
 )
-from .outcomes import Outcome, Status
+from .outcomes import Outcome, Status, UnknownReason
 from .proofs import AbsenceStatement, Account, ProofVerifier
 from .signer import Signer
 
@@ -26,10 +29,13 @@ __all__ = [
     "AttestlogError",
     "Block",
     "Client",
+    "Cursor",
     "Entry",
     "Genesis",
     "Header",
     "Kind",
+    "LogDivergedError",
+    "LogFollower",
     "Operation",
     "Outcome",
     "Permissions",
@@ -39,6 +45,7 @@ __all__ = [
     "Signer",
     "Status",
     "UnavailableError",
+    "UnknownReason",
     "VerificationError",
     "Verifier",
     "create_add_signer",
@@ -47,5 +54,7 @@ __all__ = [
     "create_revoke_signer",
     "create_transfer",
     "create_unfreeze",
+    "deserialize_operations",
     "generate_id",
+    "serialize_operations",
 ]

@@ -3,23 +3,25 @@
 import json
 import logging
 import random
+import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
+from urllib.parse import urlsplit
 
-import urllib3
-
+from ._http import ConnectionPool
 from .errors import AttestlogError, RequestError, UnavailableError, VerificationError
 
 T = TypeVar("T")
 
-_CONNECT_TIMEOUT = 2.0
+_READ_TIMEOUT = 7.0  # A server waits up to 5 s for min_height.
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 2.0
 _MAX_RETRY_AFTER = 60.0
-_MAX_REPLY_BYTES = 64 << 20  # The largest block is about 30 MiB of JSON.
-_READ_SIZE = 1 << 20
-_RETRYABLE_CLIENT_ERRORS = (408, 429)
+# An attempt gets an equal share of the remaining time with the servers after it, but at least this fraction.
+_MIN_TIME_SHARE = 1 / 4
+# A proxy may send other 4xx codes, such as 408 or 499, after it has forwarded the request.
+_REFUSAL_CODES = (400, 401, 403, 404, 405, 413, 422)
 
 _logger = logging.getLogger("attestlog")
 
@@ -39,34 +41,37 @@ class Deadline:
 class Server:
     """One base URL and its backoff state. A race between threads only changes the order of attempts."""
 
-    def __init__(self, url: str, token: str, connections: urllib3.PoolManager) -> None:
-        parsed_url = urllib3.util.parse_url(url)
-        if parsed_url.scheme not in ("http", "https") or not parsed_url.host:
+    def __init__(self, url: str, token: str, ssl_context: ssl.SSLContext | None) -> None:
+        parsed_url = urlsplit(url)
+        if "@" in parsed_url.netloc:
+            raise ValueError(f"server URL of host {parsed_url.hostname} must not hold a user name or password")
+        if parsed_url.scheme not in ("http", "https") or not parsed_url.hostname:
             raise ValueError(f"server URL must start with http:// or https:// and name a host, got {url!r}")
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError(f"{url} needs a gateway_token or node_token of printable ASCII, without a newline")
         self.url = url.rstrip("/")
         self.retry_time = 0.0
         self.demotion_time = 0.0
-        self._connections = connections
+        self.connections = ConnectionPool(parsed_url, ssl_context)
+        self._base_path = parsed_url.path.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._backoff = _MIN_BACKOFF
 
     def fetch_json(self, path: str, deadline: Deadline, body: object = None) -> object:
         """Sends one request; a `body` makes it a POST."""
-        try:
-            response, data = self._send_request(path, deadline, body)
-        except (urllib3.exceptions.HTTPError, OSError) as error:
-            raise UnavailableError(str(error)) from error
-        if response.status == 200:
+        data = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+        timeout = max(deadline.remaining, 0.001)
+        status_code, retry_after, reply = self.connections.send_request(
+            self._base_path + path, self._headers, data, timeout
+        )
+        if status_code == 200:
             try:
-                return json.loads(data)
+                return json.loads(reply)
             except (ValueError, RecursionError) as error:
                 raise VerificationError(f"reply is not JSON: {error}") from error
-        message = f"HTTP {response.status}: {data[:500].decode(errors='replace')}"
-        if 400 <= response.status < 500 and response.status not in _RETRYABLE_CLIENT_ERRORS:
-            raise RequestError(message, response.status)
-        retry_after = response.headers.get("Retry-After", "")
+        message = f"HTTP {status_code}: {reply[:500].decode(errors='replace')}"
+        if status_code in _REFUSAL_CODES:
+            raise RequestError(message, status_code)
         raise UnavailableError(message, min(float(retry_after), _MAX_RETRY_AFTER) if retry_after.isdecimal() else 0.0)
 
     def record_success(self) -> None:
@@ -85,58 +90,42 @@ class Server:
     def lower_priority(self) -> None:
         self.demotion_time = time.monotonic()
 
-    def _send_request(self, path: str, deadline: Deadline, body: object) -> tuple[urllib3.BaseHTTPResponse, bytearray]:
-        timeout = max(deadline.remaining, 0.001)
-        response = self._connections.request(
-            "GET" if body is None else "POST",
-            self.url + path,
-            json=body,
-            headers=self._headers,
-            timeout=urllib3.Timeout(total=timeout, connect=min(timeout, _CONNECT_TIMEOUT)),
-            retries=False,
-            redirect=False,
-            preload_content=False,
-        )
-        data = bytearray()
-        try:
-            while chunk := response.read1(_READ_SIZE, decode_content=False):
-                data += chunk
-                if len(data) > _MAX_REPLY_BYTES:
-                    raise UnavailableError(f"reply exceeds {_MAX_REPLY_BYTES} bytes")
-                if not deadline.remaining:
-                    raise UnavailableError(f"timeout after {len(data)} bytes of the reply")
-        except BaseException:
-            response.close()
-            raise
-        finally:
-            response.release_conn()
-        return response, data
-
 
 class ServerPool:
-    def __init__(self, tokens_by_url: Mapping[str, str], connections: urllib3.PoolManager) -> None:
-        self.servers = [Server(url, token, connections) for url, token in tokens_by_url.items()]
+    def __init__(self, servers: Sequence[Server]) -> None:
+        self.servers = servers
 
-    def iter_available(self, deadline: Deadline) -> Iterator[Server]:
-        """Yields once each server that is not backing off, the least recently demoted first."""
-        for server in sorted(self.servers, key=lambda server: server.demotion_time):
+    @property
+    def urls(self) -> set[str]:
+        return {server.url for server in self.servers}
+
+    def iter_attempts(
+        self, deadline: Deadline, max_timeout: float, fallback_count: int = 0
+    ) -> Iterator[tuple[Server, Deadline]]:
+        """Yields once each server that is not backing off, the least recently demoted first, with its deadline.
+
+        That deadline leaves time for the later servers, and for `fallback_count` others that the caller asks next.
+        """
+        servers = sorted(self.servers, key=lambda server: server.demotion_time)
+        for index, server in enumerate(servers):
             if deadline.remaining and server.retry_time <= time.monotonic():
-                yield server
+                share = max(1 / (len(servers) - index + fallback_count), _MIN_TIME_SHARE)
+                yield server, Deadline(min(max_timeout, share * deadline.remaining))
 
     def wait_for_server(self, deadline: Deadline) -> None:
         delay = min(server.retry_time for server in self.servers) - time.monotonic()
         if delay > 0:
             time.sleep(min(delay, deadline.remaining))
 
-    def run_read(self, read: Callable[[Server], T], deadline: Deadline) -> T:
+    def run_read(self, read: Callable[[Server, Deadline], T], deadline: Deadline) -> T:
         """Returns the first result of `read` that raises no AttestlogError."""
         failures: dict[Server, str] = {}
         refusing_servers: set[Server] = set()
         while deadline.remaining:
             refusal = None
-            for server in self.iter_available(deadline):
+            for server, attempt_deadline in self.iter_attempts(deadline, _READ_TIMEOUT):
                 try:
-                    result = read(server)
+                    result = read(server, attempt_deadline)
                 except RequestError as error:
                     refusal = error
                     refusing_servers.add(server)

@@ -9,6 +9,10 @@ class VerificationError(AttestlogError):
     """Data is malformed, or does not prove what it claims."""
 
 
+class LogDivergedError(AttestlogError):
+    """A certified block contradicts what a follower has delivered: the cluster was restored from an older backup."""
+
+
 class UnavailableError(AttestlogError):
     """No server returned a verifiable reply before the timeout."""
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
+from uuid import UUID
 
 from ._encoding import HASH_SIZE, ZERO_HASH, compute_hash, encode_integer, encode_list
 from .blocks import FORMAT_VERSION, Header
@@ -26,6 +27,7 @@ class Genesis:
     header: Header
     verifiers: tuple[Verifier, ...]
     signer_keys: tuple[bytes, ...]
+    id_window_after_ms: int
 
     @classmethod
     def load_file(cls, path: str | PathLike[str]) -> Self:
@@ -47,11 +49,23 @@ class Genesis:
             if node["role"] == "verifier"
         )
         signer_keys = tuple(_parse_hash(signer["public_key"]) for signer in document["signers"])
-        return cls(cluster_id, _create_header(document, cluster_id), verifiers, signer_keys)
+        header = _create_header(document, cluster_id)
+        return cls(cluster_id, header, verifiers, signer_keys, document["id_window_after_ms"])
 
     @property
     def total_stake(self) -> int:
         return sum(verifier.stake for verifier in self.verifiers)
+
+    def is_later_than_id(self, operation_id: UUID) -> bool:
+        return _get_time_ms(operation_id) < self.header.timestamp_us // 1000
+
+    def get_id_deadline(self, operation_id: UUID) -> float:
+        """Returns the Unix time in seconds after which the id cannot enter the log."""
+        return (_get_time_ms(operation_id) + self.id_window_after_ms + 1) / 1000
+
+
+def _get_time_ms(operation_id: UUID) -> int:
+    return operation_id.int >> 80
 
 
 def _parse_hash(text: str) -> bytes:

@@ -14,6 +14,9 @@ from ._encoding import check_integer, encode_integer
 NO_REFERENCE = bytes(16)
 LINKED_FLAG = 0x10
 REFERENCE_FLAG = 0x20
+_STORED_VERSION = 1
+_STORED_PREFIX = struct.Struct("<BI")
+_STORED_LAYOUT = struct.Struct("<16sQQQ16sHB?")
 
 
 class Kind(IntEnum):
@@ -33,7 +36,7 @@ class Permissions(IntFlag):
 
 
 class Operation(NamedTuple):
-    """Store an operation, with its id, before submitting it: only the same id makes a retry safe."""
+    """Store it with `serialize_operations` before submitting: only the same operations make a retry safe."""
 
     id: UUID
     debit: int
@@ -111,6 +114,31 @@ def iter_groups(operations: Sequence[Operation]) -> Iterator[list[Operation]]:
             group = []
     if group:
         raise ValueError(f"the last operation, {group[-1].id}, must not be linked")
+
+
+def serialize_operations(operations: Sequence[Operation]) -> str:
+    """Returns one line of text with every field of `operations`, which must form whole linked groups."""
+    encoded = [_STORED_PREFIX.pack(_STORED_VERSION, len(operations))]
+    for group in iter_groups(operations):
+        for operation in group:
+            check_operation(operation)
+            encoded.append(_STORED_LAYOUT.pack(operation.id.bytes, *operation[1:]))
+    return b"".join(encoded).hex()
+
+
+def deserialize_operations(text: str) -> list[Operation]:
+    """The inverse of `serialize_operations`. Truncated text raises ValueError."""
+    try:
+        rows = _STORED_LAYOUT.iter_unpack(bytes.fromhex(text)[_STORED_PREFIX.size :])
+        operations = [
+            Operation(UUID(bytes=raw_id), debit, credit, amount, reference, code, Kind(kind), linked)
+            for raw_id, debit, credit, amount, reference, code, kind, linked in rows
+        ]
+        if serialize_operations(operations) != text.strip().lower():
+            raise ValueError(f"the version is not {_STORED_VERSION}, or the count is not {len(operations)}")
+    except (ValueError, struct.error) as error:
+        raise ValueError(f"the stored operations are invalid: {error}") from error
+    return operations
 
 
 def encode_compact(operation: Operation) -> bytes:

@@ -1,15 +1,11 @@
 """What is proven about submitted ids."""
 
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
 from uuid import UUID
 
-from ._transport import get_field, get_hex_field, has_field
-from .blocks import Entry, Result
-from .errors import VerificationError
-from .operations import Operation
-from .proofs import AbsenceStatement, ProofVerifier
+from .blocks import Entry
+from .proofs import AbsenceStatement
 
 
 class Status(StrEnum):
@@ -17,12 +13,21 @@ class Status(StrEnum):
     REJECTED = "rejected"
     CONFLICT = "conflict"
     EXPIRED = "expired"
+    UNKNOWN = "unknown"
     PENDING = "pending"
+
+
+class UnknownReason(StrEnum):
+    HISTORY_PRUNED = "history_pruned"
+    BEFORE_GENESIS = "before_genesis"
 
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
     """`COMMITTED`, `REJECTED` and `CONFLICT` have `entry` and `receipt`; `EXPIRED` has `absence`.
+
+    `group_differs` means that the log holds an id of this linked group in a group with other members. The status is
+    then `CONFLICT`, without `entry` if this id has none, or `COMMITTED` for the last members of a committed group.
 
     `PENDING` is not a failure: the operation may have moved money, or still may. Its `detail` is for logs.
     """
@@ -33,56 +38,12 @@ class Outcome:
     receipt: bytes | None = field(default=None, repr=False)
     absence: tuple[AbsenceStatement, ...] = field(default=(), repr=False)
     detail: str | None = None
+    group_differs: bool = False
+    unknown_reason: UnknownReason | None = None
 
     @property
     def reason(self) -> str | None:
-        """The cause of `REJECTED`, such as "insufficient_funds"."""
+        """The cause of `REJECTED`, such as "insufficient_funds", or of `UNKNOWN`."""
+        if self.status is Status.UNKNOWN:
+            return self.unknown_reason
         return self.entry.result.name.lower() if self.entry and self.status is Status.REJECTED else None
-
-
-class OutcomeCollector:
-    """Derives outcomes from the proofs in replies. A reply's `status`, `position` and `entry` are ignored."""
-
-    def __init__(self, verifier: ProofVerifier, expected: Mapping[UUID, Operation | None]) -> None:
-        self.pending = dict(expected)
-        self.detail = ""
-        self._verifier = verifier
-        self._expected = expected
-        self._outcomes: dict[UUID, Outcome] = {}
-        self._statements: dict[UUID, dict[int, AbsenceStatement]] = {}
-
-    def add_reply(self, reply: object) -> None:
-        for result in get_field(reply, "results", list):
-            if has_field(result, "receipt"):
-                self._add_receipt(get_hex_field(result, "receipt"))
-        if has_field(reply, "absence"):
-            self._add_statement(self._verifier.verify_absence(get_hex_field(reply, "absence")))
-
-    def get_outcomes(self) -> list[Outcome]:
-        detail = self.detail or "no request was sent before the timeout"
-        return [
-            self._outcomes.get(operation_id) or Outcome(operation_id, Status.PENDING, detail=detail)
-            for operation_id in self._expected
-        ]
-
-    def _add_receipt(self, receipt: bytes) -> None:
-        entry = self._verifier.verify_receipt(receipt)
-        operation_id = entry.operation.id
-        if operation_id not in self._expected:
-            raise VerificationError(f"receipt is for id {operation_id}, which was not requested")
-        if self._expected[operation_id] not in (None, entry.operation):
-            status = Status.CONFLICT
-        else:
-            status = Status.COMMITTED if entry.result is Result.COMMITTED else Status.REJECTED
-        self._add_outcome(Outcome(operation_id, status, entry, receipt))
-
-    def _add_statement(self, statement: AbsenceStatement) -> None:
-        for operation_id in statement.ids & self.pending.keys():
-            statements = self._statements.setdefault(operation_id, {})
-            statements[statement.verifier_index] = statement
-            if self._verifier.is_expired(operation_id, statements.values()):
-                self._add_outcome(Outcome(operation_id, Status.EXPIRED, absence=tuple(statements.values())))
-
-    def _add_outcome(self, outcome: Outcome) -> None:
-        self._outcomes[outcome.id] = outcome
-        self.pending.pop(outcome.id, None)

@@ -151,6 +151,10 @@ class ProofVerifier:
         return AbsenceStatement(verifier_index, frozenset(UUID(bytes=raw_id) for raw_id in ids), statement)
 
     def is_expired(self, operation_id: UUID, statements: Iterable[AbsenceStatement]) -> bool:
+        """Whether the id is proven unpaid. One that is older than the genesis may have been paid before it."""
+        return not self.genesis.is_later_than_id(operation_id) and self.is_absent(operation_id, statements)
+
+    def is_absent(self, operation_id: UUID, statements: Iterable[AbsenceStatement]) -> bool:
         """Whether distinct verifiers with at least a third of the stake list `operation_id`."""
         indexes = {statement.verifier_index for statement in statements if operation_id in statement.ids}
         return bool(indexes) and 3 * self._sum_stake(indexes) >= self.genesis.total_stake

@@ -31,8 +31,8 @@ class Signer:
     def load_file(cls, genesis: Genesis, path: str | os.PathLike[str], index: int | None = None) -> Self:
         """Reads a key file of `attestlog keygen`."""
         mode = stat.S_IMODE(os.stat(path).st_mode)
-        if os.name == "posix" and mode & 0o077:
-            raise ValueError(f"key file {path} has mode {mode:04o}, expected 0600")
+        if os.name == "posix" and mode & 0o027:
+            raise ValueError(f"key file {path} has mode {mode:04o}, expected at most 0640")
         try:
             return cls(genesis, bytes.fromhex(Path(path).read_text(errors="replace")), index)
         except ValueError as error:
