@@ -4,6 +4,7 @@ import hashlib
 import json
 
 import duckdb
+from local_cluster import make_transfer
 
 MAX_U64 = 2**64 - 1
 ACCOUNTS = f"""id,currency,balance,kind
@@ -13,19 +14,14 @@ ACCOUNTS = f"""id,currency,balance,kind
 8,UGX,{MAX_U64 - 5},wallet
 9,UGX,-40,issuer
 """
-TRANSFERS = f"""debit,credit,amount
-{MAX_U64},{2**63},{MAX_U64}
-7,8,5
-7,8,{2**63}
-7,9,{2**63}
-"""
+TRANSFERS = [(MAX_U64, 2**63, MAX_U64), (7, 8, 5), (7, 8, 2**63), (7, 9, 2**63)]
 
 
 def start_cluster_with_extreme_values(start_local_cluster, tmp_path):
     (tmp_path / "accounts.csv").write_text(ACCOUNTS)
-    (tmp_path / "transfers.csv").write_text(TRANSFERS)
     cluster = start_local_cluster("--accounts-file=accounts.csv")
-    assert "1 of 4 rows were rejected" in cluster.run_failing_command("import", "transfers", "transfers.csv")
+    results = cluster.submit_transfers(*(make_transfer(*transfer) for transfer in TRANSFERS))
+    assert [result["status"] for result in results] == ["committed", "committed", "rejected", "committed"]
     return cluster
 
 

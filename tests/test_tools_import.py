@@ -1,9 +1,13 @@
 """An import pays each row once, however it is interrupted, and never guesses at a value."""
 
 import csv
+import json
+import signal
+import subprocess
 import uuid
 
 from harness.cluster import wait_until
+from harness.workload import generate_id
 
 
 def read_rows(path):
@@ -14,7 +18,7 @@ def read_rows(path):
 def export_outcomes(cluster):
     cluster.run_command("export", "transfers", "--output", "log.csv")
     rows = read_rows(cluster.working_directory / "log.csv")
-    return [row for row in rows if row["status"] in ("committed", "rejected")]
+    return [row for row in rows if row["status"] in ("committed", "rejected") and row["kind"] == "transfer"]
 
 
 def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster):
@@ -35,13 +39,13 @@ def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster)
         process.kill()
         process.wait()
 
-    # With no sequencer, the next ids are recorded but never logged. They expire before the next run.
-    sequencers = ["sequencer-0", "sequencer-1"]
-    cluster.kill_nodes(*sequencers)
+    # With no sequencer nothing more is logged, and the ids of the interrupted runs expire before the next run.
+    cluster.kill_nodes("sequencer-0", "sequencer-1")
     assert "run the same command again" in cluster.run_failing_command("import", "transfers", path, "--timeout=2s")
-    pending_id = next(row["id"] for row in read_rows(results) if row["status"] == "pending")
     cluster.run_command("cluster", "up")
-    wait_until(lambda: cluster.run_json("lookup", pending_id)["status"] != "pending", "the pending id is decided")
+    probe_id = generate_id(1)
+    wait_until(lambda: cluster.run_json("lookup", probe_id)["status"] == "expired", "the earlier ids have expired")
+    journal.unlink()
 
     assert cluster.run_json("import", "transfers", path)["statuses"] == {"committed": row_count}
     first_results = results.read_text()
@@ -55,31 +59,40 @@ def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster)
 
 
 def test_rows_get_new_ids_only_after_proven_expiry(start_local_cluster):
-    cluster = start_local_cluster("--accounts=10", "--id-window-after=3s")
+    cluster = start_local_cluster("--accounts=10", "--id-window-after=10s", "--block-interval=200ms")
+    row_count = 40_000
     path = cluster.working_directory / "payment.csv"
-    path.write_text("debit,credit,amount,linked\n1,2,100,1\n1,3,1,0\n")
-    results = path.with_suffix(".csv.results.csv")
+    path.write_text("debit,credit,amount,linked\n" + "1,2,9,1\n1,3,1,0\n" * (row_count // 2))
+    journal, results = path.with_suffix(".csv.journal"), path.with_suffix(".csv.results.csv")
+    process = cluster.start_command("import", "transfers", path, "--timeout=5s", "--json", stdout=subprocess.PIPE)
+    wait_until(lambda: journal.exists() and journal.read_text().count("\n") > 2, "the first envelope is committed")
+    process.send_signal(signal.SIGSTOP)
     cluster.kill_nodes("sequencer-0", "sequencer-1")
-    attempts = []
-    # The second attempt ends after the window, but a stalled log proves nothing.
-    for timeout in ["500ms", "4s"]:
-        assert "pending" in cluster.run_failing_command("import", "transfers", path, "--timeout", timeout)
-        attempts.append([row["id"] for row in read_rows(results)])
-    assert attempts[0] == attempts[1]
+    process.send_signal(signal.SIGCONT)
+    assert json.loads(process.communicate()[0])["statuses"].keys() == {"committed", "pending", "not_sent"}
+    first_rows = read_rows(results)
+
+    # This attempt ends after the window, but a stalled log proves nothing.
+    cluster.run_failing_command("import", "transfers", path, "--timeout=7s")
+    sent_rows = [(row["id"], row["status"]) for row in first_rows if row["id"]]
+    for (first_id, first_status), row in zip(sent_rows, read_rows(results), strict=False):
+        assert row["id"] == first_id and row["status"] in (first_status, "committed")
+    last_id = json.loads(journal.read_text().splitlines()[-1].split(" ", 1)[1])["ids"][-1][1]
+    assert last_id[:13] == first_rows[0]["id"][:13]
 
     cluster.run_command("cluster", "up")
-    assert cluster.run_json("import", "transfers", path)["statuses"] == {"committed": 2}
-    assert [cluster.run_json("lookup", old_id)["status"] for old_id in attempts[0]] == ["expired", "expired"]
-    assert cluster.run_json("balance", 1)["balance"] == "999899"
+    assert cluster.run_json("import", "transfers", path)["statuses"] == {"committed": row_count}
+    assert read_rows(results)[-1]["id"][:13] != last_id[:13]
+    assert cluster.run_json("balance", 1)["balance"] == str(1_000_000 - 5 * row_count)
 
     path.write_text("debit,credit,amount\n1,2,100\n1,3,2\n")
     assert "rows changed" in cluster.run_failing_command("import", "transfers", path)
 
 
-def import_contents(cluster, kind, contents):
+def import_contents(cluster, kind, contents, *options):
     path = cluster.working_directory / f"{uuid.uuid4()}.csv"
     path.write_bytes(contents)
-    return cluster.run_failing_command("import", kind, path, "--output=results.csv")
+    return cluster.run_failing_command("import", kind, path, "--output=results.csv", *options)
 
 
 def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_cluster):
@@ -92,17 +105,28 @@ def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_clus
         ("transfers", "debit,credit,amount,linked\n1,2,5,1\n", "no row follows"),
         ("transfers", "id,debit,credit,amount\n01a2f2a0-0000-7000-8000-000000000000,1,2,5\n", "assigns its own"),
         ("transfers", "debit,credit,amount,reference\n1,2,5,Müller\n", "printable ASCII"),
+        ("transfers", 'debit,credit,amount,reference\n1,2,5,"A\n1,3,5,B\n1,4,5,"C"\n1,5,5,D\n', "line 2: text follows"),
+        ("transfers", "debit,credit,amount,reference\n1,3,2,750,\n", "line 2: the row has 5 fields"),
+        ("transfers", "debit,credit,amount\n1,2,5\n1,3,27", "may be truncated"),
+        ("transfers", "debit,credit,amount,linked\n1,2,5,", "may be truncated"),
+        ("transfers", "debit,credit,amount,currency\n1,2,5,USD\n", 'line 2, column currency: value "USD" differs'),
+        ("transfers", "debit,credit,amount,fee,link\n1,2,5,1,1\n", '--ignore-column "fee,link"'),
+        ("accounts", "id,currency,opening_balance,status\n50,KES,100,frozen\n", "unknown columns"),
+        ("accounts", "id,currency,frozen\n50,KES,true\n", "attestlog freeze"),
+        ("accounts", "id,currency\n50,KSH\n", "--allow-currency KSH"),
         ("accounts", "id,currency,balance\n50,KES,100\n", "fund it with a transfer"),
     ]:
         assert expected in import_contents(cluster, kind, text.encode())
-    assert export_outcomes(cluster) == []
+    assert "--allow-currency KSH" in cluster.run_failing_command("open-account", 50, "--currency=KSH")
+    assert cluster.run_json("export", "transfers", "--output=log.csv")["row_count"] == 0
+    cluster.run_command("open-account", 50, "--currency=KSH", "--allow-currency=KSH")
 
     for contents in [
         b"debit,credit,amount\n1,2,1500\n3,11,5\n",
         "\ufeffPayroll;;\r\n\r\nAmount;Debit;Credit\r\n1 500;1;2\r\n;;\r\n5;3;11\r\n".encode(),
         "debit\tcredit\tamount\tnote\n1\t2\t1500\tJanuary\n3\t11\t5\t\n".encode("utf-16"),
     ]:
-        assert "1 of 2 rows were rejected" in import_contents(cluster, "transfers", contents)
+        assert "1 of 2 rows were rejected" in import_contents(cluster, "transfers", contents, "--ignore-column=note")
         rows = read_rows(cluster.working_directory / "results.csv")
         assert [[row[name] for name in ("debit", "credit", "amount", "status", "reason")] for row in rows] == [
             ["1", "2", "1500", "committed", ""],

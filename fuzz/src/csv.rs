@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use attestlog_config::accounts_file::{parse_account_kind, parse_currency};
-use attestlog_config::csv_input::CsvReader;
+use attestlog_config::csv_input::{ColumnArguments, CsvReader};
 
 use crate::Target;
 
@@ -26,7 +26,8 @@ pub const CSV: Target = Target {
 /// Returns whether every field is valid.
 fn read_accounts(input: &[u8]) -> Option<bool> {
     let mut reader = CsvReader::from_reader("input", Cursor::new(input.to_vec()), &COLUMN_NAMES).ok()?;
-    let [id, currency, balance, kind] = reader.find_columns(COLUMN_NAMES).ok()?;
+    let arguments = ColumnArguments { ignored_columns: vec!["note".to_owned()] };
+    let [id, currency, balance, kind] = reader.find_columns(COLUMN_NAMES, &arguments).ok()?;
     let mut is_valid = true;
     while let Some(row) = reader.read_row().ok()? {
         if let (Ok(amount), Ok(text)) = (row.parse_i128(balance), row.get_text(balance))

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use attestlog_config::csv_input::ColumnArguments;
 use attestlog_types::MAX_ENVELOPE_OPERATIONS;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
@@ -52,6 +53,8 @@ pub struct LoadOptions {
     /// Also send the balance reads of this CSV file: at_us,client,account.
     #[arg(long)]
     pub reads: Option<PathBuf>,
+    #[command(flatten)]
+    pub columns: ColumnArguments,
     /// The number of submitters, each batching and signing by itself [default: 8, or one for each
     /// client of the trace].
     #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(crate::workload::MAX_CLIENTS)))]

@@ -135,9 +135,10 @@ struct Schedule {
 impl Schedule {
     fn load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<Self> {
         let (transfers, mut reads): (Box<dyn Workload>, ReadSchedule) = match (&options.trace, options.rate) {
-            (Some(path), None) => {
-                (Box::new(Trace::load(path, options.clients)?), Box::new(std::iter::empty()))
-            }
+            (Some(path), None) => (
+                Box::new(Trace::load(path, options.clients, &options.columns)?),
+                Box::new(std::iter::empty()),
+            ),
             (None, Some(rate)) => {
                 let mut random = SmallRng::seed_from_u64(options.seed.unwrap_or_else(rand::random));
                 let population =
@@ -157,7 +158,7 @@ impl Schedule {
         };
         let mut last_read_us = 0;
         if let Some(path) = &options.reads {
-            let file_reads = load_reads(path)?;
+            let file_reads = load_reads(path, &options.columns)?;
             last_read_us = file_reads.last().map_or(0, |read| read.at_us);
             reads = Box::new(file_reads.into_iter());
         }

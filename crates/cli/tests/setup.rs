@@ -86,6 +86,41 @@ fn init_succeeds_after_the_accounts_file_is_corrected() {
 }
 
 #[test]
+fn init_states_totals_and_tolerated_faults() {
+    let create_hosts = |stakes: [u64; 4]| {
+        let rows =
+            stakes.iter().enumerate().map(|(index, stake)| format!("verifier-{index},localhost,{stake}\n"));
+        format!(
+            "name,host,stake\nsequencer-0,localhost,\nsequencer-1,localhost,\n{}",
+            rows.collect::<String>()
+        )
+    };
+    let workspace = create_workspace(&create_hosts([500, 3, 3, 3]));
+    let command = "init --hosts hosts.csv --accounts-file accounts.csv --dir";
+    let accounts = "id,currency,balance,kind,frozen\n1,KES,-70,issuer,false\n2,KES,100,wallet,true\n";
+    workspace.write_private_file("accounts.csv", &format!("{accounts}3,KSH,0,wallet,false\n"));
+    workspace.expect_error(&format!("{command} first"), "--allow-currency KSH");
+    let output = workspace.expect_success(&format!("{command} first --allow-currency KSH"));
+    for expected in [
+        "KES: 2 accounts (1 frozen), wallets 100, issuers -70, sum 30",
+        "the opening balances in KES sum to 30, not 0",
+        "any 0 of 4 verifiers and any 1 of 2 sequencers",
+        "verifier-0 holds 500 of the total stake 509, more than two thirds",
+        "KSH is not an ISO 4217 code",
+    ] {
+        assert!(output.contains(expected), "{output}");
+    }
+
+    workspace.write_private_file("hosts.csv", &create_hosts([3, 3, 3, 3]));
+    workspace.write_private_file("accounts.csv", &accounts.replace("-70", "-100"));
+    let output = workspace.expect_success(&format!("{command} second --json"));
+    let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(report["totals"]["KES"]["wallet_balance"], "100");
+    assert_eq!(report["tolerated_verifier_faults"], 1);
+    assert_eq!(report["warnings"], serde_json::json!([]));
+}
+
+#[test]
 fn init_refuses_invalid_hosts() {
     for (hosts, expected) in [
         ("name,host\nverifier-0,localhost\nverifier-0,localhost", "repeats the name on line 2"),
@@ -93,7 +128,9 @@ fn init_refuses_invalid_hosts() {
         ("name,host\nnairobi,localhost", "needs a role"),
         ("name,host\nverifier-0,localhost:80", "line 2, column host"),
         ("name,host\nverifier-0,hôte", "line 2, column host"),
-        ("name,host,stake\nverifier-0,localhost,500\nverifier-1,localhost,", "line 3, column stake"),
+        ("name,host,stake\nverifier-0,localhost,500\nverifier-1,localhost,\n", "line 3, column stake"),
+        ("name,host,stake\nverifier-0,localhost,50", "may be truncated"),
+        ("name,host,weight,pubkey\nverifier-0,localhost,5,\n", "unknown columns \"weight,pubkey\""),
         ("name,host,port\nverifier-0,localhost,65535", "line 2, column port"),
         ("name,host,port\nverifier-0,localhost,9000\nsequencer-0,localhost,9002", "both use localhost:9002"),
         ("name,host,public_key\nverifier-0,localhost,abc", "line 2, column public_key"),

@@ -3,7 +3,8 @@
 use std::fs;
 
 use anyhow::Result;
-use attestlog_config::accounts_file::AccountsFile;
+use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
+use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
 use attestlog_config::read_genesis_accounts;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, generate_accounts};
@@ -12,9 +13,14 @@ use attestlog_types::{
 };
 
 fn parse_accounts(rows: &str) -> Result<Vec<Account>> {
+    parse_file(&format!("id,currency,balance,kind\n{rows}"))
+}
+
+fn parse_file(text: &str) -> Result<Vec<Account>> {
     let file = tempfile::NamedTempFile::new()?;
-    fs::write(file.path(), format!("id,currency,balance,kind\n{rows}"))?;
-    AccountsFile::open(file.path())?.collect()
+    fs::write(file.path(), text)?;
+    let currencies = CurrencyArguments { allowed_currencies: vec![Currency(*b"PTS")] };
+    AccountsFile::open(file.path(), &ColumnArguments::default(), &currencies)?.collect()
 }
 
 fn create_genesis(manifest: &StateManifest) -> Genesis {
@@ -50,6 +56,15 @@ fn parses_wallets_and_issuers() {
 }
 
 #[test]
+fn keeps_frozen_flags_and_allowed_currencies() {
+    let text = "id,currency,balance,kind,frozen\n1,PTS,0,wallet,false\n2,XTS,0,issuer,true";
+    let flags: Vec<_> = parse_file(text).unwrap().iter().map(|account| account.flags).collect();
+    assert_eq!(flags, [0, Account::ISSUER | Account::FROZEN]);
+    let message = parse_file(text.strip_suffix("true").unwrap()).unwrap_err().to_string();
+    assert!(message.contains("line 3, column frozen") && message.contains("truncated"), "{message}");
+}
+
+#[test]
 fn refuses_invalid_accounts() {
     for (rows, expected) in [
         (
@@ -59,6 +74,7 @@ fn refuses_invalid_accounts() {
         ("7,XTS,-1,wallet", "line 2, column balance: value \"-1\" is negative"),
         ("7,XTS,-18446744073709551616,issuer", "exceeds the maximum"),
         ("7,$,1,wallet", "line 2, column currency"),
+        ("7,KSH,1,wallet", "--allow-currency KSH"),
         ("7,XTS,1,merchant", "line 2, column kind"),
         ("", "no accounts"),
     ] {

@@ -2,14 +2,16 @@
 
 use std::io::Cursor;
 
-use attestlog_config::csv_input::CsvReader;
+use attestlog_config::csv_input::{ColumnArguments, CsvReader};
 
 fn read_rows(bytes: impl Into<Vec<u8>>) -> anyhow::Result<Vec<(u64, u64)>> {
     let mut reader =
         CsvReader::from_reader("input.csv", Cursor::new(bytes.into()), &["id", "opening_balance"])?;
-    let [id, balance] = reader.find_columns(["id", "opening_balance"])?;
+    let arguments = ColumnArguments { ignored_columns: vec!["Note".to_owned(), "column_1".to_owned()] };
+    let [id, balance] = reader.find_columns(["id", "opening_balance"], &arguments)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
+        row.check_terminated(&[balance])?;
         rows.push((row.parse_u64(id)?, row.parse_u64(balance)?));
     }
     Ok(rows)
@@ -19,7 +21,10 @@ fn read_rows(bytes: impl Into<Vec<u8>>) -> anyhow::Result<Vec<(u64, u64)>> {
 fn variants_give_the_same_rows() {
     for text in [
         "id,opening_balance\n1,1000\n2,5\n",
-        "\u{feff}id,opening_balance\r\n1,1000\r\n2,5",
+        "\u{feff}id,opening_balance\r\n1,1000\r\n2,\"5\"",
+        "opening_balance,id\n1000,1\n5,2",
+        "The \"March\" accounts\n,id,opening_balance\n0,1,\"1000\" \n1,2,5\n",
+        "id,opening_balance,note\n1,1000,\"5\"\" disk, blue\"\n2,5,\"\"\n",
         "id,opening_balance\r1,1000\r2,5\r",
         "sep=;\nOpening Balance;ID\n1 000;1\n5;2\n",
         "Accounts, March\n\n id \t OPENING-BALANCE \n\t\n 1 \t\u{a0}1000\n\n2\t5\n\n",
@@ -53,7 +58,20 @@ fn errors_name_the_line_column_and_value() {
         ),
         ("id;opening_balance\n1;1,000\n", "line 2, column opening_balance: value \"1,000\" is ambiguous"),
         ("id,opening_balance,\n1,1,000\n", "line 2: value \"000\" is in column 3"),
-        ("id,opening_balance\n1\n", "line 2, column opening_balance: value \"\" is empty"),
+        ("id,opening_balance\n1,\n", "line 2, column opening_balance: value \"\" is empty"),
+        ("id,opening_balance,note\n1,2\n", "line 2: the row has 2 fields, but the header has 3"),
+        ("id,opening_balance,note\n1,2,750,\n", "line 2: the row has 4 fields, but the header has 3"),
+        ("id,opening_balance\n1,5\n2,27", "line 3, column opening_balance: value \"27\" ends the file"),
+        ("id,opening_balance\n1,\"27", "line 2: a quotation mark is never closed"),
+        ("id,opening_balance\n1,5\n\"", "line 3: a quotation mark is never closed"),
+        ("id,opening_balance\n1,\"27\"500\n", "line 2: text follows a closing quotation mark"),
+        ("id,opening_balance,note\n1,2,\"a\n3,4,\"b\"\n", "line 2: text follows a closing quotation mark"),
+        ("id,opening_balance,note\n1,2,\"a\n3,4,b\"\n", "line 2: a quoted value includes the next row"),
+        ("id,opening_balance,note\r1,2,\"a\r3,4,b\"", "line 2: a quoted value includes the next row"),
+        ("id,opening_balance,\"note\n1,2,a\"\n", "line 1: a quoted value includes the next row"),
+        ("id,opening_balance,note\n1,2,a\"\n", "line 2: a quotation mark is inside an unquoted value"),
+        ("1,2\nid,opening_balance\n3,4\n", "line 1: a data row is above the header"),
+        ("id,Fee,opening_balance,status\n1,2,3,4\n", "--ignore-column \"fee,status\""),
         ("id,opening_balance\n-1,1\n", "must not be negative"),
         ("id,opening_balance,note\n1,2,\"open\n3,4,x\n", "line 2: a quotation mark is never closed"),
         ("id,opening_balance,ID\n1,2,3\n", "2 columns named id"),

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_api::json::{Hex, LogEntry, Time, TransferResult, TransferStatus};
 use attestlog_client::{LookupResult, Outcome, Receipt, generate_id};
+use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_types::{
     Account, AccountKind, Currency, Header, Operation, OperationKind, Permissions, PublicKey, SignerIndex,
     TransferId,
@@ -24,6 +25,8 @@ pub enum BackendCommand {
         /// An ISO 4217 code.
         #[arg(long)]
         currency: Currency,
+        #[command(flatten)]
+        currencies: CurrencyArguments,
         /// Open an issuer, whose balance may be negative, instead of a wallet.
         #[arg(long)]
         issuer: bool,
@@ -169,7 +172,8 @@ pub fn parse_reference(text: &str) -> Result<[u8; 16], &'static str> {
 
 pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
     match command {
-        BackendCommand::OpenAccount { account, currency, issuer, common } => {
+        BackendCommand::OpenAccount { account, currency, currencies, issuer, common } => {
+            currencies.check_currency(*currency).map_err(|cause| anyhow!("--currency {currency} {cause}"))?;
             let kind = if *issuer { AccountKind::Issuer } else { AccountKind::Wallet };
             common.submit_operation(|id| Operation::new_open_account(id, *account, *currency, kind)).await
         }

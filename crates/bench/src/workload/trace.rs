@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use attestlog_config::csv_input::{Column, CsvReader, Row};
+use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
 use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
 
 use super::{Batch, Due, IdSource, MAX_CLIENTS, ScheduledRead, Workload};
@@ -34,8 +34,8 @@ pub(crate) struct Trace {
 
 impl Trace {
     /// With a `client_count`, row clients are taken modulo it.
-    pub fn load(path: &Path, client_count: Option<u32>) -> Result<Self> {
-        let rows = read_rows(path, client_count)?;
+    pub fn load(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) -> Result<Self> {
+        let rows = read_rows(path, client_count, columns)?;
         let Some(last_row) = rows.last() else { bail!("{} holds no transfers", path.display()) };
         ensure!(!last_row.linked, "{}: the last row is linked, but no row follows it", path.display());
         let (mut groups, mut end) = (Vec::new(), 0);
@@ -63,12 +63,13 @@ impl Trace {
     }
 }
 
-fn read_rows(path: &Path, client_count: Option<u32>) -> Result<Vec<TraceRow>> {
+fn read_rows(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) -> Result<Vec<TraceRow>> {
     let mut reader = CsvReader::open(path, &["at_us", "debit", "credit", "amount"])?;
-    let [at_us, client, debit, credit, amount, linked, retry_of] =
-        reader.find_columns(["at_us", "client", "debit", "credit", "amount", "linked", "retry_of"])?;
+    let [at_us, client, debit, credit, amount, linked, retry_of] = reader
+        .find_columns(["at_us", "client", "debit", "credit", "amount", "linked", "retry_of"], columns)?;
     let mut rows: Vec<TraceRow> = Vec::new();
     while let Some(row) = reader.read_row()? {
+        row.check_terminated(&[debit, credit, amount])?;
         let original_row = match row.parse_optional_u64(retry_of)? {
             None => rows.len(),
             Some(index) => match rows.get(index as usize) {
@@ -133,9 +134,9 @@ impl Workload for Trace {
 }
 
 /// All reads share one verifying reader, so the `client` column has no effect.
-pub(crate) fn load_reads(path: &Path) -> Result<Vec<ScheduledRead>> {
+pub(crate) fn load_reads(path: &Path, columns: &ColumnArguments) -> Result<Vec<ScheduledRead>> {
     let mut reader = CsvReader::open(path, &["at_us", "account"])?;
-    let [at_us, account] = reader.find_columns(["at_us", "account"])?;
+    let [at_us, _, account] = reader.find_columns(["at_us", "client", "account"], columns)?;
     let mut reads = Vec::new();
     while let Some(row) = reader.read_row()? {
         reads.push(ScheduledRead { at_us: parse_time_us(&row, at_us)?, account: row.parse_u64(account)? });
@@ -151,7 +152,7 @@ mod tests {
     fn load_trace(rows: &str, client_count: Option<u32>) -> Result<Trace> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, format!("at_us,client,debit,credit,amount,linked,retry_of\n{rows}"))?;
-        Trace::load(file.path(), client_count)
+        Trace::load(file.path(), client_count, &ColumnArguments::default())
     }
 
     #[test]
@@ -178,6 +179,7 @@ mod tests {
             ("0,0,1,2,5,1,\n", "last row is linked"),
             ("0,0,1,2,5,0,0\n", "earlier row"),
             ("0,0,1,2,2.5,0,\n", "amount"),
+            ("0,0,1,2,2,750,0,\n", "has 8 fields"),
             ("0,9999,1,2,5,0,\n", "--clients"),
             ("1798761600000000,0,1,2,5,0,\n", "after the start"),
         ] {

@@ -15,7 +15,7 @@ use attestlog_config::{ClusterDirectory, GATEWAY_NAME};
 use clap::{Args, Subcommand};
 
 use crate::output::print_line;
-use crate::setup::GenesisArguments;
+use crate::setup::{GenesisArguments, GenesisSummary};
 pub use local::{Condition, LocalCluster};
 pub use process::{Lifetime, POLL_INTERVAL};
 pub use topology::{TopologyArguments, create_local_cluster};
@@ -125,7 +125,9 @@ fn run_up(arguments: &UpArguments) -> Result<()> {
     let directory = ClusterDirectory::new(&options.dir)?;
     let path = directory.get_path().display().to_string();
     let is_new = create_local_cluster(&directory, topology, genesis)?;
-    if !is_new && (*topology != TopologyArguments::default() || *genesis != GenesisArguments::default()) {
+    if is_new {
+        GenesisSummary::load(&directory)?.print_lines(*json)?;
+    } else if *topology != TopologyArguments::default() || *genesis != GenesisArguments::default() {
         tracing::warn!("{path} already holds a cluster, which keeps its settings");
     }
     let cluster = LocalCluster::open(directory)?;

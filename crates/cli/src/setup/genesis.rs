@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use attestlog_config::accounts_file::AccountsFile;
+use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
+use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
 use attestlog_types::{FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;
@@ -17,9 +18,13 @@ pub struct GenesisArguments {
     #[arg(long, value_name = "COUNT", conflicts_with = "accounts_file")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=u32::MAX.into()))]
     pub accounts: Option<u64>,
-    /// A CSV file with the columns id, currency, balance and kind.
+    /// A CSV file with the columns id, currency, balance and kind, and optionally frozen.
     #[arg(long, value_name = "FILE")]
     pub accounts_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub columns: ColumnArguments,
+    #[command(flatten)]
+    pub currencies: CurrencyArguments,
     /// Cut blocks at this fixed cadence, up to 200ms [default: as soon as work waits].
     #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
     pub block_interval: Option<u32>,
@@ -61,7 +66,10 @@ impl GenesisArguments {
         // Reports invalid parameters before the slow pass over the accounts.
         Genesis::new(document.clone())?;
         let manifest = match &self.accounts_file {
-            Some(path) => write_genesis_accounts(genesis_path, AccountsFile::open(path)?, signers)?,
+            Some(path) => {
+                let accounts = AccountsFile::open(path, &self.columns, &self.currencies)?;
+                write_genesis_accounts(genesis_path, accounts, signers)?
+            }
             None => compute_generated_manifest(self.accounts.unwrap_or(DEFAULT_ACCOUNT_COUNT), signers)?,
         };
         let (account_count, state_root) = (manifest.account_count, manifest.compute_state_root());

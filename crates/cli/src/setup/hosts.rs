@@ -5,7 +5,7 @@ use std::net::Ipv6Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use attestlog_config::csv_input::{Column, CsvReader, Row};
+use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
 use attestlog_config::{GATEWAY_NAME, is_host_name};
 use attestlog_types::{PublicKey, Role};
 
@@ -14,13 +14,18 @@ use super::plan::{GatewayPlan, NODE_NAME_RULE, NodePlan, PORTS_PER_NODE, get_rol
 const DEFAULT_GATEWAY_HOST: &str = "127.0.0.1";
 
 /// Rows without a port get consecutive ports from `base_port` on their host.
-pub fn read_hosts_file(path: &Path, base_port: u16) -> Result<(Vec<NodePlan>, GatewayPlan)> {
+pub fn read_hosts_file(
+    path: &Path,
+    base_port: u16,
+    columns: &ColumnArguments,
+) -> Result<(Vec<NodePlan>, GatewayPlan)> {
     let mut reader = CsvReader::open(path, &["name", "host"])?;
     let [name_column, host_column, role_column, port_column, stake_column, key_column] =
-        reader.find_columns(["name", "host", "role", "port", "stake", "public_key"])?;
+        reader.find_columns(["name", "host", "role", "port", "stake", "public_key"], columns)?;
     let mut ports = PortAllocator { base_port, next_ports: BTreeMap::new() };
     let (mut nodes, mut gateway, mut lines_by_name) = (Vec::new(), None, BTreeMap::new());
     while let Some(row) = reader.read_row()? {
+        row.check_terminated(&[stake_column])?;
         let (name, host) = (row.get_text(name_column)?, parse_host(&row, host_column)?);
         if let Some(line) = lines_by_name.insert(name.to_ascii_lowercase(), row.get_line()) {
             return Err(row.make_error(name_column, format!("repeats the name on line {line}")));

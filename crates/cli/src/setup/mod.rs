@@ -5,6 +5,7 @@ mod genesis;
 mod hosts;
 mod plan;
 mod secrets;
+mod summary;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ pub use first_disk::check_node_is_initialized;
 pub use genesis::GenesisArguments;
 pub use plan::{ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster};
 use secrets::SecretSource;
+pub use summary::GenesisSummary;
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("initial_state").required(true).args(["accounts", "accounts_file"]))]
@@ -91,7 +93,8 @@ pub struct InitNodeArguments {
 }
 
 pub fn run_init(arguments: &InitArguments) -> Result<()> {
-    let (mut nodes, mut gateway) = hosts::read_hosts_file(&arguments.hosts, arguments.base_port)?;
+    let (mut nodes, mut gateway) =
+        hosts::read_hosts_file(&arguments.hosts, arguments.base_port, &arguments.genesis.columns)?;
     nodes.iter_mut().for_each(|node| node.worker_threads = arguments.worker_threads);
     gateway.worker_threads = arguments.worker_threads;
     // Only a test cluster gets extra keys that move funds by default.
@@ -120,15 +123,19 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let genesis = write_cluster(&directory, &plan, &arguments.genesis)?;
     let (cluster_id, node_count, account_count) =
         (genesis.get_cluster_id(), genesis.nodes.len(), genesis.account_count);
+    let summary = GenesisSummary::load(&directory)?;
     if arguments.json {
-        return print_json(
-            &json!({"cluster_id": cluster_id, "node_count": node_count, "account_count": account_count}),
-        );
+        let mut report = serde_json::to_value(&summary)?;
+        report["cluster_id"] = json!(cluster_id);
+        report["node_count"] = json!(node_count);
+        report["account_count"] = json!(account_count);
+        return print_json(&report);
     }
     let path = directory.get_path().display();
     print_line(format!(
         "Wrote cluster {cluster_id} with {node_count} nodes and {account_count} accounts to {path}"
-    ))
+    ))?;
+    summary.print_lines(false)
 }
 
 pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {

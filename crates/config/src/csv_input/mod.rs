@@ -1,15 +1,16 @@
 //! The one reader for CSV files that people supply.
 //!
 //! It accepts a byte order mark (UTF-8 or UTF-16), commas, semicolons, tabs or vertical bars,
-//! headers in any letter case and order, extra columns, blank rows, a title above the header and
-//! spaces around values. Every error names the file, and the line, column and value if there is one.
+//! headers in any letter case and order, blank rows, a title above the header and spaces around values.
+//! It refuses broken quotes, a row with another field count than the header, and an unknown column.
+//! Every error names the file, and the line, column and value if there is one.
 //!
 //! ```
-//! use attestlog_config::csv_input::CsvReader;
+//! use attestlog_config::csv_input::{ColumnArguments, CsvReader};
 //!
 //! let text = "Payroll\n\nAmount; ID\n250; 7\n";
 //! let mut reader = CsvReader::from_reader("payroll.csv", text.as_bytes(), &["id", "amount"])?;
-//! let [id, amount, linked] = reader.find_columns(["id", "amount", "linked"])?;
+//! let [id, amount, linked] = reader.find_columns(["id", "amount", "linked"], &ColumnArguments::default())?;
 //! while let Some(row) = reader.read_row()? {
 //!     assert_eq!((row.parse_u64(id)?, row.parse_u64(amount)?), (7, 250));
 //!     assert!(!row.parse_bool(linked)?);
@@ -17,7 +18,9 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod header;
 mod integer;
+mod quotes;
 mod records;
 
 use std::fmt::Display;
@@ -26,14 +29,21 @@ use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+use header::{find_header, normalize_name};
 use records::{MAX_RECORD_BYTES, RecordReader};
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
-/// The header must be among this many non-blank rows.
-const MAX_HEADER_SEARCH_ROWS: usize = 20;
 const MAX_QUOTED_VALUE_CHARACTERS: usize = 64;
+
+/// The user's consent to ignore columns.
+#[derive(Args, Clone, Debug, Default, PartialEq)]
+pub struct ColumnArguments {
+    /// Ignore these CSV columns, separated by commas. Any other unknown column is refused.
+    #[arg(long = "ignore-column", value_name = "NAME", value_delimiter = ',')]
+    pub ignored_columns: Vec<String>,
+}
 
 /// A column of one file. A column that the file lacks reads as empty in every row.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +62,9 @@ impl Column {
 pub struct CsvReader {
     source_name: String,
     header: Vec<String>,
+    required_indexes: Vec<usize>,
+    /// The columns that have no name and are not ignored. They must be empty.
+    unnamed_indexes: Vec<usize>,
     records: RecordReader<Box<dyn BufRead + Send>>,
 }
 
@@ -79,43 +92,111 @@ impl CsvReader {
         let header = find_header(&prefix, required_columns).context(source_name.clone())?;
 
         let input = BufReader::with_capacity(256 * 1024, Cursor::new(prefix).chain(decoder));
-        let mut records = RecordReader::new(Box::new(input) as Box<dyn BufRead + Send>, header.separator);
-        for _ in 0..=header.row_index {
-            records.read_record().context(source_name.clone())?;
-        }
-        Ok(Self { source_name, header: header.names, records })
+        let records = RecordReader::new(Box::new(input) as Box<dyn BufRead + Send>, header.separator);
+        let find_index = |required: &&str| header.names.iter().position(|name| name == required);
+        let mut reader = Self {
+            source_name,
+            required_indexes: required_columns.iter().filter_map(find_index).collect(),
+            unnamed_indexes: Vec::new(),
+            header: header.names,
+            records,
+        };
+        reader.skip_to_rows(header.row_index).with_context(|| reader.source_name.clone())?;
+        Ok(reader)
     }
 
-    /// Looks up columns by lower-case name. Fails if the header repeats one of them.
-    pub fn find_columns<const N: usize>(&self, names: [&'static str; N]) -> Result<[Column; N]> {
-        for name in names {
-            let count = self.header.iter().filter(|header_name| *header_name == name).count();
-            ensure!(count <= 1, "{}: the header has {count} columns named {name}", self.source_name);
+    pub fn has_column(&self, name: &str) -> bool {
+        self.header.iter().any(|header_name| header_name == name)
+    }
+
+    /// Looks up all columns that the caller understands, by lower-case name. Fails if the header repeats one
+    /// of them, or has another that `arguments` does not ignore. An ignored optional column reads as absent.
+    pub fn find_columns<const N: usize>(
+        &mut self,
+        names: [&'static str; N],
+        arguments: &ColumnArguments,
+    ) -> Result<[Column; N]> {
+        let ignored_names: Vec<_> =
+            arguments.ignored_columns.iter().map(|name| normalize_name(name)).collect();
+        let (mut columns, mut unknown_names) = (names.map(|name| Column { name, index: None }), Vec::new());
+        for (index, name) in self.header.iter().enumerate() {
+            // The option's values are separated by commas.
+            let label = if name.is_empty() { format_unnamed_column(index) } else { name.replace(',', "_") };
+            if ignored_names.contains(&label) && !self.required_indexes.contains(&index) {
+                continue;
+            }
+            match columns.iter_mut().find(|column| column.name == name) {
+                Some(column) => ensure!(
+                    column.index.replace(index).is_none(),
+                    "{}: the header has {} columns named {name}",
+                    self.source_name,
+                    self.header.iter().filter(|other| *other == name).count()
+                ),
+                None if name.is_empty() => self.unnamed_indexes.push(index),
+                None => unknown_names.push(label),
+            }
         }
-        Ok(names.map(|name| Column {
-            name,
-            index: self.header.iter().position(|header_name| header_name == name),
-        }))
+        let unknown_list = unknown_names.join(",");
+        ensure!(
+            unknown_names.is_empty(),
+            "{}: the header has unknown columns {unknown_list:?}; the known columns are {}. \
+             Rename or remove them, or pass --ignore-column {unknown_list:?} if they have no effect",
+            self.source_name,
+            names.join(","),
+        );
+        Ok(columns)
     }
 
     /// Returns the next non-blank row, or `None` at the end of the file.
     pub fn read_row(&mut self) -> Result<Option<Row<'_>>> {
-        if !self.records.read_record().with_context(|| self.source_name.clone())? {
-            return Ok(None);
+        let has_row = self.read_checked_record().with_context(|| self.source_name.clone())?;
+        Ok(has_row.then_some(Row { reader: self }))
+    }
+
+    fn read_checked_record(&mut self) -> Result<bool> {
+        if !self.records.read_record()? {
+            return Ok(false);
         }
-        let mut extra_indexes = self.header.len()..self.records.field_count;
-        if let Some(index) = extra_indexes.find(|&index| !self.records.get_field(index).is_empty()) {
+        let records = &self.records;
+        records.check_quotes()?;
+        let (line, field_count, column_count) = (records.line, records.field_count, self.header.len());
+        ensure!(
+            field_count == column_count,
+            "line {line}: the row has {field_count} fields, but the header has {column_count}; check for {}",
+            if field_count > column_count {
+                "a separator inside an unquoted value"
+            } else {
+                "a missing separator or a truncated file"
+            }
+        );
+        if let Some(&index) = self.unnamed_indexes.iter().find(|index| !records.get_field(**index).is_empty())
+        {
             bail!(
-                "{}: line {}: value {} is in column {}, but the header has {} columns; \
-                 check for a separator inside an unquoted value",
-                self.source_name,
-                self.records.line,
-                quote_value(self.records.get_field(index)),
+                "line {line}: value {} is in column {}, which has no name; \
+                 check for a separator inside an unquoted value, or pass --ignore-column {}",
+                quote_value(records.get_field(index)),
                 index + 1,
-                self.header.len(),
+                format_unnamed_column(index),
             );
         }
-        Ok(Some(Row { reader: self }))
+        Ok(true)
+    }
+
+    /// Skips the title and the header. Sorting a sheet together with its header puts data rows above it.
+    fn skip_to_rows(&mut self, title_row_count: usize) -> Result<()> {
+        for _ in 0..title_row_count {
+            self.records.read_record()?;
+            if self.records.is_multiline() {
+                self.records.check_quotes()?;
+            }
+            let fields: Vec<_> =
+                self.required_indexes.iter().map(|index| self.records.get_field(*index)).collect();
+            let is_data_row = fields.iter().all(|field| !field.is_empty())
+                && fields.first().is_some_and(|field| integer::parse_integer(field).is_ok());
+            ensure!(!is_data_row, "line {}: a data row is above the header", self.records.line);
+        }
+        self.records.read_record()?;
+        self.records.check_quotes()
     }
 }
 
@@ -165,6 +246,21 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// Fails if the file ends inside one of `columns`, without a line break or a closing quotation mark.
+    /// Nothing then distinguishes a complete 27 from a truncated 27500.
+    pub fn check_terminated(&self, columns: &[Column]) -> Result<()> {
+        let records = &self.reader.records;
+        if !records.is_unterminated {
+            return Ok(());
+        }
+        let Some(column) = columns.iter().find(|column| column.index == Some(records.field_count - 1)) else {
+            return Ok(());
+        };
+        let cause = "ends the file without a line break, so it may be truncated; \
+                     if it is complete, add a line break after it";
+        Err(self.make_error(*column, cause))
+    }
+
     /// Builds the error `FILE: line N, column NAME: value "TEXT" CAUSE`.
     #[cold]
     pub fn make_error(&self, column: Column, cause: impl Display) -> Error {
@@ -182,56 +278,8 @@ impl<'a> Row<'a> {
     }
 }
 
-struct Header {
-    separator: u8,
-    /// The index among the non-blank rows.
-    row_index: usize,
-    names: Vec<String>,
-}
-
-/// Finds the separator and the row that together yield every required column.
-fn find_header(prefix: &[u8], required_columns: &[&str]) -> Result<Header> {
-    let mut fewest_missing = required_columns.to_vec();
-    let mut matches = Vec::new();
-    for separator in SEPARATORS {
-        let mut records = RecordReader::new(prefix, separator);
-        for row_index in 0..MAX_HEADER_SEARCH_ROWS {
-            // A parse error only rules out this separator.
-            if !records.read_record().unwrap_or(false) {
-                break;
-            }
-            let names = read_column_names(&records);
-            let mut missing = required_columns.to_vec();
-            missing.retain(|required| !names.iter().any(|name| name == required));
-            if missing.is_empty() {
-                matches.push((records.line, Header { separator, row_index, names }));
-                break;
-            }
-            if missing.len() < fewest_missing.len() {
-                fewest_missing = missing;
-            }
-        }
-    }
-    matches.into_iter().min_by_key(|(line, _)| *line).map(|(_, header)| header).with_context(|| {
-        format!(
-            "found no header with the columns {} in the first {MAX_HEADER_SEARCH_ROWS} rows (missing: {})",
-            required_columns.join(","),
-            fewest_missing.join(","),
-        )
-    })
-}
-
-/// Normalizes "Retry Of" to "retry_of", and drops unnamed columns from the end.
-fn read_column_names(records: &RecordReader<&[u8]>) -> Vec<String> {
-    let mut names: Vec<String> = (0..records.field_count)
-        .map(|index| {
-            String::from_utf8_lossy(records.get_field(index)).to_lowercase().replace([' ', '-'], "_")
-        })
-        .collect();
-    while names.last().is_some_and(String::is_empty) {
-        names.pop();
-    }
-    names
+fn format_unnamed_column(index: usize) -> String {
+    format!("column_{}", index + 1)
 }
 
 fn quote_value(field: &[u8]) -> String {

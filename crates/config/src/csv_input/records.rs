@@ -5,6 +5,8 @@ use std::io::BufRead;
 use anyhow::{Result, bail};
 use csv_core::ReadRecordResult;
 
+use super::quotes::QuoteChecker;
+
 pub(super) const MAX_RECORD_BYTES: usize = 64 * 1024;
 const MAX_FIELD_COUNT: usize = 1024;
 
@@ -13,12 +15,16 @@ const MAX_FIELD_COUNT: usize = 1024;
 pub(super) struct RecordReader<R> {
     input: R,
     parser: csv_core::Reader,
+    separator: u8,
+    quotes: QuoteChecker,
     lines: LineCounter,
     bytes: Box<[u8]>,
     field_ends: Box<[usize]>,
     pub field_count: usize,
     /// The 1-based line on which the current record starts.
     pub line: u64,
+    /// Neither a line break nor a closing quotation mark ends the record's last field.
+    pub is_unterminated: bool,
 }
 
 impl<R: BufRead> RecordReader<R> {
@@ -26,22 +32,50 @@ impl<R: BufRead> RecordReader<R> {
         Self {
             input,
             parser: csv_core::ReaderBuilder::new().delimiter(separator).build(),
+            separator,
+            quotes: QuoteChecker::default(),
             lines: LineCounter::default(),
             bytes: vec![0; MAX_RECORD_BYTES].into(),
             field_ends: vec![0; MAX_FIELD_COUNT].into(),
             field_count: 0,
             line: 0,
+            is_unterminated: false,
         }
     }
 
-    /// Advances to the next record that has a non-blank field. Returns false at the end.
+    /// Advances to the next record that has a non-blank field or broken quotes. Returns false at the end.
     pub fn read_record(&mut self) -> Result<bool> {
         while self.parse_record()? {
-            if (0..self.field_count).any(|index| !self.get_field(index).is_empty()) {
+            if self.iter_fields().any(|field| !field.is_empty()) || self.quotes.get_error().is_some() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Fails on broken quotes, and on a quoted value that holds a line break and a whole row's separators.
+    /// Two stray marks in different rows are valid CSV, but would drop the rows between them.
+    pub fn check_quotes(&self) -> Result<()> {
+        let line = self.line;
+        if let Some(cause) = self.quotes.get_error() {
+            bail!("line {line}: {cause}");
+        }
+        let holds_row = |field: &[u8]| {
+            field.iter().any(|byte| matches!(byte, b'\r' | b'\n'))
+                && field.iter().filter(|byte| **byte == self.separator).count() + 1 >= self.field_count
+        };
+        if self.is_multiline() && (0..self.field_count).any(|index| holds_row(self.get_raw_field(index))) {
+            bail!("line {line}: a quoted value includes the next row; check for an unclosed quotation mark");
+        }
+        Ok(())
+    }
+
+    pub fn is_multiline(&self) -> bool {
+        self.lines.break_count + u64::from(!matches!(self.lines.last_byte, b'\r' | b'\n')) > self.line
+    }
+
+    pub fn iter_fields(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.field_count).map(|index| self.get_field(index))
     }
 
     /// Returns the field without surrounding white space; empty if the record is shorter.
@@ -49,18 +83,23 @@ impl<R: BufRead> RecordReader<R> {
         if index >= self.field_count {
             return &[];
         }
-        let start = index.checked_sub(1).map_or(0, |previous| self.field_ends[previous]);
-        let field = self.bytes[start..self.field_ends[index]].trim_ascii();
+        let field = self.get_raw_field(index).trim_ascii();
         if field.is_ascii() {
             return field;
         }
         str::from_utf8(field).map_or(field, |text| text.trim().as_bytes())
     }
 
+    fn get_raw_field(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |previous| self.field_ends[previous]);
+        &self.bytes[start..self.field_ends[index]]
+    }
+
     fn parse_record(&mut self) -> Result<bool> {
         self.skip_line_breaks()?;
         self.line = self.lines.break_count + 1;
         self.field_count = 0;
+        self.quotes = QuoteChecker::default();
         let (line, mut byte_count) = (self.line, 0);
         loop {
             let input = self.input.fill_buf()?;
@@ -71,15 +110,16 @@ impl<R: BufRead> RecordReader<R> {
                 &mut self.field_ends[self.field_count..],
             );
             self.lines.count_breaks(&input[..read_count]);
+            self.quotes.check_bytes(&input[..read_count], self.separator);
             self.input.consume(read_count);
             byte_count += written_count;
             self.field_count += field_count;
             match result {
                 ReadRecordResult::InputEmpty => {}
-                ReadRecordResult::Record if is_end_of_file && self.has_unclosed_quote() => {
-                    bail!("line {line}: a quotation mark is never closed")
+                ReadRecordResult::Record => {
+                    self.is_unterminated = is_end_of_file && !self.quotes.has_closed_value();
+                    return Ok(true);
                 }
-                ReadRecordResult::Record => return Ok(true),
                 ReadRecordResult::End => return Ok(false),
                 ReadRecordResult::OutputFull => bail!(
                     "line {line}: the row exceeds {MAX_RECORD_BYTES} bytes; check for an unclosed quotation mark"
@@ -89,11 +129,6 @@ impl<R: BufRead> RecordReader<R> {
                 }
             }
         }
-    }
-
-    /// An unclosed quotation mark makes the rest of the file one field, which would drop rows.
-    fn has_unclosed_quote(&self) -> bool {
-        self.lines.break_count >= self.line && self.lines.last_byte != b'"'
     }
 
     fn skip_line_breaks(&mut self) -> Result<()> {

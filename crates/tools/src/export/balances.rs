@@ -7,6 +7,7 @@ use attestlog_types::{Account, Currency, Header};
 use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
+use crate::import::is_import_marker;
 use crate::output::create_progress_bar;
 use crate::private_file::get_directory;
 use crate::source::Source;
@@ -117,7 +118,7 @@ fn visit_accounts(
         let movements =
             movements.map(|file| file.read_chunk(index, state.get_account_count())).transpose()?;
         for (offset, account) in accounts.iter().enumerate() {
-            if export.includes_account(account.id) {
+            if export.includes_account(account.id) && !is_import_marker(account) {
                 missing_ids.remove(&account.id);
                 let movement = movements.as_ref().map_or_else(Movement::default, |chunk| chunk[offset]);
                 visit(export, account, movement)?;

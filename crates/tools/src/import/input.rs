@@ -1,52 +1,57 @@
 //! Parses a whole import file into operations, so that a bad row is found before anything is sent.
 
+use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
-use attestlog_config::accounts_file::{parse_account_kind, parse_currency};
-use attestlog_config::csv_input::{Column, CsvReader, Row};
-use attestlog_types::{AccountKind, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
-use clap::ValueEnum;
+use anyhow::{Result, anyhow, ensure};
+use attestlog_config::accounts_file::{CurrencyArguments, parse_account_kind, parse_currency};
+use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
+use attestlog_types::{AccountKind, Currency, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
 
 use crate::backend::parse_reference;
 
-/// Rows are held in memory, about 130 bytes each with their results.
+/// Rows are held in memory with their results.
 const MAX_ROW_COUNT: usize = 10_000_000;
 /// An envelope ends at the first group boundary after this many rows.
-pub const BATCH_ROW_COUNT: usize = 2048;
-const MAX_GROUP_ROW_COUNT: usize = MAX_ENVELOPE_OPERATIONS - BATCH_ROW_COUNT;
+pub const ENVELOPE_ROW_COUNT: usize = 2048;
+const MAX_GROUP_ROW_COUNT: usize = MAX_ENVELOPE_OPERATIONS - ENVELOPE_ROW_COUNT;
+const TRANSFER_COLUMNS: [&str; 7] = ["debit", "credit", "amount", "currency", "linked", "code", "reference"];
 
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum ImportKind {
-    /// Columns debit, credit and amount; optionally linked, code and reference.
-    Transfers,
-    /// Columns id and currency; optionally kind.
-    Accounts,
-}
-
+#[derive(Clone, Copy)]
 pub struct InputRow {
     pub line: u64,
-    /// Its id is a placeholder until the journal assigns one.
+    /// Its id is a placeholder.
     pub operation: Operation,
+    pub currency: Option<Currency>,
+    /// Distinguishes the rows with the same debit, credit and amount.
+    pub occurrence: u32,
 }
 
-pub fn read_rows(path: &Path, kind: ImportKind) -> Result<Vec<InputRow>> {
-    let rows = match kind {
-        ImportKind::Transfers => {
-            let reader = CsvReader::open(path, &["debit", "credit", "amount"])?;
-            let columns =
-                reader.find_columns(["debit", "credit", "amount", "linked", "code", "reference", "id"])?;
-            collect_rows(reader, |row| parse_transfer(row, columns))
-        }
-        ImportKind::Accounts => {
-            let reader = CsvReader::open(path, &["id", "currency"])?;
-            let columns = reader.find_columns(["id", "currency", "kind", "balance"])?;
-            collect_rows(reader, |row| parse_account(row, columns))
-        }
-    }?;
-    ensure!(!rows.is_empty(), "{}: there are no rows below the header", path.display());
-    for group in rows.split_inclusive(|row| !row.operation.linked) {
-        let (path, first_line, last) = (path.display(), group[0].line, &group[group.len() - 1]);
+impl InputRow {
+    pub fn new(line: u64, operation: Operation) -> Self {
+        Self { line, operation, currency: None, occurrence: 0 }
+    }
+}
+
+/// With `has_control_total`, the last amount needs no line break, since the total exposes a truncation.
+pub fn read_transfers(
+    path: &Path,
+    arguments: &ColumnArguments,
+    has_control_total: bool,
+) -> Result<Vec<InputRow>> {
+    let mut reader = CsvReader::open(path, &TRANSFER_COLUMNS[..3])?;
+    ensure!(
+        !["id", "status", "position"].iter().all(|name| reader.has_column(name)),
+        "{}: this is a results file or an export, whose rows were already sent; \
+         to send the rejected rows again, import the original file with --retry-rejected",
+        path.display()
+    );
+    let columns = reader.find_columns(TRANSFER_COLUMNS, arguments).map_err(|error| {
+        if reader.has_column("id") { anyhow!("{error}. An import assigns its own ids") } else { error }
+    })?;
+    let rows = collect_rows(path, reader, |row| parse_transfer(row, columns, has_control_total))?;
+    for group in list_groups(&rows) {
+        let (path, first_line, last) = (path.display(), rows[group.start].line, &rows[group.end - 1]);
         ensure!(!last.operation.linked, "{path}: line {}: the row is linked, but no row follows", last.line);
         ensure!(
             group.len() <= MAX_GROUP_ROW_COUNT,
@@ -56,7 +61,27 @@ pub fn read_rows(path: &Path, kind: ImportKind) -> Result<Vec<InputRow>> {
     Ok(rows)
 }
 
-/// Identifies the operations, whatever the file's separator, encoding or column order.
+pub fn read_accounts(
+    path: &Path,
+    arguments: &ColumnArguments,
+    currencies: &CurrencyArguments,
+) -> Result<Vec<InputRow>> {
+    let mut reader = CsvReader::open(path, &["id", "currency"])?;
+    let columns = reader.find_columns(["id", "currency", "kind", "balance", "frozen"], arguments)?;
+    collect_rows(path, reader, |row| parse_account(row, columns, currencies))
+}
+
+/// Returns the row indexes of each linked group. An unlinked row is a group of one.
+pub fn list_groups(rows: &[InputRow]) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let groups = rows.split_inclusive(|row| !row.operation.linked).map(|group| {
+        end += group.len();
+        end - group.len()..end
+    });
+    groups.collect()
+}
+
+/// Identifies the operations in a journal, whatever the file's separator, encoding or column order.
 pub fn compute_rows_digest(rows: &[InputRow]) -> Hash {
     let mut hasher = Domain::new("attestlog/1/import").create_hasher();
     for row in rows {
@@ -66,45 +91,57 @@ pub fn compute_rows_digest(rows: &[InputRow]) -> Hash {
 }
 
 fn collect_rows(
+    path: &Path,
     mut reader: CsvReader,
-    parse_row: impl Fn(&Row) -> Result<Operation>,
+    parse_row: impl Fn(&Row) -> Result<InputRow>,
 ) -> Result<Vec<InputRow>> {
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
         let line = row.get_line();
         ensure!(rows.len() < MAX_ROW_COUNT, "line {line}: the file exceeds {MAX_ROW_COUNT} rows; split it");
-        rows.push(InputRow { line, operation: parse_row(&row)? });
+        rows.push(parse_row(&row)?);
     }
+    ensure!(!rows.is_empty(), "{}: there are no rows below the header", path.display());
     Ok(rows)
 }
 
-fn parse_transfer(row: &Row, columns: [Column; 7]) -> Result<Operation> {
-    let [debit, credit, amount, linked, code, reference, id] = columns;
-    // Ignoring such a column would silently lose the deduplication that its author expects.
-    if row.get_text(id).is_ok_and(|text| text.parse::<TransferId>().is_ok()) {
-        return Err(row.make_error(id, "is a transfer id, but an import assigns its own; remove the column"));
+fn parse_transfer(row: &Row, columns: [Column; 7], has_control_total: bool) -> Result<InputRow> {
+    let [debit, credit, amount, currency, linked, code, reference] = columns;
+    row.check_terminated(&[debit, credit])?;
+    if !has_control_total {
+        // A truncated `linked` of 1 would pay part of a group.
+        let checked_columns =
+            if row.get_text(linked)?.is_empty() { &[amount, linked][..] } else { &[amount] };
+        row.check_terminated(checked_columns).map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
     }
     let (debit, credit, amount) = (row.parse_u64(debit)?, row.parse_u64(credit)?, row.parse_u64(amount)?);
     let code_value = row.parse_optional_u64(code)?.unwrap_or(0);
-    Ok(Operation {
+    let operation = Operation {
         linked: row.parse_bool(linked)?,
         code: code_value.try_into().map_err(|_| row.make_error(code, "exceeds the maximum, 65535"))?,
         reference: parse_reference(row.get_text(reference)?)
             .map_err(|cause| row.make_error(reference, cause))?,
         ..Operation::new_transfer(TransferId::new(0, 0), debit, credit, amount)
-    })
+    };
+    let currency = currency.is_present().then(|| parse_currency(row, currency)).transpose()?;
+    Ok(InputRow { currency, ..InputRow::new(row.get_line(), operation) })
 }
 
-fn parse_account(row: &Row, [id, currency, kind, balance]: [Column; 4]) -> Result<Operation> {
+fn parse_account(row: &Row, columns: [Column; 5], currencies: &CurrencyArguments) -> Result<InputRow> {
+    let [id, currency, kind, balance, frozen] = columns;
+    row.check_terminated(&[id])?;
     if !row.get_text(balance)?.is_empty() && row.parse_i128(balance)? != 0 {
         return Err(row.make_error(balance, "is not 0; open the account empty and fund it with a transfer"));
     }
-    let kind =
-        if row.get_text(kind)?.is_empty() { AccountKind::Wallet } else { parse_account_kind(row, kind)? };
-    Ok(Operation::new_open_account(
-        TransferId::new(0, 0),
-        row.parse_u64(id)?,
-        parse_currency(row, currency)?,
-        kind,
-    ))
+    if row.parse_bool(frozen)? {
+        return Err(row.make_error(frozen, "is not false; open the account and then run `attestlog freeze`"));
+    }
+    let kind = if row.get_text(kind)?.is_empty() {
+        row.check_terminated(&[kind])?;
+        AccountKind::Wallet
+    } else {
+        parse_account_kind(row, kind)?
+    };
+    let (id, currency) = (row.parse_u64(id)?, currencies.parse_currency(row, currency)?);
+    Ok(InputRow::new(row.get_line(), Operation::new_open_account(TransferId::new(0, 0), id, currency, kind)))
 }

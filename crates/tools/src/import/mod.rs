@@ -1,209 +1,207 @@
 //! `attestlog import`: submits the rows of a CSV file in order, each exactly once however often it runs.
 
+mod accounts;
+mod batch;
 mod input;
 mod journal;
+mod local_evidence;
+mod overlap;
+mod progress;
+mod queries;
+mod record;
+mod results;
+mod totals;
+mod transfers;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
-use attestlog_client::{Outcome, Submitter};
-use attestlog_types::{Operation, ResultCode};
-use clap::Args;
-use serde_json::json;
+use anyhow::{Context, Result, ensure};
+use attestlog_client::Reader;
+use attestlog_config::accounts_file::CurrencyArguments;
+use attestlog_config::csv_input::ColumnArguments;
+use attestlog_types::Hash;
+use clap::{Args, ValueEnum};
+use serde_json::{Value, json};
 
 use crate::connection::SubmitArguments;
-use crate::output::{OutputArguments, create_progress_bar};
-use crate::table::{Column, ColumnType, TableWriter, Value};
-use input::{BATCH_ROW_COUNT, ImportKind, InputRow, compute_rows_digest, read_rows};
+use crate::output::OutputArguments;
+use batch::{Batch, BatchName, identify_rows};
+use input::{InputRow, compute_rows_digest, read_accounts, read_transfers};
 use journal::{Heading, Journal};
+use local_evidence::{ImportPaths, LocalEvidence};
+use progress::Progress;
+use record::BatchStore;
+pub use record::is_import_marker;
+use totals::Expectations;
+use transfers::Payment;
 
-/// Fresh ids expire again only if this machine's clock is far behind, or the cluster stalls repeatedly.
-const MAX_ID_ATTEMPTS: usize = 3;
+const NEW_BATCH_ADVICE: &str = "To pay every row as a new batch, pass a new --batch NAME";
 
-const RESULT_COLUMNS: [Column; 10] = [
-    ("row", ColumnType::Unsigned),
-    ("line", ColumnType::Unsigned),
-    ("id", ColumnType::Text),
-    ("debit", ColumnType::Unsigned),
-    ("credit", ColumnType::Unsigned),
-    ("amount", ColumnType::Unsigned),
-    ("status", ColumnType::Label),
-    ("reason", ColumnType::Label),
-    ("position", ColumnType::Unsigned),
-    ("height", ColumnType::Unsigned),
-];
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum ImportKind {
+    /// Columns debit, credit and amount; optionally currency, linked, code and reference.
+    Transfers,
+    /// Columns id and currency; optionally kind.
+    Accounts,
+}
 
 #[derive(Args, Debug)]
 pub struct ImportArguments {
     kind: ImportKind,
     /// The CSV file. Amounts are integers in minor units.
     file: PathBuf,
+    /// The batch's name, such as 2027-01. A new name pays the same rows again; nothing else does.
+    #[arg(long, value_name = "NAME", value_parser = BatchName::parse, conflicts_with = "journal_path")]
+    batch: Option<BatchName>,
+    /// Check the file and print its control totals. Nothing is sent or written.
+    #[arg(long)]
+    dry_run: bool,
+    /// Send the batch's rejected rows again, as its next attempt.
+    #[arg(long)]
+    retry_rejected: bool,
     /// Where to write the result of each row [default: FILE.results.csv].
     #[arg(long = "output", value_name = "FILE")]
     results_path: Option<PathBuf>,
-    /// The record of the ids sent, which a repeated run needs [default: FILE.journal].
+    /// The local record of the ids sent without --batch [default: FILE.journal].
     #[arg(long = "journal", value_name = "FILE")]
     journal_path: Option<PathBuf>,
     #[command(flatten)]
+    columns: ColumnArguments,
+    #[command(flatten)]
+    currencies: CurrencyArguments,
+    #[command(flatten)]
     submit: SubmitArguments,
+    #[command(flatten)]
+    expectations: Expectations,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-/// Where a row's outcome is in the log.
-#[derive(Clone, Copy)]
-struct RowOutcome {
-    result: ResultCode,
-    position: u64,
-    height: u64,
-}
-
-struct Import {
-    rows: Vec<InputRow>,
-    /// By row index.
-    outcomes: Vec<Option<RowOutcome>>,
-    journal: Journal,
-}
-
 pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
-    let file = &arguments.file;
-    let results_path =
-        arguments.results_path.clone().unwrap_or_else(|| file.with_added_extension("results.csv"));
-    let journal_path = arguments.journal_path.clone().unwrap_or_else(|| file.with_added_extension("journal"));
-    let rows = read_rows(file, arguments.kind)?;
-    check_distinct_paths([file, &results_path, &journal_path])?;
-    let results_table = TableWriter::create(&results_path, &RESULT_COLUMNS)?;
+    let paths = arguments.resolve_paths()?;
+    let results_path = paths.results.clone();
+    let mut rows = arguments.read_rows()?;
+    let checksum = identify_rows(&mut rows);
     let reader = arguments.submit.cluster.create_reader()?;
-    let submitter = arguments.submit.start_submitter(&reader).await?;
-    let cluster_id = reader.get_genesis().get_cluster_id();
-    let heading = Heading { cluster_id, rows_digest: compute_rows_digest(&rows), row_count: rows.len() };
-    let journal = Journal::open(&journal_path, heading)?;
-    let resumed_count = (0..rows.len()).filter_map(|index| journal.get_id(index)).count();
-    let mut import = Import { outcomes: vec![None; rows.len()], rows, journal };
-    let result = import.submit_rows(&submitter).await;
-    let status_counts = import.write_results(results_table)?;
-    arguments.output.print_report(&json!({
-        "row_count": import.rows.len(),
-        "resumed_count": resumed_count,
-        "statuses": status_counts,
-        "results": results_path.display().to_string(),
-    }))?;
-    result
-        .map_err(|error| error.context("the import is unfinished; run the same command again to continue"))?;
-    match status_counts.get("rejected") {
-        Some(count) => {
-            bail!("{count} of {} rows were rejected; see {}", import.rows.len(), results_path.display())
-        }
-        None => Ok(()),
+    let mut report = json!({"row_count": rows.len(), "checksum": checksum});
+    if arguments.kind == ImportKind::Transfers {
+        report["unknown_account_row_count"] =
+            totals::resolve_currencies(&reader, &arguments.file, &mut rows).await?.into();
     }
-}
+    let mut progress = Progress::new(rows);
+    arguments.expectations.check_rows(&progress, checksum).context("nothing was sent")?;
+    if !arguments.dry_run {
+        results::check_writable(&results_path)?;
+    }
 
-fn check_distinct_paths(paths: [&Path; 3]) -> Result<()> {
-    let [input, results, journal] = paths.map(|path| path.canonicalize().unwrap_or_else(|_| path.to_owned()));
+    let result = arguments.submit_rows(&reader, paths, checksum, &mut progress).await;
+    // After a refusal or a failed lookup the rows' states are unknown, so none is reported.
+    let has_states = result.is_ok() || progress.sent_count > 0;
+    if arguments.kind == ImportKind::Transfers {
+        report["totals"] = totals::describe_totals(&progress, has_states);
+    }
+    report["sent_count"] = progress.sent_count.into();
+    if has_states {
+        report["resumed_count"] = progress.resumed_count.into();
+        report["attempt"] = progress.attempt.into();
+        report["statuses"] = json!(progress.count_statuses());
+        if !arguments.dry_run {
+            report["results"] = results::write_results(&results_path, &progress, result.is_ok())?
+                .display()
+                .to_string()
+                .into();
+        }
+    }
+    report["notice"] = result.as_ref().map_or(Value::Null, |notice| json!(notice));
+    arguments.output.print_report(&report)?;
+    if let Some(notice) = result?.filter(|_| !arguments.dry_run) {
+        tracing::warn!("{notice}");
+    }
+    let rejected_count = progress.states.iter().filter(|state| state.is_rejected()).count();
     ensure!(
-        input != results && input != journal && results != journal,
-        "the input, --output and --journal must be three different files"
+        rejected_count == 0 || arguments.dry_run,
+        "{rejected_count} of {} rows were rejected; see {}{}",
+        progress.rows.len(),
+        results_path.display(),
+        if arguments.kind == ImportKind::Transfers {
+            ". --retry-rejected sends only those again"
+        } else {
+            ""
+        }
     );
     Ok(())
 }
 
-impl Import {
-    /// Keeps one envelope in flight, because a row may spend what an earlier row paid in.
-    async fn submit_rows(&mut self, submitter: &Submitter) -> Result<()> {
-        let progress = create_progress_bar(self.rows.len() as u64, "rows");
-        let mut start = 0;
-        while start < self.rows.len() {
-            let mut end = self.rows.len().min(start + BATCH_ROW_COUNT);
-            while self.rows[end - 1].operation.linked {
-                end += 1;
-            }
-            self.submit_batch(submitter, start..end).await?;
-            progress.set_position(end as u64);
-            start = end;
-        }
-        Ok(())
-    }
-
-    async fn submit_batch(&mut self, submitter: &Submitter, batch: Range<usize>) -> Result<()> {
-        let mut indexes: Vec<usize> = batch.collect();
-        let unassigned: Vec<_> =
-            indexes.iter().copied().filter(|index| self.journal.get_id(*index).is_none()).collect();
-        if !unassigned.is_empty() {
-            self.journal.assign_ids(&unassigned)?;
-        }
-        for attempt in 0..MAX_ID_ATTEMPTS {
-            if attempt > 0 {
-                self.journal.assign_ids(&indexes)?;
-            }
-            indexes = self.resolve_rows(submitter, &indexes).await?;
-            if indexes.is_empty() {
-                return Ok(());
-            }
-        }
-        bail!(
-            "line {}: {MAX_ID_ATTEMPTS} ids in a row expired; check this machine's clock",
-            self.rows[indexes[0]].line
-        )
-    }
-
-    /// Gets the outcome of each row under its current id, and returns the rows whose ids are proven expired.
-    /// An id that an earlier run sent returns its first outcome, at any age.
-    async fn resolve_rows(&mut self, submitter: &Submitter, indexes: &[usize]) -> Result<Vec<usize>> {
-        let build_operation = |index: &usize| Operation {
-            id: self.journal.get_id(*index).expect("the row has an id"),
-            ..self.rows[*index].operation
+impl ImportArguments {
+    fn resolve_paths(&self) -> Result<ImportPaths> {
+        let paths = ImportPaths {
+            input: self.file.clone(),
+            results: self
+                .results_path
+                .clone()
+                .unwrap_or_else(|| self.file.with_added_extension("results.csv")),
+            journal: self.journal_path.clone().unwrap_or_else(|| self.file.with_added_extension("journal")),
         };
-        let outcomes = submitter.submit(indexes.iter().map(build_operation).collect()).await?;
-        let (mut expired_indexes, mut problem) = (Vec::new(), None);
-        for (&index, outcome) in indexes.iter().zip(outcomes) {
-            let line = self.rows[index].line;
-            match outcome {
-                Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => {
-                    let (result, position) = (receipt.get_entry().result, receipt.get_position());
-                    self.outcomes[index] =
-                        Some(RowOutcome { result, position, height: receipt.get_height() });
-                }
-                Outcome::Expired => expired_indexes.push(index),
-                Outcome::Conflict(_) => {
-                    bail!("line {line}: its id belongs to an operation with other content")
-                }
-                Outcome::Pending(cause) => problem = problem.or(Some((line, cause))),
-            }
-        }
-        match problem {
-            Some((line, cause)) => bail!("line {line} is pending: {cause}"),
-            None => Ok(expired_indexes),
-        }
+        let [input, results, journal] = [&paths.input, &paths.results, &paths.journal]
+            .map(|path| path.canonicalize().unwrap_or_else(|_| path.clone()));
+        ensure!(
+            input != results && input != journal && results != journal,
+            "the input, --output and --journal must be three different files"
+        );
+        Ok(paths)
     }
 
-    /// Returns the number of rows with each status.
-    fn write_results(&self, mut table: TableWriter) -> Result<BTreeMap<&'static str, u64>> {
-        let mut status_counts = BTreeMap::new();
-        for (index, (InputRow { line, operation }, outcome)) in
-            self.rows.iter().zip(&self.outcomes).enumerate()
-        {
-            let id = self.journal.get_id(index);
-            let unresolved_status = if id.is_some() { "pending" } else { "not_sent" };
-            let status = outcome.map_or(unresolved_status, |outcome| outcome.result.get_status());
-            *status_counts.entry(status).or_default() += 1;
-            table.write_row(&[
-                Value::Unsigned(index as u64),
-                Value::Unsigned(*line),
-                id.map_or(Value::Null, Value::Id),
-                Value::Unsigned(operation.debit),
-                Value::Unsigned(operation.credit),
-                Value::Unsigned(operation.amount),
-                Value::from_label(status),
-                outcome
-                    .and_then(|outcome| outcome.result.get_reason())
-                    .map_or(Value::Null, Value::from_label),
-                outcome.map_or(Value::Null, |outcome| Value::Unsigned(outcome.position)),
-                outcome.map_or(Value::Null, |outcome| Value::Unsigned(outcome.height)),
-            ])?;
+    fn read_rows(&self) -> Result<Vec<InputRow>> {
+        if self.kind == ImportKind::Transfers {
+            return read_transfers(&self.file, &self.columns, self.expectations.detects_truncation());
         }
-        table.finish(serde_json::to_string(&status_counts)?)?;
-        Ok(status_counts)
+        ensure!(
+            self.batch.is_none() && !self.retry_rejected && self.expectations.totals.is_empty(),
+            "--batch, --retry-rejected and --expect-total apply only to transfers"
+        );
+        read_accounts(&self.file, &self.columns, &self.currencies)
+    }
+
+    /// Returns a notice if nothing was sent.
+    async fn submit_rows(
+        &self,
+        reader: &Reader,
+        paths: ImportPaths,
+        content_hash: Hash,
+        progress: &mut Progress,
+    ) -> Result<Option<String>> {
+        let submitter = if self.dry_run { None } else { Some(self.submit.start_submitter(reader).await?) };
+        let heading = Heading {
+            cluster_id: reader.get_genesis().get_cluster_id(),
+            rows_digest: compute_rows_digest(&progress.rows),
+            row_count: progress.rows.len(),
+            has_batch_record: self.kind == ImportKind::Transfers,
+        };
+        let dry_run_notice = self.dry_run.then(|| "dry run: nothing was sent".to_owned());
+        if self.kind == ImportKind::Accounts {
+            if let Some(submitter) = &submitter {
+                accounts::open_accounts(progress, reader, submitter, Journal::open(&paths.journal, heading)?)
+                    .await?;
+            }
+            return Ok(dry_run_notice);
+        }
+        let (batch, evidence) = match self.batch.clone() {
+            Some(name) => (Batch { name, content_hash, journal_hash: None }, LocalEvidence::default()),
+            None => {
+                let evidence = LocalEvidence::read(paths, heading);
+                (evidence.identify_batch(content_hash), evidence)
+            }
+        };
+        let store = BatchStore { reader: reader.clone() };
+        let mut payment = Payment { store, submitter: submitter.as_ref(), batch, evidence, progress };
+        let first_lease = payment.pay_batch(self.retry_rejected).await?;
+        if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {
+            return Ok(dry_run_notice);
+        }
+        let time =
+            first_lease.map_or(String::new(), |lease| format!(" at {}", overlap::describe_time(lease)));
+        Ok(Some(format!(
+            "nothing was sent: this batch was already imported{time}, and these are its results. {NEW_BATCH_ADVICE}"
+        )))
     }
 }

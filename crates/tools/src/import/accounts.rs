@@ -1,0 +1,29 @@
+//! Opens accounts. The ledger rejects a second `open_account`, so the journal only keeps the first outcome.
+
+use anyhow::{Result, ensure};
+use attestlog_client::{Reader, Submitter, generate_id};
+
+use super::input::ENVELOPE_ROW_COUNT;
+use super::journal::Journal;
+use super::progress::{Group, Progress};
+use super::transfers::MAX_EXPIRY_COUNT;
+
+pub async fn open_accounts(
+    progress: &mut Progress,
+    reader: &Reader,
+    submitter: &Submitter,
+    journal: Journal,
+) -> Result<()> {
+    let journal_ids = journal.ids.clone();
+    progress.journal = Some(journal);
+    progress.resume_ids(reader, Some(submitter), &journal_ids).await?;
+    for groups in progress.list_unresolved_groups().chunks(ENVELOPE_ROW_COUNT) {
+        let mut groups: Vec<Group> = groups.to_vec();
+        for _ in 0..MAX_EXPIRY_COUNT {
+            progress.submit_groups(submitter, &groups, |_, _| generate_id()).await?;
+            groups.retain(|group| progress.states[group.start].outcome.is_none());
+        }
+        ensure!(groups.is_empty(), "{MAX_EXPIRY_COUNT} ids in a row expired; check this machine's clock");
+    }
+    Ok(())
+}
