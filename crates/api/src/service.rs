@@ -29,6 +29,21 @@ pub trait QueryService: Send + Sync + 'static {
     /// Called for each request to `/health/ready`.
     fn record_readiness_probe(&self) {}
 
+    /// Runs a freshness round, and returns a final height that covers every receipt that existed at the call.
+    async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
+        Err(QueryError::Unavailable("this server runs no freshness rounds".into()))
+    }
+
+    /// Returns whether a read with neither `min_height` nor `fresh` is fresh.
+    fn is_fresh_by_default(&self) -> bool {
+        false
+    }
+
+    /// Runs `Query::Account` after a round. A service that batches such reads by round overrides this.
+    async fn read_fresh_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
+        self.run_query(self.confirm_fresh_height().await?, Query::Account { id, with_proof }).await
+    }
+
     /// Runs `Query::Blocks`. A service that holds decoded blocks overrides this to skip decoding them.
     async fn read_blocks(
         &self,

@@ -153,7 +153,7 @@ async function runLookup() {
   getElement("lookup-result").replaceChildren();
   setText("lookup-error", "");
   try {
-    const fields = flattenFields(await fetchJson(`v1/${getElement("lookup-kind").value}/${key}`));
+    const fields = flattenFields(await fetchJson(`v1/${getElement("lookup-kind").value}/${key}?min_height=0`));
     const items = fields.flatMap(([name, text]) => [createElement("dt", name), createElement("dd", text)]);
     getElement("lookup-result").replaceChildren(...items);
   } catch (error) {

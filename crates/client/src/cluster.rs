@@ -1,15 +1,17 @@
 //! What the readers and submitters of one process share.
 
-use std::sync::Arc;
+use std::cmp;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use attestlog_network::{ClientConnection, FrameReader, connect_client};
-use attestlog_types::wire::ServerMessage;
-use attestlog_types::{FinalityProof, Genesis, NodeIndex, VerifyError};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, ServerMessage};
+use attestlog_types::{FinalityProof, Genesis, Header, NodeIndex};
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
-use crate::NodeError;
 use crate::finality_verifier::FinalityVerifier;
+use crate::{LogChange, NodeError};
 
 pub(crate) struct Cluster {
     pub genesis: Arc<Genesis>,
@@ -17,9 +19,12 @@ pub(crate) struct Cluster {
     addresses: RwLock<Vec<String>>,
     token: String,
     verifier: FinalityVerifier,
+    /// The floor height that the caller has restored. Verified proofs raise the floor height above it.
     floor_height: AtomicU64,
-    /// The highest proof verified so far.
-    latest_finality: RwLock<Option<Arc<FinalityProof>>>,
+    /// The highest certified header verified so far. It has no descendants.
+    latest_finality: watch::Sender<Option<Arc<FinalityProof>>>,
+    /// Set for good once two valid proofs conflict.
+    log_change: OnceLock<LogChange>,
 }
 
 impl Cluster {
@@ -31,7 +36,8 @@ impl Cluster {
             token,
             verifier: Default::default(),
             floor_height: AtomicU64::new(0),
-            latest_finality: RwLock::default(),
+            latest_finality: watch::Sender::new(None),
+            log_change: OnceLock::new(),
         }
     }
 
@@ -47,30 +53,94 @@ impl Cluster {
             .map_err(|error| NodeError::from_connect_error(address, &error))
     }
 
-    /// Verifies `proof` and raises the floor height to its header. Afterwards `proof` holds a valid
+    /// Verifies `proof` and raises the floor height to its certified header. Afterwards `proof` holds a valid
     /// certificate, which may be another than it arrived with.
-    pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+    pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), NodeError> {
         self.verifier.verify_proof(&self.genesis, proof)?;
-        // Stored before the floor height rises, so that a read finds a proof for the floor height it loaded.
-        let mut latest = self.latest_finality.write();
-        if latest.as_ref().is_none_or(|latest| latest.header.height < proof.header.height) {
-            *latest = Some(Arc::new(proof.clone()));
+        let header = *proof.get_certified_header();
+        self.latest_finality.send_if_modified(|latest| {
+            if let Some(latest) = latest {
+                self.compare_headers(&latest.header, &header);
+            }
+            let is_higher = latest.as_ref().is_none_or(|latest| latest.header.height < header.height);
+            let is_adopted = is_higher && self.log_change.get().is_none();
+            if is_adopted {
+                let certificate = proof.certificate.clone();
+                *latest = Some(Arc::new(FinalityProof { header, descendants: Vec::new(), certificate }));
+            }
+            is_adopted
+        });
+        Ok(self.check_log_unchanged()?)
+    }
+
+    /// Records a log change if the final headers `known` and `other` cannot be in one chain. Timestamps rise
+    /// with the height, which exposes the new blocks of a restored log while it is still shorter.
+    fn compare_headers(&self, known: &Header, other: &Header) {
+        let is_consistent = match other.height.cmp(&known.height) {
+            cmp::Ordering::Equal => other == known,
+            order => other.timestamp_us.cmp(&known.timestamp_us) == order,
+        };
+        let change = LogChange::Replaced { height: known.height };
+        if !is_consistent && self.log_change.set(change).is_ok() {
+            tracing::error!("{change}; this process refuses reads and submissions until it is restarted");
         }
-        self.raise_floor_height(proof.header.height);
-        Ok(())
+    }
+
+    /// Checks a node's `reply` to `create_header_query(known)`. A restore closes every connection, so each new
+    /// one is checked once, before its proofs can replace `known` as the latest header.
+    pub fn check_header_reply(
+        &self,
+        known: &Header,
+        reply: Result<QueryReply, NodeError>,
+    ) -> Result<(), NodeError> {
+        match reply.map(|reply| reply.answer) {
+            Ok(Answer::Finality(proof)) if proof.header == *known => {}
+            Ok(Answer::Finality(mut proof)) if proof.header.height == known.height => {
+                self.verifier.verify_proof(&self.genesis, &mut proof)?;
+                self.compare_headers(known, &proof.header);
+            }
+            Ok(_) => {
+                return Err(NodeError::InvalidReply(format!(
+                    "expected the header of height {}",
+                    known.height
+                )));
+            }
+            // The node has pruned that block, or the token cannot read.
+            Err(NodeError::Query(QueryError::Unavailable(_) | QueryError::Forbidden)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.check_log_unchanged()?)
+    }
+
+    pub fn check_log_unchanged(&self) -> Result<(), LogChange> {
+        self.log_change.get().map_or(Ok(()), |change| Err(*change))
     }
 
     pub fn get_latest_finality(&self) -> Option<Arc<FinalityProof>> {
-        self.latest_finality.read().clone()
+        self.latest_finality.borrow().clone()
+    }
+
+    pub fn subscribe_to_finality(&self) -> watch::Receiver<Option<Arc<FinalityProof>>> {
+        self.latest_finality.subscribe()
+    }
+
+    /// Returns the height of the latest finality proof. Unlike the floor height, callers cannot raise it.
+    pub fn get_verified_height(&self) -> u64 {
+        self.latest_finality.borrow().as_ref().map_or(0, |proof| proof.header.height)
     }
 
     pub fn get_floor_height(&self) -> u64 {
-        self.floor_height.load(Ordering::SeqCst)
+        self.floor_height.load(Ordering::SeqCst).max(self.get_verified_height())
     }
 
     pub fn raise_floor_height(&self, height: u64) {
         self.floor_height.fetch_max(height, Ordering::SeqCst);
     }
+}
+
+/// Returns the query for `check_header_reply`. Send it with `known.height` as `min_height`.
+pub(crate) fn create_header_query(known: &Header) -> Query {
+    Query::Finality(BlockSelector::Height(known.height))
 }
 
 /// Cancel safe.

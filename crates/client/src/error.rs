@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use attestlog_network::{ConnectError, Rejection};
 use attestlog_types::wire::QueryError;
-use attestlog_types::{DecodeError, VerifyError};
+use attestlog_types::{DecodeError, NodeIndex, VerifyError};
 
 /// Why one node gave no usable answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +31,11 @@ impl NodeError {
         }
     }
 
+    /// Returns whether the node refused the caller's credentials.
+    pub(crate) fn is_rejection(&self) -> bool {
+        matches!(self, Self::ConnectionRejected(_) | Self::Query(QueryError::Forbidden))
+    }
+
     /// Returns whether the same node may answer if it is asked again soon.
     pub(crate) fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable(_) | Self::Query(QueryError::NotReady | QueryError::Overloaded))
@@ -43,10 +48,43 @@ impl From<VerifyError> for NodeError {
     }
 }
 
+impl From<LogChange> for NodeError {
+    fn from(change: LogChange) -> Self {
+        Self::InvalidReply(change.to_string())
+    }
+}
+
 impl From<DecodeError> for NodeError {
     fn from(error: DecodeError) -> Self {
         Self::InvalidReply(error.to_string())
     }
+}
+
+/// Why a freshness round was not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FreshnessError {
+    #[error(
+        "verifiers with a stake of {replied_stake} of {total_stake} answered, and a fresh read needs more than \
+         two thirds; min_height=0 still answers, possibly with old data"
+    )]
+    NoQuorum { replied_stake: u64, total_stake: u64 },
+    #[error(
+        "height {height} may be final, and no finality certificate for it arrived; min_height=0 still answers, \
+         possibly with old data"
+    )]
+    NotFinal { height: u64 },
+    /// A blocking set of verifiers, among them `node`, refused the caller's credentials.
+    #[error("{error}")]
+    Rejected { node: NodeIndex, error: NodeError },
+}
+
+/// How the cluster's log contradicts a block that was final earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogChange {
+    #[error("the log no longer contains the block that was final at height {height}")]
+    Replaced { height: u64 },
+    #[error("the log ends at height {log_height}, below the block that was final at height {height}")]
+    Shortened { height: u64, log_height: u64 },
 }
 
 /// Why a read has no verified answer.
@@ -67,6 +105,12 @@ pub enum ReadError {
     Unconfirmed,
     #[error("only observers answer this query, and the genesis lists none")]
     NoObserver,
+    /// A reader with `with_min_height(0)` may still get an answer.
+    #[error("cannot confirm the latest height: {0}")]
+    NotFresh(FreshnessError),
+    /// Retrying does not help. Data that was derived from the earlier log has to be reconciled.
+    #[error("{0}; the cluster was restored from an older backup, or its log has forked")]
+    LogChanged(#[from] LogChange),
 }
 
 /// For a server that answers queries through a [`Reader`](crate::Reader).
@@ -97,6 +141,7 @@ pub enum SubmitError {
     RevokedSigner(String),
     #[error("the envelope's signature is invalid: it was altered, forged or signed for another cluster")]
     InvalidSignature,
-    #[error("cannot read the signer table: {0}")]
+    /// The signer table cannot be read, or the log has changed.
+    #[error("cannot read from the cluster: {0}")]
     Read(#[from] ReadError),
 }

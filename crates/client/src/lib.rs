@@ -1,6 +1,6 @@
 //! The Rust client. It trusts only the genesis, and no single node.
 //!
-//! - [`Reader`] makes verified reads, with failover and a height that never decreases.
+//! - [`Reader`] makes verified, fresh reads, with failover and a height that never decreases.
 //! - [`Submitter`] batches, signs and sends operations, and verifies their receipts.
 //!
 //! ```no_run
@@ -26,12 +26,14 @@ mod clock;
 mod cluster;
 mod error;
 mod finality_verifier;
+mod freshness;
 mod outcome;
 mod reader;
 mod submitter;
 
 pub use clock::{generate_id, get_unix_time_us};
-pub use error::{NodeError, ReadError, SubmitError};
+pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
+pub use freshness::{FreshnessRounds, RoundTransport};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
-pub use reader::{AccountRead, BlockBatch, BlockStream, HistoryPage, Reader, VerifiedManifest};
+pub use reader::{AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, Reader, VerifiedManifest};
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};

@@ -5,6 +5,7 @@ mod block_stream;
 mod chain;
 mod connection;
 mod failover;
+mod fresh;
 mod lookup;
 mod state;
 
@@ -18,15 +19,16 @@ use attestlog_types::{Genesis, NodeIndex};
 use tokio::time::{Instant, timeout};
 
 pub use accounts::AccountRead;
-pub use block_stream::{BlockBatch, BlockStream};
+pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
 pub use lookup::HistoryPage;
 pub use state::VerifiedManifest;
 
 use crate::cluster::Cluster;
-use crate::{NodeError, ReadError};
+use crate::{FreshnessRounds, LogChange, NodeError, ReadError};
 use accounts::AccountQueue;
 use connection::NodeConnection;
 use failover::Verdict;
+use fresh::ClientTransport;
 
 /// Long enough for a node to report that `min_height` was not reached.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 500);
@@ -34,13 +36,17 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 500
 /// Reads from a cluster. Each answer is checked against a finality certificate or, where no proof
 /// exists, confirmed by verifiers with a third of the stake.
 ///
+/// Reads are fresh: each reflects every receipt that any client had when it was called, or fails with
+/// [`ReadError::NotFresh`]. [`with_min_height`](Self::with_min_height) opts out.
+///
 /// Clones, and the submitters started from them, share connections, verified certificates and the
 /// floor height: the highest height verified so far, below which no read is answered.
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
     pinned_node: Option<NodeIndex>,
-    min_height: u64,
+    /// `None` for fresh reads.
+    min_height: Option<u64>,
     timeout: Duration,
     /// Shared only by readers whose other fields are equal, since any of them may send a batch.
     account_queue: Arc<parking_lot::Mutex<AccountQueue>>,
@@ -49,7 +55,8 @@ pub struct Reader {
 struct Shared {
     cluster: Arc<Cluster>,
     /// By node index.
-    connections: Vec<NodeConnection>,
+    connections: Arc<[NodeConnection]>,
+    rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
     /// When every node was last asked for its height because an answer looked stale.
     last_refresh: tokio::sync::Mutex<Option<Instant>>,
@@ -62,8 +69,11 @@ impl Reader {
             addresses.list_nodes(&genesis)?.iter().map(|node| node.client.clone()).collect();
         let nodes = genesis.get_nodes();
         let cluster = Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()));
+        let connections: Arc<[_]> = nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect();
+        let transport = ClientTransport::new(cluster.clone(), connections.clone());
         let shared = Shared {
-            connections: nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect(),
+            connections,
+            rounds: FreshnessRounds::new(cluster.genesis.clone(), transport),
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             last_refresh: Default::default(),
@@ -71,7 +81,7 @@ impl Reader {
         Ok(Self {
             shared: Arc::new(shared),
             pinned_node: None,
-            min_height: 0,
+            min_height: None,
             timeout: DEFAULT_TIMEOUT,
             account_queue: Arc::default(),
         })
@@ -81,16 +91,17 @@ impl Reader {
         Self::new(directory.load_genesis()?, &directory.load_addresses()?, &directory.load_token()?)
     }
 
-    /// Returns a reader that asks only `node`. It still verifies proofs, but believes that node about
+    /// Returns a reader that gets its answers only from `node`. It still verifies proofs, but believes that node about
     /// unknown accounts, signers and blocks. Panics if `node` is not in the genesis.
     pub fn with_pinned_node(&self, node: NodeIndex) -> Self {
         assert!(self.get_genesis().get_nodes().contains(&node), "node index {node} is not in the genesis");
         Self { pinned_node: Some(node), account_queue: Arc::default(), ..self.clone() }
     }
 
-    /// Returns a reader whose reads also wait for `min_height`, which need not be final yet.
+    /// Returns a reader whose reads wait for `min_height`, which need not be final yet, instead of running a
+    /// freshness round. With 0 it reads whatever the reachable nodes hold, at or above the floor height.
     pub fn with_min_height(&self, min_height: u64) -> Self {
-        Self { min_height, account_queue: Arc::default(), ..self.clone() }
+        Self { min_height: Some(min_height), account_queue: Arc::default(), ..self.clone() }
     }
 
     /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
@@ -120,7 +131,7 @@ impl Reader {
     /// Returns the reply of `node`, **unverified** and without regard to the floor height.
     /// Panics if `node` is not in the genesis.
     pub async fn query_node(&self, node: NodeIndex, query: Query) -> Result<QueryReply, ReadError> {
-        timeout(self.timeout, self.get_connection(node).send_query(self.min_height, query))
+        timeout(self.timeout, self.get_connection(node).send_query(self.min_height.unwrap_or(0), query))
             .await
             .map_err(|_| ReadError::Timeout(self.timeout))?
             .map_err(|error| self.make_node_error(node, error))
@@ -139,6 +150,21 @@ impl Reader {
         }
     }
 
+    /// Fails once this process has verified two blocks that cannot be in one log. From then on every read and
+    /// submission fails.
+    pub fn check_log_unchanged(&self) -> Result<(), LogChange> {
+        self.shared.cluster.check_log_unchanged()
+    }
+
+    /// Returns a reader with the same `min_height`, if any, that runs no freshness rounds.
+    pub(crate) fn without_rounds(&self) -> Self {
+        self.with_min_height(self.min_height.unwrap_or(0))
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.min_height.is_none()
+    }
+
     pub(crate) fn get_cluster(&self) -> &Arc<Cluster> {
         &self.shared.cluster
     }
@@ -148,7 +174,7 @@ impl Reader {
     }
 
     fn get_min_height(&self) -> u64 {
-        self.min_height.max(self.get_floor_height())
+        self.min_height.unwrap_or(0).max(self.get_floor_height())
     }
 }
 

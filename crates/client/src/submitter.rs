@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use crate::{Outcome, Reader, SubmitError};
+use crate::{Outcome, ReadError, Reader, SubmitError};
 use engine::Engine;
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
@@ -103,7 +103,8 @@ impl Submitter {
         };
         let (submissions, receiver) = mpsc::unbounded_channel();
         let signers = Arc::new(SignerCache::new(reader.clone()));
-        let engine = Engine::new(reader.clone(), signers.clone(), signer, key, config);
+        // An outcome has its own proof, and a stale `pending` only causes another lookup.
+        let engine = Engine::new(reader.without_rounds(), signers.clone(), signer, key, config);
         let (statistics, is_accepting) = engine.subscribe_to_state();
         tokio::spawn(engine.run(receiver));
         let shared = Shared {
@@ -185,6 +186,7 @@ impl Submitter {
         content: Content,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
+        self.shared.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
         let SubmitterConfig { max_in_flight_operations: limit, timeout, .. } = self.shared.config;
         let operation_count = content.get_operations().len();
         if operation_count > limit as usize {

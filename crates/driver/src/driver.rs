@@ -127,6 +127,8 @@ impl Driver {
         self.core.handle_input(now, input, &mut actions);
         #[cfg(feature = "fault-injection")]
         host.alter_actions(&mut self.core, &mut actions);
+        // A fresh read that misses a `Commit` that has left could miss a receipt.
+        self.replica.set_commit_height(self.core.get_commit_height());
         for action in actions.drain(..) {
             host.begin_action(&action)?;
             self.perform_action(host, now.monotonic_us, action)?;

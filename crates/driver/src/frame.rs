@@ -5,7 +5,7 @@ use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
 use attestlog_replica::ForwardedBatch;
 use attestlog_types::DecodeError;
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 /// A smaller block delays a vote by less than a second connection's wake-ups would.
@@ -18,6 +18,14 @@ pub enum PeerFrame {
     Consensus(Message),
     Sync(SyncMessage),
     Forwarded(ForwardedBatch),
+    CommitHeight(CommitHeightMessage),
+}
+
+/// `Query::CommitHeight` between nodes, for the freshness rounds that a node runs for its callers.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CommitHeightMessage {
+    Request { request_id: u64 },
+    Reply { request_id: u64, height: Option<u64> },
 }
 
 impl FrameKind {
@@ -42,6 +50,9 @@ impl PeerFrame {
             FrameKind::Consensus => Message::decode(payload).map(Self::Consensus),
             FrameKind::Sync => SyncMessage::decode(payload).map(Self::Sync),
             FrameKind::Forwarded => ForwardedBatch::decode(payload).map(Self::Forwarded),
+            FrameKind::CommitHeight => borsh::from_slice(payload)
+                .map(Self::CommitHeight)
+                .map_err(|error| DecodeError::new(format!("commit height message: {error}"))),
         }
     }
 
@@ -59,7 +70,7 @@ impl PeerFrame {
             },
             Self::Sync(_) => Lane::Sync,
             // The recipient's consensus thread would have to decode a frame of the Control lane.
-            Self::Forwarded(_) => Lane::Bulk,
+            Self::Forwarded(_) | Self::CommitHeight(_) => Lane::Bulk,
         }
     }
 }
@@ -76,6 +87,7 @@ mod tests {
             PeerFrame::Consensus(Message::CertificatesRequest),
             PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head)),
             PeerFrame::Forwarded(ForwardedBatch::default()),
+            PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id: 7 }),
         ];
         for frame in frames {
             let bytes = frame.encode();

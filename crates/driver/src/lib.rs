@@ -15,7 +15,7 @@ mod state_probe;
 
 pub use driver::{Driver, DriverEvent};
 pub use forwarding::{BATCH_INTERVAL_US, poll_forwarded_frames};
-pub use frame::{FrameKind, PeerFrame};
+pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
 pub use host::Host;
 pub use jobs::{CatchUpEvent, ExecutionBatch, ExecutionJob, ServerJob};
 pub use routing::{Delivery, route_disconnection, route_frame};

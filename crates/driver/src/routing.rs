@@ -5,7 +5,7 @@ use attestlog_consensus::Input;
 use attestlog_replica::{BatchAdmission, Replica};
 use attestlog_types::{DecodeError, NodeIndex};
 
-use crate::{CatchUpEvent, PeerFrame, ServerJob};
+use crate::{CatchUpEvent, CommitHeightMessage, PeerFrame, ServerJob};
 
 pub enum Delivery {
     Core(Input),
@@ -16,6 +16,13 @@ pub enum Delivery {
         envelope_count: usize,
         admission: BatchAdmission,
     },
+    /// To be sent back to the peer.
+    Reply(CommitHeightMessage),
+    /// For this node's freshness rounds.
+    CommitHeight {
+        request_id: u64,
+        height: Option<u64>,
+    },
 }
 
 /// Fails if `from` may not send `frame` to this node.
@@ -25,6 +32,12 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         PeerFrame::Sync(SyncMessage::Request(request)) => Delivery::Server(ServerJob::Sync(request)),
         PeerFrame::Sync(SyncMessage::Reply(request, reply)) => {
             Delivery::CatchUp(CatchUpEvent::Reply { from, request, reply })
+        }
+        PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id }) => {
+            Delivery::Reply(CommitHeightMessage::Reply { request_id, height: replica.get_commit_height() })
+        }
+        PeerFrame::CommitHeight(CommitHeightMessage::Reply { request_id, height }) => {
+            Delivery::CommitHeight { request_id, height }
         }
         PeerFrame::Forwarded(batch) => {
             if !replica.genesis.is_sequencer(from) || !replica.genesis.is_sequencer(replica.node) {

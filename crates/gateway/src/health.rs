@@ -42,7 +42,7 @@ struct State {
 impl GatewayHealth {
     /// `public_key` is the one with which `submitter` signs.
     pub fn start(reader: &Reader, submitter: Submitter, public_key: PublicKey) -> Arc<Self> {
-        let reader = reader.with_timeout(READ_TIMEOUT);
+        let reader = reader.with_min_height(0).with_timeout(READ_TIMEOUT);
         let health = Arc::new(Self {
             reader,
             submitter,
@@ -62,6 +62,11 @@ impl GatewayHealth {
         problems.extend(
             state.is_draining.then(|| HealthProblem::new(ProblemKind::Draining, "the gateway is stopping")),
         );
+        if let Err(change) = self.reader.check_log_unchanged() {
+            let message =
+                format!("{}; restart the gateway to serve the new log", ReadError::LogChanged(change));
+            problems.push(HealthProblem::new(ProblemKind::LogChanged, message));
+        }
         problems.extend(state.head.find_clock_problem(
             genesis,
             GATEWAY_NAME,

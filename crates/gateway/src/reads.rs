@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
-use attestlog_client::{LookupResult, Reader, get_unix_time_us};
+use attestlog_client::{LookupResult, Reader};
 use attestlog_types::TransferId;
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
@@ -16,10 +16,12 @@ use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::status::read_status;
 
-const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct VerifiedReads {
+    /// Runs no round: the routes have run one, or the caller has passed `min_height`.
     reader: Reader,
+    fresh_reader: Reader,
     metrics: Arc<Metrics>,
     health: Arc<GatewayHealth>,
     is_past_fence: AtomicBool,
@@ -28,25 +30,22 @@ pub(crate) struct VerifiedReads {
 impl VerifiedReads {
     /// Reads get `NotReady` until the restart fence has passed.
     pub fn start(reader: Reader, metrics: Arc<Metrics>, health: Arc<GatewayHealth>) -> Arc<Self> {
-        let reads = Arc::new(Self { reader, metrics, health, is_past_fence: false.into() });
-        tokio::spawn(reads.clone().pass_restart_fence(get_unix_time_us()));
+        let reads = Arc::new(Self {
+            reader: reader.with_min_height(0),
+            fresh_reader: reader,
+            metrics,
+            health,
+            is_past_fence: false.into(),
+        });
+        tokio::spawn(reads.clone().pass_restart_fence());
         reads
     }
 
-    /// Raises the floor height above every height that an earlier process could have reported.
-    ///
-    /// An honest verifier attested each block that was final at `start_time_us`, so its timestamp is at
-    /// most `max_clock_skew` ahead of that verifier's clock, which is at most `max_clock_skew` ahead of
-    /// ours. Timestamps rise with height, so a final block with a later timestamp is above them all.
-    async fn pass_restart_fence(self: Arc<Self>, start_time_us: u64) {
-        let fence_time_us = start_time_us + 2 * 1000 * u64::from(self.reader.get_genesis().max_clock_skew_ms);
-        loop {
-            match self.reader.read_finality(BlockSelector::Latest).await {
-                Ok(proof) if proof.header.timestamp_us > fence_time_us => break,
-                Ok(_) => {}
-                Err(error) => tracing::debug!(%error, "cannot read the final head"),
-            }
-            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+    /// Raises the floor height to at least every height that an earlier process could have reported.
+    async fn pass_restart_fence(self: Arc<Self>) {
+        while let Err(error) = self.reader.confirm_fresh_height().await {
+            tracing::debug!(%error, "cannot pass the restart fence");
+            tokio::time::sleep(FENCE_RETRY_DELAY).await;
         }
         self.is_past_fence.store(true, Ordering::SeqCst);
         tracing::info!(height = self.reader.get_floor_height(), "the gateway answers reads");
@@ -64,18 +63,11 @@ impl VerifiedReads {
         Ok(())
     }
 
-    async fn read_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
-        let read = self.reader.read_account(id).await?;
-        let (height, account) = (read.height, read.get_account().copied());
-        let proof = with_proof.then(|| read.build_proof()).flatten().map(Box::new);
-        Ok(QueryReply { height, answer: Answer::Account { account, proof } })
-    }
-
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
         let reader = &self.reader;
         let answer = match query {
             Query::Status => return Ok(read_status(reader, self.collect_problems()).await),
-            Query::Account { id, with_proof } => return self.read_account(id, with_proof).await,
+            Query::Account { id, with_proof } => return read_account(reader, id, with_proof).await,
             Query::Lookup { ids } => {
                 let (height, results) = self.read_id_results(&ids).await?;
                 return Ok(QueryReply {
@@ -104,6 +96,9 @@ impl VerifiedReads {
                 return Ok(QueryReply { height, answer });
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
+            Query::CommitHeight => {
+                return Err(QueryError::Invalid("only verifiers have a commit height".into()));
+            }
             Query::Accounts { .. } | Query::StateManifest { .. } | Query::StateChunk { .. } => {
                 return Err(QueryError::Invalid(
                     "the gateway does not serve batches of accounts or whole states; ask a node".into(),
@@ -149,11 +144,18 @@ impl VerifiedReads {
         if !self.is_past_fence.load(Ordering::SeqCst) {
             problems.push(HealthProblem::new(
                 ProblemKind::Starting,
-                "waiting for a block that is newer than this process",
+                "waiting for a quorum of verifiers to confirm the final height",
             ));
         }
         problems
     }
+}
+
+async fn read_account(reader: &Reader, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
+    let read = reader.read_account(id).await?;
+    let (height, account) = (read.height, read.get_account().copied());
+    let proof = with_proof.then(|| read.build_proof()).flatten().map(Box::new);
+    Ok(QueryReply { height, answer: Answer::Account { account, proof } })
 }
 
 fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAnswer {
@@ -188,9 +190,23 @@ impl QueryService for VerifiedReads {
         }
         // A future is as large as its largest branch, so balance reads do not share one with the rest.
         match query {
-            Query::Account { id, with_proof } => self.read_account(id, with_proof).await,
+            Query::Account { id, with_proof } => read_account(&self.reader, id, with_proof).await,
             _ => Box::pin(self.answer_query(query)).await,
         }
+    }
+
+    async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
+        self.admit_read(0).await?;
+        Ok(self.reader.confirm_fresh_height().await?)
+    }
+
+    fn is_fresh_by_default(&self) -> bool {
+        true
+    }
+
+    async fn read_fresh_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
+        self.admit_read(0).await?;
+        read_account(&self.fresh_reader, id, with_proof).await
     }
 
     fn encode_metrics(&self) -> String {

@@ -22,6 +22,7 @@ mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod forwarding;
+mod fresh_reads;
 mod history;
 mod host;
 mod journal;

@@ -57,6 +57,10 @@ impl PeerReceiver {
             Delivery::Core(input) => shared.send_peer_input(from, input, permit),
             Delivery::Server(job) => shared.catch_up_server.push_job(from, job),
             Delivery::CatchUp(event) => shared.send_catch_up_event(event, permit),
+            Delivery::Reply(message) => shared.commit_heights.send_message(from, message),
+            Delivery::CommitHeight { request_id, height } => {
+                shared.commit_heights.handle_reply(from, request_id, height)
+            }
             Delivery::Pool { envelope_count, admission } => {
                 shared.metrics.forwarded_envelopes.inc_by(envelope_count as u64);
                 shared.metrics.refusals.inc_by(admission.overloaded_count);

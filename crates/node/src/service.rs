@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_api::{QueryService, async_trait};
+use attestlog_client::{FreshnessRounds, ReadError};
 use attestlog_history::{HistoryIndex, HistoryQuery};
-use attestlog_types::wire::{Answer, MAX_WAIT_MS, Query, QueryError, QueryReply};
+use attestlog_types::Certificate;
+use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply};
 use tokio::sync::Semaphore;
 
+use crate::fresh_reads::PeerTransport;
 use crate::history::read_history;
 use crate::shared::Shared;
 
@@ -16,11 +19,14 @@ const MAX_RUNNING_READS: usize = 2;
 const MAX_QUEUED_READS: usize = 4096;
 /// A larger batch is a slow read. On the async threads, a queue of them would delay every submission and receipt.
 pub const MAX_INLINE_ACCOUNT_IDS: usize = 64;
+/// Checking this many signatures takes about half a millisecond.
+const MAX_INLINE_SIGNATURES: usize = 32;
 
 pub struct NodeService {
     shared: Arc<Shared>,
     /// Only an observer has one.
     history: Option<Arc<HistoryIndex>>,
+    rounds: Arc<FreshnessRounds<PeerTransport>>,
     queued_reads: Semaphore,
     running_reads: Arc<Semaphore>,
 }
@@ -28,6 +34,7 @@ pub struct NodeService {
 impl NodeService {
     pub fn new(shared: Arc<Shared>, history: Option<Arc<HistoryIndex>>) -> Self {
         Self {
+            rounds: FreshnessRounds::new(shared.replica.genesis.clone(), PeerTransport(shared.clone())),
             shared,
             history,
             queued_reads: Semaphore::new(MAX_QUEUED_READS),
@@ -73,11 +80,17 @@ impl NodeService {
 
     /// A few balances take microseconds, unless a block is executing.
     async fn read_balances(&self, query: Query) -> Result<QueryReply, QueryError> {
-        let is_large = matches!(&query, Query::Accounts { ids, .. } if ids.len() > MAX_INLINE_ACCOUNT_IDS);
-        if is_large || self.shared.replica.ledger.is_locked_exclusive() {
+        let replica = &self.shared.replica;
+        let is_slow = |certificate: &Certificate| {
+            certificate.get_signatures().len() > MAX_INLINE_SIGNATURES
+                && replica.needs_verification(certificate)
+        };
+        let is_large = matches!(&query, Query::Accounts { ids, certificate }
+            if ids.len() > MAX_INLINE_ACCOUNT_IDS || certificate.as_deref().is_some_and(is_slow));
+        if is_large || replica.ledger.is_locked_exclusive() {
             return self.run_slow_read(query).await;
         }
-        self.shared.replica.answer_query(&query, self.shared.get_monotonic_us())
+        replica.answer_query(&query, self.shared.get_monotonic_us())
     }
 
     /// Verifiers learn of finality milliseconds after the submitter does, but nearly all of them have
@@ -125,8 +138,11 @@ impl QueryService for NodeService {
             }
             // Reports matter most when the node is not ready.
             Query::Reports => return Ok(build_reply(Answer::Reports(shared.reports.list_reports()))),
-            Query::Accounts { known_block: Some(block), .. } if block.height >= min_height => {
-                return self.read_known_block(block.height, query).await;
+            Query::CommitHeight => return shared.replica.answer_query(&query, shared.get_monotonic_us()),
+            Query::Accounts { certificate: Some(ref certificate), .. }
+                if certificate.vote.height >= min_height =>
+            {
+                return self.read_known_block(certificate.vote.height, query).await;
             }
             _ => self.wait_for_height(min_height, MAX_WAIT_MS).await?,
         }
@@ -142,8 +158,18 @@ impl QueryService for NodeService {
                 self.read_final_state(height, query).await
             }
             Query::Account { .. } | Query::Accounts { .. } => self.read_balances(query).await,
+            // The head's proof is in memory, and fresh reads wait for it.
+            Query::Finality(BlockSelector::Latest) => {
+                shared.replica.answer_query(&query, shared.get_monotonic_us())
+            }
             _ => self.run_slow_read(query).await,
         }
+    }
+
+    async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
+        self.wait_for_height(0, 0).await?;
+        let height = self.rounds.confirm_height(Duration::from_millis(MAX_WAIT_MS.into())).await;
+        Ok(height.map_err(ReadError::NotFresh)?)
     }
 
     fn encode_metrics(&self) -> String {

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::catch_up::QueuedCatchUpEvent;
 use crate::catch_up_server::CatchUpServer;
+use crate::fresh_reads::CommitHeightExchange;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
@@ -40,6 +41,7 @@ pub struct Shared {
     pub status: Mutex<StatusBoard>,
     /// The published height, or `None` while the node must not answer reads.
     pub readable_height: watch::Sender<Option<u64>>,
+    pub commit_heights: CommitHeightExchange,
     pub events: mpsc::UnboundedSender<Event>,
     /// A message's permit bounds the bytes that wait for the core.
     pub peer_inbox: PeerInbox<(Input, Option<OwnedSemaphorePermit>)>,

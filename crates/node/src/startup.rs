@@ -28,6 +28,7 @@ use crate::clients::serve_clients;
 use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
 use crate::forwarding::start_forwarding;
+use crate::fresh_reads::CommitHeightExchange;
 use crate::history::start_history;
 use crate::host::NodeHost;
 use crate::journal::Journal;
@@ -73,6 +74,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl")),
         status: Default::default(),
         readable_height: watch::Sender::new(None),
+        commit_heights: CommitHeightExchange::new(),
         events: event_sender,
         peer_inbox: PeerInbox::new(genesis.nodes.len()),
         catch_up_events: catch_up_sender,
@@ -99,6 +101,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let runtimes =
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
     let network = start_peer_network(&shared, directory, name, key, &config.tuning, runtimes)?;
+    shared.commit_heights.set_network(network.clone());
     start_catch_up_server(&shared, network.clone())?;
     if let Some(probe) = probe {
         if should_load_state(&shared, &network, &catch_up_events, probe, settings.probe.timeout_us) {

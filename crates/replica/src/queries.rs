@@ -5,16 +5,16 @@ use std::sync::atomic::Ordering;
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::state::BalanceProof;
-use attestlog_types::wire::{
-    Answer, BlockSelector, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply,
-};
-use attestlog_types::{AccountMultiproof, FinalityProof, Header, NodeIndex};
+use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
+use attestlog_types::{AccountMultiproof, Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
 
 use crate::Replica;
 
 const MAX_BLOCKS_REPLY_BYTES: usize = 8 << 20;
 /// A state that nobody has read for this long is released.
 const SERVED_STATE_TIMEOUT_US: u64 = 15_000_000;
+/// As many as there can be executed blocks above the head.
+const MAX_VERIFIED_VOTES: usize = 32;
 const MAX_CLIENT_STATES: usize = 16;
 /// Served states are released while the ledger retains more than this: those of clients first, oldest first.
 const MAX_RETAINED_BYTES: usize = 512 << 20;
@@ -43,7 +43,7 @@ impl Replica {
     ) -> Result<QueryReply, QueryError> {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
-            Query::Accounts { ids, known_block } => return self.prove_accounts(ids, *known_block),
+            Query::Accounts { ids, certificate } => return self.prove_accounts(ids, certificate.as_deref()),
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
             }
@@ -83,6 +83,10 @@ impl Replica {
             }
             Query::AccountHistory { .. } => {
                 return Err(QueryError::Unavailable("only observers keep account histories".into()));
+            }
+            Query::CommitHeight => {
+                let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
+                return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
             Query::Status | Query::Reports => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
@@ -133,13 +137,18 @@ impl Replica {
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
     }
 
-    fn prove_accounts(&self, ids: &[u64], known_block: Option<KnownBlock>) -> Result<QueryReply, QueryError> {
+    fn prove_accounts(
+        &self,
+        ids: &[u64],
+        certificate: Option<&Certificate>,
+    ) -> Result<QueryReply, QueryError> {
         if ids.len() > MAX_ACCOUNT_IDS {
             let message = format!("a query takes {MAX_ACCOUNT_IDS} account ids, not {}", ids.len());
             return Err(QueryError::Invalid(message));
         }
+        let final_vote = certificate.map(|certificate| self.verify_certificate(certificate)).transpose()?;
         let (_, proven) = self.read_ledger(|ledger, head| {
-            let height = match select_height(ledger, head, known_block) {
+            let height = match select_height(ledger, head, final_vote) {
                 Ok(height) => height,
                 Err(error) => return Ok(Err(error)),
             };
@@ -147,10 +156,34 @@ impl Replica {
             Ok(Ok((height, proofs.collect::<Result<_, _>>()?)))
         })?;
         let (height, proofs) = proven?;
-        let is_known = known_block.is_some_and(|block| block.height == height);
+        let is_known = final_vote.is_some_and(|vote| vote.height == height);
         let finality = if is_known { None } else { Some(Box::new(self.read_finality_proof(height)?)) };
         let proof = AccountMultiproof::merge_proofs(proofs);
         Ok(QueryReply { height, answer: Answer::Accounts { proof, finality } })
+    }
+
+    /// Returns whether answering a query with `certificate` has to check its signatures.
+    pub fn needs_verification(&self, certificate: &Certificate) -> bool {
+        let vote = &certificate.vote;
+        vote.height > self.chain.get_head().height && !self.verified_votes.lock().contains(vote)
+    }
+
+    /// Returns the vote of a caller's finality certificate. One at or below the head reveals nothing, so its
+    /// signatures are not checked.
+    fn verify_certificate(&self, certificate: &Certificate) -> Result<Vote, QueryError> {
+        if certificate.vote.phase != Phase::Commit {
+            return Err(QueryError::Invalid(
+                "certificate is a lock certificate, not a finality certificate".into(),
+            ));
+        }
+        if self.needs_verification(certificate) {
+            let describe_error = |error| QueryError::Invalid(format!("certificate is invalid: {error}"));
+            certificate.verify(&self.genesis).map_err(describe_error)?;
+            let mut votes = self.verified_votes.lock();
+            votes.truncate(MAX_VERIFIED_VOTES - 1);
+            votes.push_front(certificate.vote);
+        }
+        Ok(certificate.vote)
     }
 
     fn read_blocks(&self, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {
@@ -254,20 +287,20 @@ impl Replica {
     }
 }
 
-/// Returns the height of `head` or `known_block`, whichever is higher. Fails with `HeightNotReached` if
-/// `known_block` is above the head and has not been executed.
-fn select_height(ledger: &Ledger, head: &Header, known_block: Option<KnownBlock>) -> Result<u64, QueryError> {
-    let Some(block) = known_block.filter(|block| block.height >= head.height) else { return Ok(head.height) };
-    if ledger.get_header(block.height).is_some_and(|header| header.compute_hash() == block.hash) {
-        return Ok(block.height);
+/// Returns the height of `head` or `final_vote`, whichever is higher. Fails with `HeightNotReached` if the
+/// block of `final_vote` is above the head and has not been executed.
+fn select_height(ledger: &Ledger, head: &Header, final_vote: Option<Vote>) -> Result<u64, QueryError> {
+    let Some(vote) = final_vote.filter(|vote| vote.height >= head.height) else { return Ok(head.height) };
+    if ledger.get_header(vote.height).is_some_and(|header| header.compute_hash() == vote.block_hash) {
+        return Ok(vote.height);
     }
-    if block.height == head.height {
+    if vote.height == head.height {
         return Err(QueryError::Invalid(format!(
-            "known_block is not the final block at height {}",
+            "certificate is not for the final block at height {}",
             head.height
         )));
     }
-    Err(QueryError::HeightNotReached { min_height: block.height, height: head.height })
+    Err(QueryError::HeightNotReached { min_height: vote.height, height: head.height })
 }
 
 fn describe_storage_error(error: StorageError) -> QueryError {

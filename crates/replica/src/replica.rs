@@ -1,6 +1,6 @@
 //! The state that the threads of one node share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -8,7 +8,9 @@ use attestlog_consensus::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message};
 use attestlog_ledger::{HeightPin, Ledger};
 use attestlog_storage::LogReader;
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Block, Certificate, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, NodeIndex, SigningKey};
+use attestlog_types::{
+    Block, Certificate, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, NodeIndex, SigningKey, Vote,
+};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{FinalChain, Requester, Submissions};
@@ -27,6 +29,9 @@ pub struct Replica {
     pub submissions: Mutex<Submissions>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
+    /// The votes of the finality certificates that callers supplied most recently, newest first.
+    pub(crate) verified_votes: Mutex<VecDeque<Vote>>,
+    commit_height: Mutex<Option<u64>>,
     pub(crate) is_state_damaged: AtomicBool,
 }
 
@@ -46,6 +51,8 @@ impl Replica {
             chain: FinalChain::new(reader, recovered.final_header, recovered.final_certificate.clone()),
             submissions: Mutex::new(Submissions::new(POOL_CAPACITY)),
             served_states: Mutex::default(),
+            verified_votes: Mutex::default(),
+            commit_height: Mutex::default(),
             is_state_damaged: AtomicBool::new(false),
         }
     }
@@ -61,6 +68,16 @@ impl Replica {
                 certificate: Some(certificate.clone()),
             });
         }
+    }
+
+    /// Returns this verifier's answer in a freshness round, or `None` if it must not count.
+    pub fn get_commit_height(&self) -> Option<u64> {
+        *self.commit_height.lock()
+    }
+
+    /// Publishes `Core::get_commit_height`.
+    pub fn set_commit_height(&self, height: Option<u64>) {
+        *self.commit_height.lock() = height;
     }
 
     /// Removes the ledger for a state sync, and ends the downloads of its states.

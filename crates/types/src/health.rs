@@ -32,6 +32,8 @@ pub enum ProblemKind {
     TokenFile,
     Fork,
     Divergence,
+    /// The gateway has served blocks that the log no longer contains.
+    LogChanged,
     /// The gateway's key is revoked or unknown, or lacks the permission to transfer.
     SignerUnusable,
     ClockSkew,

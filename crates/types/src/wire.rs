@@ -6,8 +6,8 @@ use bytes::Bytes;
 use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
 use crate::{
-    AbsenceStatement, Account, AccountMultiproof, BlockReceipt, Entry, Envelope, FinalityProof, Hash, Header,
-    NodeIndex, PublicKey, ResultCode, Signer, SignerIndex, TransferId,
+    AbsenceStatement, Account, AccountMultiproof, BlockReceipt, Certificate, Entry, Envelope, FinalityProof,
+    Hash, Header, NodeIndex, PublicKey, ResultCode, Signer, SignerIndex, TransferId,
 };
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
@@ -146,26 +146,15 @@ pub enum Query {
     },
     /// Recent equivocation evidence and divergence reports.
     Reports,
-    /// Proofs of at most `MAX_ACCOUNT_IDS` accounts, at the node's head or at `known_block`, whichever is
-    /// higher. A node that has executed `known_block` answers before it learns that the block is final.
+    /// Proofs of at most `MAX_ACCOUNT_IDS` accounts, at the node's head or at the block that `certificate`
+    /// finalizes, whichever is higher. A node that has executed that block verifies `certificate` and answers,
+    /// without waiting for its own copy.
     Accounts {
         ids: Vec<u64>,
-        known_block: Option<KnownBlock>,
+        certificate: Option<Box<Certificate>>,
     },
-}
-
-/// A block whose finality the client has verified. Clients learn a block's hash only with its certificate,
-/// so they cannot name a state that is not final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct KnownBlock {
-    pub height: u64,
-    pub hash: Hash,
-}
-
-impl KnownBlock {
-    pub fn from_header(header: &Header) -> Self {
-        Self { height: header.height, hash: header.compute_hash() }
-    }
+    /// A verifier's part in a freshness round. It ignores `min_height`, and a verifier that is catching up answers.
+    CommitHeight,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -215,11 +204,15 @@ pub enum Answer {
     },
     /// One JSON object each, oldest first.
     Reports(Vec<String>),
-    /// `proof` covers the accounts that exist, if any. `finality` is `None` for the query's `known_block`.
+    /// `proof` covers the accounts that exist, if any. `finality` is `None` for the block of the query's
+    /// `certificate`.
     Accounts {
         proof: Option<AccountMultiproof>,
         finality: Option<Box<FinalityProof>>,
     },
+    /// At least the height of every final block that the verifier has sent a `Commit` for. It may be above
+    /// the final height, and falls if a lock is abandoned.
+    CommitHeight(u64),
 }
 
 /// An id in none of the fields has no outcome yet, as far as this node knows.

@@ -9,6 +9,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::freshness::{is_fresh, resolve_min_height};
 use super::{render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
@@ -41,8 +42,9 @@ pub(super) struct AccountParameters {
     #[serde(default)]
     proof: bool,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// An account at the latest final height. 404 if it does not exist.
@@ -54,8 +56,14 @@ pub(super) async fn get_account(
     PathParameter(id): PathParameter<u64>,
     QueryParameters(parameters): QueryParameters<AccountParameters>,
 ) -> Result<Json<AccountBalance>, Problem> {
-    let query = Query::Account { id, with_proof: parameters.proof };
-    let reply = state.get_service().run_query(parameters.min_height, query).await?;
+    let (service, AccountParameters { proof: with_proof, min_height, fresh }) =
+        (state.get_service(), parameters);
+    let reply = if min_height.is_none() && is_fresh(&state, min_height, fresh) {
+        service.read_fresh_account(id, with_proof).await?
+    } else {
+        let min_height = resolve_min_height(&state, min_height, fresh).await?;
+        service.run_query(min_height, Query::Account { id, with_proof }).await?
+    };
     let Answer::Account { account, proof } = reply.answer else { return Err(make_mismatch_error().into()) };
     let account = account.ok_or_else(|| {
         Problem::new(StatusCode::NOT_FOUND, format!("account {id} does not exist")).with_height(reply.height)
@@ -67,7 +75,7 @@ pub(super) async fn get_account(
         kind: account.get_kind().get_name(),
         frozen: account.is_frozen(),
         height: reply.height,
-        proof: proof.filter(|_| parameters.proof).as_ref().map(Hex::encode_value),
+        proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
     }))
 }
 
@@ -96,8 +104,9 @@ pub(super) struct HistoryParameters {
     /// Entries in the page: 1,000 by default, and lowered to 10,000.
     limit: Option<u64>,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// The entries that name an account, in log order. Observers answer it, directly or through the gateway.
@@ -116,7 +125,8 @@ pub(super) async fn get_account_history(
     }
     let limit = resolve_page_limit(parameters.limit)? as u32;
     let query = Query::AccountHistory { account, from_us, to_us, from_position: parameters.from, limit };
-    let reply = state.get_service().run_query(parameters.min_height, query).await?;
+    let min_height = resolve_min_height(&state, parameters.min_height, parameters.fresh).await?;
+    let reply = state.get_service().run_query(min_height, query).await?;
     let Answer::AccountHistory { entries, next_position } = reply.answer else {
         return Err(make_mismatch_error().into());
     };

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::freshness::resolve_min_height;
 use super::{read_finality, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
@@ -128,8 +129,9 @@ pub(super) struct BlockParameters {
     #[serde(default)]
     body: bool,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// A final block with the proof of its finality. 404 if the height is not final yet.
@@ -139,8 +141,9 @@ pub(super) async fn get_block(
     _: ReadAccess,
     State(state): State<ApiState>,
     PathParameter(height): PathParameter<u64>,
-    QueryParameters(BlockParameters { body, min_height }): QueryParameters<BlockParameters>,
+    QueryParameters(BlockParameters { body, min_height, fresh }): QueryParameters<BlockParameters>,
 ) -> Result<Response, Problem> {
+    let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let (read_height, proof) = read_finality(&state, min_height, BlockSelector::Height(height)).await?;
     let mut reply = FinalBlock::new(state.get_genesis(), read_height, &proof);
     if !body || height == 0 {
@@ -160,8 +163,9 @@ pub(super) struct HeightParameters {
     #[param(value_type = String, format = DateTime)]
     time: Time,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// The last block whose timestamp is at most `time`. 404 until a later block is final, so the answer never changes.
@@ -170,8 +174,9 @@ pub(super) struct HeightParameters {
 pub(super) async fn find_height(
     _: ReadAccess,
     State(state): State<ApiState>,
-    QueryParameters(HeightParameters { time, min_height }): QueryParameters<HeightParameters>,
+    QueryParameters(HeightParameters { time, min_height, fresh }): QueryParameters<HeightParameters>,
 ) -> Result<Json<FinalBlock>, Problem> {
+    let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let (read_height, proof) = read_finality(&state, min_height, BlockSelector::TimeUs(time.0)).await?;
     Ok(Json(FinalBlock::new(state.get_genesis(), read_height, &proof)))
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
+use super::freshness::resolve_min_height;
 use super::{read_finality, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::QueryParameters;
@@ -45,8 +46,9 @@ pub(super) struct LogParameters {
     #[serde(default)]
     wait_ms: u64,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// Final entries in order, with no gaps, rejections included.
@@ -59,7 +61,8 @@ pub(super) async fn get_log(
 ) -> Result<Response, Problem> {
     let limit = resolve_page_limit(parameters.limit)?;
     let positions = parameters.from..parameters.from.saturating_add(limit as u64);
-    let mut reader = PageReader::start(&state, parameters.min_height, positions).await?;
+    let min_height = resolve_min_height(&state, parameters.min_height, parameters.fresh).await?;
+    let mut reader = PageReader::start(&state, min_height, positions).await?;
     let wait = Duration::from_millis(parameters.wait_ms.min(MAX_WAIT_MS.into()));
     reader.wait_for_first_entry(&state, Instant::now() + wait).await?;
     reader.fill_page(&state).await?;

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod freshness;
 mod log;
 mod query;
 mod status;
@@ -44,8 +45,10 @@ pub(crate) fn create_read_routes() -> OpenApiRouter<ApiState> {
 #[into_params(parameter_in = Query)]
 struct ReadParameters {
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given,
+    /// except for the status and the reports.
+    fresh: Option<bool>,
 }
 
 /// Returns the read height and the proof of the block that `selector` names.

@@ -3,22 +3,36 @@
 use attestlog_types::wire::{Query, encode_frame};
 use axum::extract::State;
 use bytes::Bytes;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
+use super::freshness::resolve_min_height;
 use crate::access::ReadAccess;
-use crate::extract::RawBody;
+use crate::extract::{QueryParameters, RawBody};
 use crate::{ApiState, Problem};
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BinaryQueryParameters {
+    /// Reflects every earlier receipt, or answers 503.
+    fresh: Option<bool>,
+}
+
 /// Runs one binary query. The body is the canonical `(min_height: u64, Query)`.
-#[utoipa::path(post, path = "/v1/query", request_body(content_type = "application/octet-stream"),
+#[utoipa::path(post, path = "/v1/query", params(BinaryQueryParameters),
+    request_body(content_type = "application/octet-stream"),
     responses((status = OK, description = "The canonical `Result<QueryReply, QueryError>`",
         content_type = "application/octet-stream")))]
 pub(super) async fn run_query(
     _: ReadAccess,
     State(state): State<ApiState>,
+    QueryParameters(BinaryQueryParameters { fresh }): QueryParameters<BinaryQueryParameters>,
     RawBody(body): RawBody,
 ) -> Result<Bytes, Problem> {
     let (min_height, query): (u64, Query) = borsh::from_slice(&body).map_err(|error| {
         Problem::bad_request(format!("the body is not a canonical (min_height, Query): {error}"))
     })?;
+    let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
     Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
 }

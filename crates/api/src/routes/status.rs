@@ -17,6 +17,7 @@ use serde::Serialize;
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use super::freshness::resolve_min_height;
 use super::{ReadParameters, read_finality};
 use crate::access::{MonitorAccess, ReadAccess};
 use crate::extract::QueryParameters;
@@ -151,8 +152,9 @@ impl Status {
 pub(super) async fn get_status(
     _: MonitorAccess,
     State(state): State<ApiState>,
-    QueryParameters(ReadParameters { min_height }): QueryParameters<ReadParameters>,
+    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
 ) -> Result<Json<Status>, Problem> {
+    let min_height = resolve_min_height(&state, min_height.or(Some(0)), fresh).await?;
     if min_height > 0 {
         // `Query::Status` does not wait.
         read_finality(&state, min_height, BlockSelector::Latest).await?;
@@ -183,8 +185,9 @@ pub(super) struct Reports {
 pub(super) async fn get_reports(
     _: ReadAccess,
     State(state): State<ApiState>,
-    QueryParameters(ReadParameters { min_height }): QueryParameters<ReadParameters>,
+    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
 ) -> Result<Json<Reports>, Problem> {
+    let min_height = resolve_min_height(&state, min_height.or(Some(0)), fresh).await?;
     let reply = state.get_service().run_query(min_height, Query::Reports).await?;
     let Answer::Reports(reports) = reply.answer else { return Err(make_mismatch_error().into()) };
     let reports = (reports.iter().map(|report| serde_json::from_str(report)).collect::<Result<_, _>>())

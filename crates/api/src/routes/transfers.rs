@@ -8,6 +8,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::freshness::resolve_min_height;
 use super::{ReadParameters, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
@@ -35,8 +36,9 @@ pub(super) async fn get_transfer(
     _: ReadAccess,
     State(state): State<ApiState>,
     PathParameter(id): PathParameter<TransferId>,
-    QueryParameters(ReadParameters { min_height }): QueryParameters<ReadParameters>,
+    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
 ) -> Result<Json<TransferLookup>, Problem> {
+    let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
     let LookupResults { height, mut results, absence, unavailable } = LookupResults::new(&[id], reply, true);
     let mut result = results.pop().filter(|_| unavailable.is_empty()).ok_or_else(|| {
@@ -94,8 +96,9 @@ pub(super) struct LookupParameters {
     #[serde(default)]
     receipts: bool,
     /// Waits up to 5 s for this final height, then answers 503.
-    #[serde(default)]
-    min_height: u64,
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
 }
 
 /// The outcomes of up to 1,024 ids.
@@ -104,10 +107,11 @@ pub(super) struct LookupParameters {
 pub(super) async fn look_up_transfers(
     _: ReadAccess,
     State(state): State<ApiState>,
-    QueryParameters(LookupParameters { receipts, min_height }): QueryParameters<LookupParameters>,
+    QueryParameters(LookupParameters { receipts, min_height, fresh }): QueryParameters<LookupParameters>,
     JsonBody(LookupRequest { ids }): JsonBody<LookupRequest>,
 ) -> Result<Response, Problem> {
     check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
+    let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let reply = state.get_service().look_up_ids(min_height, &ids).await?;
     render_large_reply(move || LookupResults::new(&ids, reply, receipts)).await
 }

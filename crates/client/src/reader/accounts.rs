@@ -6,17 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::state::BalanceProof;
-use attestlog_types::wire::{Answer, KnownBlock, MAX_ACCOUNT_IDS, Query, QueryReply};
+use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
 use attestlog_types::{Account, FinalityProof, ProvenAccounts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::failover::Verdict;
+use super::fresh::JoinedRound;
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// The reads of one round are split into queries of this size, which nodes prove in parallel and without
+/// handing them to another thread.
+const FRESH_BATCH_SIZE: usize = 64;
 
 /// An account at a final height.
 #[derive(Clone, Debug)]
@@ -64,6 +68,8 @@ type Batch = BTreeMap<u64, Vec<oneshot::Sender<ReadResult>>>;
 pub(super) struct AccountQueue {
     batch: Batch,
     last_send_time: Option<Instant>,
+    /// A fresh reader's batches instead, by the number of the round that they wait for.
+    round_batches: BTreeMap<u64, Batch>,
 }
 
 impl AccountQueue {
@@ -81,14 +87,48 @@ impl AccountQueue {
 impl Reader {
     pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
         let read = || self.query_account(id);
-        self.read_fresh(read, |read| read.reply.as_ref().map(|reply| &reply.finality.header)).await
+        if self.is_fresh() {
+            return read().await;
+        }
+        self.read_current(read, |read| read.reply.as_ref().map(|reply| &reply.finality.header)).await
     }
 
     async fn query_account(&self, id: u64) -> ReadResult {
         let (sender, receiver) = oneshot::channel();
-        self.enqueue_read(id, sender);
+        if self.is_fresh() {
+            self.enqueue_fresh_read(id, sender)
+        } else {
+            self.enqueue_read(id, sender)
+        }
         // The sender is dropped only with the runtime that ran the batch.
         receiver.await.unwrap_or(Err(ReadError::Timeout(self.timeout)))
+    }
+
+    /// The round sets the pace, so these reads do not also wait for `BATCH_INTERVAL`.
+    fn enqueue_fresh_read(&self, id: u64, sender: oneshot::Sender<ReadResult>) {
+        let mut queue = self.account_queue.lock();
+        let joined = self.join_round();
+        let batch = queue.round_batches.entry(joined.round.number).or_default();
+        let is_first = batch.is_empty();
+        batch.entry(id).or_default().push(sender);
+        drop(queue);
+        if is_first {
+            tokio::spawn(self.clone().answer_after_round(joined));
+        }
+    }
+
+    async fn answer_after_round(self, joined: JoinedRound) {
+        let result = self.wait_for_round(&joined).await;
+        let batch = self.account_queue.lock().round_batches.remove(&joined.round.number);
+        let mut batch = batch.unwrap_or_default();
+        if let Err(error) = result {
+            return send_to_all(batch.into_values().flatten(), Err(error));
+        }
+        while let Some(&id) = batch.keys().nth(FRESH_BATCH_SIZE) {
+            let remainder = batch.split_off(&id);
+            tokio::spawn(self.clone().answer_batch(mem::replace(&mut batch, remainder)));
+        }
+        self.answer_batch(batch).await;
     }
 
     /// Timers have a resolution of 1 ms, so under load it is the next read that sends a batch on time.
@@ -129,8 +169,8 @@ impl Reader {
         let min_height = self.get_min_height();
         let known =
             self.get_cluster().get_latest_finality().filter(|proof| proof.header.height >= min_height);
-        let known_block = known.as_ref().map(|proof| KnownBlock::from_header(&proof.header));
-        let query = Query::Accounts { ids: batch.keys().copied().collect(), known_block };
+        let certificate = known.as_ref().and_then(|proof| proof.certificate.clone()).map(Box::new);
+        let query = Query::Accounts { ids: batch.keys().copied().collect(), certificate };
         // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked them.
         let (mut absent_stake, mut absent_height) = (0, u64::MAX);
         let judge = |node, reply| {

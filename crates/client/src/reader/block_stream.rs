@@ -1,4 +1,4 @@
-//! A verified stream of final blocks, without gaps or repeats.
+//! A verified stream of final blocks, each of which extends the one before.
 //!
 //! A background task fetches batches and verifies their headers, which tells it where the next batch
 //! starts. Bodies are decoded and hashed on other threads meanwhile.
@@ -6,15 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::wire::{Answer, MAX_WAIT_MS, Query, QueryReply};
-use attestlog_types::{Block, DecodeError, FinalityProof, Header, NodeIndex};
+use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply};
+use attestlog_types::{Block, DecodeError, FinalityProof, Hash, Header, NodeIndex};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, make_mismatch_error};
-use crate::{NodeError, ReadError};
+use crate::{LogChange, NodeError, ReadError};
 
 const BATCH_BYTES: u32 = 4 << 20;
 const PREFETCHED_BATCH_COUNT: usize = 4;
@@ -29,9 +29,45 @@ pub struct BlockBatch {
     pub finality: FinalityProof,
 }
 
+/// The last block that a follower has processed. Store both fields to resume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockCursor {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+impl BlockCursor {
+    pub fn from_header(header: &Header) -> Self {
+        Self { height: header.height, hash: header.compute_hash() }
+    }
+}
+
+/// Where a stream continues. `parent_hash` is unknown until a stream that began at a height has a block.
+#[derive(Clone, Copy)]
+struct StreamPosition {
+    next_height: u64,
+    parent_hash: Option<Hash>,
+}
+
+impl StreamPosition {
+    fn from_cursor(cursor: BlockCursor) -> Self {
+        Self { next_height: cursor.height.saturating_add(1), parent_hash: Some(cursor.hash) }
+    }
+
+    fn from_last_header(header: &Header) -> Self {
+        Self::from_cursor(BlockCursor::from_header(header))
+    }
+
+    fn get_cursor(&self) -> Option<BlockCursor> {
+        self.parent_hash.map(|hash| BlockCursor { height: self.next_height - 1, hash })
+    }
+}
+
 /// A batch whose headers are verified and whose bodies are being checked.
 struct FetchedBatch {
     node: NodeIndex,
+    /// The `parent_hash` of the first block.
+    parent_hash: Hash,
     finality: FinalityProof,
     decoding: JoinHandle<Result<Vec<Arc<Block>>, DecodeError>>,
 }
@@ -46,14 +82,38 @@ struct Prefetcher {
 /// See [`Reader::stream_blocks`].
 pub struct BlockStream {
     reader: Reader,
-    next_height: u64,
+    position: StreamPosition,
     prefetcher: Option<Prefetcher>,
 }
 
 impl Reader {
     /// Returns the final blocks from `from_height` on. Height 0 has no block, so 0 means 1.
     pub fn stream_blocks(&self, from_height: u64) -> BlockStream {
-        BlockStream { reader: self.clone(), next_height: from_height.max(1), prefetcher: None }
+        let position = StreamPosition { next_height: from_height.max(1), parent_hash: None };
+        BlockStream { reader: self.clone(), position, prefetcher: None }
+    }
+
+    /// Returns the final blocks after `cursor`. The stream fails with [`ReadError::LogChanged`] if the log does
+    /// not contain that block.
+    pub fn resume_blocks(&self, cursor: BlockCursor) -> BlockStream {
+        BlockStream { reader: self.clone(), position: StreamPosition::from_cursor(cursor), prefetcher: None }
+    }
+
+    /// Fails with [`ReadError::LogChanged`] unless the log contains the block of `cursor`. With `min_height`,
+    /// a log that is shorter gives [`ReadError::NotFound`], since the nodes may only be behind.
+    pub async fn check_cursor(&self, cursor: BlockCursor) -> Result<(), ReadError> {
+        let height = cursor.height;
+        if self.is_fresh() {
+            let log_height = self.confirm_fresh_height().await?;
+            if log_height < height {
+                return Err(LogChange::Shortened { height, log_height }.into());
+            }
+        }
+        let header = match height {
+            0 => *self.get_genesis().get_header(),
+            _ => self.read_finality(BlockSelector::Height(height)).await?.header,
+        };
+        if header.compute_hash() == cursor.hash { Ok(()) } else { Err(LogChange::Replaced { height }.into()) }
     }
 
     /// Returns about `max_bytes` of blocks from `from_height` (at least 1), or `None` if that height
@@ -66,7 +126,11 @@ impl Reader {
     ) -> Result<Option<BlockBatch>, ReadError> {
         let wait_ms = wait.as_millis().min(MAX_WAIT_MS.into()) as u32;
         let decode = |_, blocks, finality| Ok(BlockBatch { blocks: decode_blocks(blocks)?, finality });
-        self.query_blocks(from_height, max_bytes, wait_ms, None, decode).await
+        let batch = self.query_blocks(from_height, max_bytes, wait_ms, None, decode).await?;
+        if batch.is_some() || !self.is_fresh() || self.confirm_fresh_height().await? < from_height {
+            return Ok(batch);
+        }
+        self.query_blocks(from_height, max_bytes, 0, None, decode).await
     }
 
     /// Passes the first reply with valid headers to `finish`, which must check the bodies.
@@ -98,43 +162,92 @@ impl Reader {
         // A node behind the floor height can still serve old blocks.
         let query = Query::Blocks { from_height, max_bytes, wait_ms };
         let result = self.query_nodes(min_height.min(from_height), query, first_choice, judge).await;
+        self.check_log_unchanged()?;
         if result.is_err() && has_empty_reply { Ok(None) } else { result }
     }
 
-    async fn prefetch_blocks(self, mut height: u64, batches: mpsc::Sender<Result<FetchedBatch, ReadError>>) {
-        let start_decoding = |node, blocks, finality| {
-            Ok(FetchedBatch { node, finality, decoding: spawn_blocking(move || decode_blocks(blocks)) })
-        };
-        let mut last_node = None;
+    async fn prefetch_blocks(
+        self,
+        mut position: StreamPosition,
+        batches: mpsc::Sender<Result<FetchedBatch, ReadError>>,
+    ) {
+        // The first poll does not wait, so that a cursor above the end of the log is reported at once.
+        let (mut last_node, mut wait_ms) = (None, 0);
         while let Ok(permit) = batches.reserve().await {
-            match self.query_blocks(height, BATCH_BYTES, MAX_WAIT_MS, last_node, start_decoding).await {
+            match self.fetch_batch(position, wait_ms, last_node).await {
                 Ok(Some(batch)) => {
-                    (height, last_node) = (batch.finality.header.height + 1, Some(batch.node));
+                    position = StreamPosition::from_last_header(&batch.finality.header);
+                    last_node = Some(batch.node);
                     permit.send(Ok(batch));
                 }
+                Ok(None) if wait_ms == 0 => {}
                 Ok(None) => tokio::time::sleep(EMPTY_POLL_DELAY).await,
                 Err(error) => return permit.send(Err(error)),
             }
+            wait_ms = MAX_WAIT_MS;
         }
+    }
+
+    /// Returns the blocks at `position`, or `None` if the log still ends there.
+    async fn fetch_batch(
+        &self,
+        position: StreamPosition,
+        wait_ms: u32,
+        first_choice: Option<NodeIndex>,
+    ) -> Result<Option<FetchedBatch>, ReadError> {
+        let start_decoding = |node, blocks: Vec<Bytes>, finality| {
+            let parent_hash = decode_header(&blocks[0])?.parent_hash;
+            Ok(FetchedBatch {
+                node,
+                parent_hash,
+                finality,
+                decoding: spawn_blocking(move || decode_blocks(blocks)),
+            })
+        };
+        let height = position.next_height;
+        let result = self.query_blocks(height, BATCH_BYTES, wait_ms, first_choice, start_decoding).await;
+        match &result {
+            Ok(Some(batch)) if position.parent_hash.is_some_and(|hash| hash != batch.parent_hash) => {
+                return Err(LogChange::Replaced { height: height - 1 }.into());
+            }
+            // The nodes that answered may be cut off, or the log may have become shorter.
+            Ok(None)
+            | Err(ReadError::Node { error: NodeError::Query(QueryError::HeightNotReached { .. }), .. })
+                if self.is_fresh() =>
+            {
+                match position.get_cursor() {
+                    Some(cursor) => self.check_cursor(cursor).await?,
+                    None => self.ensure_fresh().await?,
+                }
+            }
+            _ => {}
+        }
+        result
     }
 }
 
 impl BlockStream {
     /// Returns the height of the first block of the next batch.
     pub fn get_next_height(&self) -> u64 {
-        self.next_height
+        self.position.next_height
     }
 
-    /// Waits for the next blocks for as long as nodes answer. After an error, calling it again resumes
-    /// at the same height. Cancel safe.
+    /// Returns the last block delivered, or the cursor that the stream resumed from.
+    pub fn get_cursor(&self) -> Option<BlockCursor> {
+        self.position.get_cursor()
+    }
+
+    /// Waits for the next blocks for as long as a quorum confirms that there are none. After an error, calling
+    /// it again resumes at the same height, but [`ReadError::LogChanged`] is permanent. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<BlockBatch, ReadError> {
         let mut remaining_attempts = self.reader.get_attempt_limit();
         loop {
-            let (reader, height) = (&self.reader, self.next_height);
-            let prefetcher = self.prefetcher.get_or_insert_with(|| Prefetcher::start(reader.clone(), height));
+            let (reader, position) = (&self.reader, self.position);
+            let prefetcher =
+                self.prefetcher.get_or_insert_with(|| Prefetcher::start(reader.clone(), position));
             match prefetcher.take_batch(reader).await {
                 Ok(batch) => {
-                    self.next_height = batch.finality.header.height + 1;
+                    self.position = StreamPosition::from_last_header(&batch.finality.header);
                     return Ok(batch);
                 }
                 Err(error) => {
@@ -152,10 +265,10 @@ impl BlockStream {
 }
 
 impl Prefetcher {
-    fn start(reader: Reader, height: u64) -> Self {
+    fn start(reader: Reader, position: StreamPosition) -> Self {
         let (sender, batches) = mpsc::channel(PREFETCHED_BATCH_COUNT);
         let mut task = JoinSet::new();
-        task.spawn(reader.prefetch_blocks(height, sender));
+        task.spawn(reader.prefetch_blocks(position, sender));
         Self { batches, current: None, _task: task }
     }
 
@@ -181,7 +294,7 @@ impl Prefetcher {
 fn check_header_chain(from_height: u64, blocks: &[Bytes], last_header: &Header) -> Result<(), NodeError> {
     let mut parent: Option<Header> = None;
     for bytes in blocks {
-        let header = Header::decode(bytes.first_chunk().ok_or_else(make_mismatch_error)?);
+        let header = decode_header(bytes)?;
         match &parent {
             Some(parent) => header.check_parent(parent, &parent.compute_hash())?,
             None => check_match(header.height == from_height)?,
@@ -189,6 +302,10 @@ fn check_header_chain(from_height: u64, blocks: &[Bytes], last_header: &Header) 
         parent = Some(header);
     }
     check_match(parent.as_ref() == Some(last_header))
+}
+
+fn decode_header(block: &Bytes) -> Result<Header, NodeError> {
+    Ok(Header::decode(block.first_chunk().ok_or_else(make_mismatch_error)?))
 }
 
 fn decode_blocks(blocks: Vec<Bytes>) -> Result<Vec<Arc<Block>>, DecodeError> {

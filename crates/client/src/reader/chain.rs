@@ -11,28 +11,43 @@ use super::failover::Verdict;
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError, get_unix_time_us};
 
-/// How long `read_latest_finality` waits for the other nodes after the first valid answer.
+/// How long `read_highest_head` waits for the other nodes after the first valid answer.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A live log has a block every 200 ms, so a much older head suggests a node that is cut off or lies.
 const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
 
 impl Reader {
-    /// Returns a final header with its proof. `BlockSelector::Latest` is one node's head, at or above
-    /// the floor height.
+    /// Returns a final header with its proof. With `min_height`, `BlockSelector::Latest` is one node's head.
     pub async fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof, ReadError> {
+        let read = || async { Ok(self.query_finality(selector).await?.1) };
         match selector {
-            BlockSelector::TimeUs(time_us) => self.read_finality_at_time(time_us).await,
-            BlockSelector::Latest => {
-                let read = || async { Ok(self.query_finality(selector).await?.1) };
-                self.read_fresh(read, |proof| Some(&proof.header)).await
+            BlockSelector::TimeUs(time_us) => {
+                self.read_immutable(|| self.read_finality_at_time(time_us)).await
             }
-            _ => Ok(self.query_finality(selector).await?.1),
+            BlockSelector::Latest if self.is_fresh() && self.pinned_node.is_none() => {
+                self.confirm_fresh_height().await?;
+                let latest = self.get_cluster().get_latest_finality();
+                let latest = latest.filter(|proof| proof.header.height >= self.get_floor_height());
+                match latest {
+                    Some(proof) => Ok(FinalityProof::clone(&proof)),
+                    None => read().await,
+                }
+            }
+            BlockSelector::Latest => self.read_current(read, |proof| Some(&proof.header)).await,
+            _ => self.read_immutable(read).await,
         }
     }
 
-    /// Asks every node and returns the highest head. Use it where the result must include everything
-    /// that other clients have been told is final.
+    /// Returns a head that includes everything that any client has been told is final. With `min_height` it
+    /// returns the highest head of the nodes that answer.
     pub async fn read_latest_finality(&self) -> Result<FinalityProof, ReadError> {
+        if self.is_fresh() {
+            return self.read_finality(BlockSelector::Latest).await;
+        }
+        self.read_highest_head().await
+    }
+
+    async fn read_highest_head(&self) -> Result<FinalityProof, ReadError> {
         let selector = BlockSelector::Latest;
         let (_, mut latest) = self.query_finality(selector).await?;
         let nodes = self.get_genesis().get_nodes().filter(|_| self.pinned_node.is_none());
@@ -48,13 +63,17 @@ impl Reader {
         Ok(latest)
     }
 
-    /// Runs `read`, and again if its answer is old and some node proves a later height. The floor height
-    /// alone cannot expose a stale node to a client that has seen nothing recently.
-    pub(super) async fn read_fresh<T, F: Future<Output = Result<T, ReadError>>>(
+    /// Runs `read` after a freshness round. With `min_height` it runs `read` at once, and again if the answer
+    /// is old and some node proves a later height.
+    pub(super) async fn read_current<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
         read: impl Fn() -> F,
         get_header: impl Fn(&T) -> Option<&Header>,
     ) -> Result<T, ReadError> {
+        if self.is_fresh() {
+            Box::pin(self.confirm_fresh_height()).await?;
+            return read().await;
+        }
         let value = read().await?;
         let oldest_fresh_us = get_unix_time_us().saturating_sub(MAX_HEAD_AGE.as_micros() as u64);
         let stale_header = get_header(&value).filter(|header| header.timestamp_us < oldest_fresh_us);
@@ -69,7 +88,7 @@ impl Reader {
         let mut last_refresh = self.shared.last_refresh.lock().await;
         if self.pinned_node.is_none() && last_refresh.is_none_or(|time| time.elapsed() > MAX_HEAD_AGE) {
             // On failure the caller keeps its answer, which is valid.
-            let _ = self.read_latest_finality().await;
+            let _ = self.read_highest_head().await;
             *last_refresh = Some(Instant::now());
         }
     }

@@ -1,6 +1,7 @@
 //! One node's query connection. It opens on first use and again after a failure.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::NodeError;
-use crate::cluster::{Cluster, read_message};
+use crate::cluster::{Cluster, create_header_query, read_message};
 
 const MAX_QUERIES_IN_FLIGHT: usize = 4096;
 /// After a failed connection attempt, queries fail at once for this long.
@@ -33,18 +34,53 @@ pub(super) struct NodeConnection {
     node: NodeIndex,
     requests: OnceLock<mpsc::Sender<Request>>,
     demoted_until: Mutex<Option<Instant>>,
+    /// How many sessions have been opened.
+    session_count: Arc<AtomicU64>,
+    /// The `session_count` at which the node last showed that its log holds the latest verified header.
+    checked_session: AtomicU64,
 }
 
 impl NodeConnection {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
-        Self { cluster, node, requests: OnceLock::new(), demoted_until: Mutex::new(None) }
+        Self {
+            cluster,
+            node,
+            requests: OnceLock::new(),
+            demoted_until: Mutex::new(None),
+            session_count: Arc::default(),
+            checked_session: AtomicU64::new(0),
+        }
     }
 
     /// Returns the node's unverified reply. It has no timeout.
     pub async fn send_query(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
+        let has_proofs = !matches!(query, Query::Status | Query::Reports | Query::CommitHeight);
+        let known = has_proofs.then(|| self.cluster.get_latest_finality()).flatten();
+        let reply = self.send_request(min_height, query).await?;
+        let session = self.session_count.load(Ordering::SeqCst);
+        if has_proofs && self.checked_session.load(Ordering::SeqCst) < session {
+            match known.map(|proof| proof.header) {
+                Some(header) if reply.height < header.height => return Ok(reply),
+                Some(header) => {
+                    let header_reply = self.send_request(header.height, create_header_query(&header)).await;
+                    self.cluster.check_header_reply(&header, header_reply)?;
+                }
+                None => {}
+            }
+            self.checked_session.fetch_max(session, Ordering::SeqCst);
+        }
+        Ok(reply)
+    }
+
+    async fn send_request(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
         let requests = self.requests.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUERIES_IN_FLIGHT);
-            tokio::spawn(run_connection(self.cluster.clone(), self.node, receiver));
+            tokio::spawn(run_connection(
+                self.cluster.clone(),
+                self.node,
+                self.session_count.clone(),
+                receiver,
+            ));
             sender
         });
         let (reply, receiver) = oneshot::channel();
@@ -62,7 +98,12 @@ impl NodeConnection {
 }
 
 /// Ends when the `NodeConnection` is dropped.
-async fn run_connection(cluster: Arc<Cluster>, node: NodeIndex, mut requests: mpsc::Receiver<Request>) {
+async fn run_connection(
+    cluster: Arc<Cluster>,
+    node: NodeIndex,
+    session_count: Arc<AtomicU64>,
+    mut requests: mpsc::Receiver<Request>,
+) {
     let mut last_failure: Option<(Instant, NodeError)> = None;
     while let Some(request) = requests.recv().await {
         let connection = match &last_failure {
@@ -72,7 +113,10 @@ async fn run_connection(cluster: Arc<Cluster>, node: NodeIndex, mut requests: mp
             }),
         };
         match connection {
-            Ok(connection) => Session::new(connection).serve_requests(request, &mut requests).await,
+            Ok(connection) => {
+                session_count.fetch_add(1, Ordering::SeqCst);
+                Session::new(connection).serve_requests(request, &mut requests).await;
+            }
             Err(error) => drop(request.reply.send(Err(error))),
         }
     }

@@ -60,6 +60,7 @@ impl Reader {
         let mut hedge_time = Instant::now() + hedge_delay;
         let mut replies = FuturesUnordered::new();
         loop {
+            self.check_log_unchanged()?;
             while let Some(node) = attempt.select_next_node() {
                 let reply = self.get_connection(node).send_query(min_height, query.clone());
                 replies.push(async move { (node, reply.await) });

@@ -44,6 +44,7 @@ struct Evidence {
 impl Reader {
     /// Returns what the log says about each of `ids`, in order.
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
+        self.ensure_fresh().await?;
         let mut results = vec![LookupResult::Unconfirmed; ids.len()];
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
             self.find_receipts(ids, &mut results).await?;
@@ -201,6 +202,7 @@ impl Reader {
         from_position: u64,
         limit: u32,
     ) -> Result<HistoryPage, ReadError> {
+        self.ensure_fresh().await?;
         let Range { start: from_us, end: to_us } = time_range_us;
         let judge = |node, reply: QueryReply| {
             let Answer::AccountHistory { entries, next_position } = reply.answer else {

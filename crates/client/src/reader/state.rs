@@ -23,6 +23,7 @@ impl Reader {
         &self,
         public_key: PublicKey,
     ) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
+        self.ensure_fresh().await?;
         let mut claims = Vec::new();
         let judge = |node, reply: QueryReply| {
             let Answer::Signer(signer) = reply.answer else { return Err(make_mismatch_error()) };
@@ -36,7 +37,10 @@ impl Reader {
     /// Returns the manifest of the state at a recent `height`, or at a node's head.
     pub async fn read_manifest(&self, height: Option<u64>) -> Result<VerifiedManifest, ReadError> {
         let read = || self.query_manifest(height);
-        self.read_fresh(read, |manifest| height.is_none().then_some(&manifest.finality.header)).await
+        match height {
+            Some(_) => self.read_immutable(read).await,
+            None => self.read_current(read, |manifest| Some(&manifest.finality.header)).await,
+        }
     }
 
     async fn query_manifest(&self, height: Option<u64>) -> Result<VerifiedManifest, ReadError> {

@@ -1,17 +1,20 @@
 //! Keeps a connection to one sequencer and turns its messages into events.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_network::{FrameReader, FrameSender};
-use attestlog_types::wire::{Refusal, ServerMessage};
+use attestlog_network::{ClientConnection, FrameReader, FrameSender};
+use attestlog_types::wire::{
+    Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, Refusal, ServerMessage, encode_frame,
+};
 use attestlog_types::{FinalityProof, Hash, NodeIndex, ResultCode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::router::RequestId;
 use crate::NodeError;
-use crate::cluster::{Cluster, read_message};
+use crate::cluster::{Cluster, create_header_query, read_message};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// Short, because a restarted sequencer can lead soon after it listens.
@@ -36,6 +39,13 @@ pub(super) enum Event {
     Refused(RequestId, Refusal),
 }
 
+/// The latest events of each kind that arrived before the connection was checked.
+#[derive(Default)]
+struct Announcements {
+    accepting: Option<Event>,
+    forwarding: Option<Event>,
+}
+
 pub(super) struct SequencerConnection {
     pub cluster: Arc<Cluster>,
     pub node: NodeIndex,
@@ -52,8 +62,7 @@ impl SequencerConnection {
             let start_time = Instant::now();
             let error = match self.cluster.connect_node(self.node).await {
                 Ok(mut connection) => {
-                    self.send_event(Event::Connected(connection.sender.clone())).await;
-                    let Err(error) = self.forward_messages(&mut connection.reader).await;
+                    let Err(error) = self.serve_connection(&mut connection).await;
                     connection.sender.close();
                     error
                 }
@@ -68,11 +77,46 @@ impl SequencerConnection {
         }
     }
 
-    /// Certificates are verified here, so that a flood of false ones delays no other connection.
-    async fn forward_messages(
+    async fn serve_connection(&self, connection: &mut ClientConnection) -> Result<Infallible, NodeError> {
+        let mut announcements = Announcements::default();
+        self.check_log(connection, &mut announcements).await?;
+        self.send_event(Event::Connected(connection.sender.clone())).await;
+        for event in [announcements.accepting, announcements.forwarding].into_iter().flatten() {
+            self.send_event(event).await;
+        }
+        self.forward_messages(&mut connection.reader).await
+    }
+
+    /// Waits until the sequencer's log holds the latest verified header, so that no envelope goes to a log that
+    /// has been restored without it. A sequencer that lacks a final block cannot lead anyway.
+    async fn check_log(
         &self,
-        reader: &mut FrameReader,
-    ) -> Result<std::convert::Infallible, NodeError> {
+        connection: &mut ClientConnection,
+        announcements: &mut Announcements,
+    ) -> Result<(), NodeError> {
+        let Some(known) = self.cluster.get_latest_finality().map(|proof| proof.header) else { return Ok(()) };
+        loop {
+            let reply = run_query(connection, known.height, create_header_query(&known), announcements).await;
+            match self.cluster.check_header_reply(&known, reply) {
+                // The head of a restored log is lower than `known`, and newer.
+                Err(NodeError::Query(QueryError::HeightNotReached { .. })) => {
+                    let query = Query::Finality(BlockSelector::Latest);
+                    let reply = run_query(connection, 0, query, announcements).await?;
+                    if let Answer::Finality(mut proof) = reply.answer
+                        && proof.header.height < known.height
+                    {
+                        self.cluster.verify_finality(&mut proof)?;
+                    }
+                }
+                Err(NodeError::Query(_)) => {}
+                result => return result,
+            }
+            sleep(MIN_RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Certificates are verified here, so that a flood of false ones delays no other connection.
+    async fn forward_messages(&self, reader: &mut FrameReader) -> Result<Infallible, NodeError> {
         let mut current_finality = None;
         loop {
             let event = match read_message(reader).await? {
@@ -98,5 +142,32 @@ impl SequencerConnection {
     async fn send_event(&self, event: Event) {
         // The receiver is dropped only together with this task.
         let _ = self.events.send((self.index, event)).await;
+    }
+}
+
+/// Runs `query` on a connection that carries no envelopes yet.
+async fn run_query(
+    connection: &mut ClientConnection,
+    min_height: u64,
+    query: Query,
+    announcements: &mut Announcements,
+) -> Result<QueryReply, NodeError> {
+    let frame = encode_frame(&ClientRequest::Query { request_id: 0, min_height, query });
+    connection.sender.send(frame).map_err(|error| NodeError::Unreachable(error.to_string()))?;
+    loop {
+        match read_message(&mut connection.reader).await? {
+            ServerMessage::Reply { reply, .. } => return Ok(*reply?),
+            ServerMessage::Accepting(is_accepting) => {
+                announcements.accepting = Some(Event::Accepting(is_accepting))
+            }
+            ServerMessage::Forwarding(is_offered) => {
+                announcements.forwarding = Some(Event::Forwarding(is_offered))
+            }
+            _ => {
+                return Err(NodeError::InvalidReply(
+                    "the sequencer answered an envelope that was not sent".into(),
+                ));
+            }
+        }
     }
 }

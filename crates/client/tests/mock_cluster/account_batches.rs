@@ -3,20 +3,21 @@
 use std::sync::Arc;
 
 use attestlog_client::Reader;
-use attestlog_types::wire::{KnownBlock, Query};
+use attestlog_types::Certificate;
+use attestlog_types::wire::Query;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
 use crate::cluster::*;
 
-type QueryLog = Arc<Mutex<Vec<Option<KnownBlock>>>>;
+type QueryLog = Arc<Mutex<Vec<Option<Box<Certificate>>>>>;
 
 fn record_known_blocks(cluster: &MockCluster) -> QueryLog {
     let log = QueryLog::default();
     let queries = log.clone();
     cluster.set_query_handler(cluster.keys.genesis.get_nodes(), move |chain, node, query| {
-        if let Query::Accounts { known_block, .. } = query {
-            queries.lock().push(*known_block);
+        if let Query::Accounts { certificate, .. } = query {
+            queries.lock().push(certificate.clone());
         }
         Some(chain.answer_query(node, query))
     });
@@ -56,9 +57,9 @@ async fn concurrent_reads_get_their_own_accounts_despite_omitted_proofs() {
 async fn query_names_the_latest_verified_block_unless_min_height_is_above_it() {
     let cluster = MockCluster::start();
     cluster.commit_operations(vec![create_transfer(5)]);
-    let (queries, reader) = (record_known_blocks(&cluster), cluster.create_reader());
-    let get_last_known_block = || *queries.lock().last().unwrap();
-    let get_block = |height| KnownBlock::from_header(&cluster.lock_chain().prove_finality(height).header);
+    let (queries, reader) = (record_known_blocks(&cluster), cluster.create_reader().with_min_height(0));
+    let get_last_known_block = || queries.lock().last().unwrap().clone();
+    let get_block = |height| Box::new(cluster.lock_chain().prove_finality(height).certificate.unwrap());
 
     assert_eq!((read_balances(&reader, [1]).await, get_last_known_block()), (vec![Some(999_995)], None));
     assert_eq!(read_balances(&reader, [1]).await, [Some(999_995)]);

@@ -109,7 +109,7 @@ impl Chain {
         self.answer_query_at(node, self.get_height(), query)
     }
 
-    /// State reads and the latest header are answered at `height`.
+    /// State reads, blocks and the latest header are answered at `height`.
     pub fn answer_query_at(
         &self,
         node: NodeIndex,
@@ -117,18 +117,23 @@ impl Chain {
         query: &Query,
     ) -> Result<QueryReply, QueryError> {
         let answer = match *query {
-            Query::Accounts { ref ids, known_block } => Answer::Accounts {
+            Query::Accounts { ref ids, ref certificate } => Answer::Accounts {
                 proof: self.prove_accounts(ids, height),
-                finality: known_block
-                    .is_none_or(|block| block.height != height)
+                finality: certificate
+                    .as_ref()
+                    .is_none_or(|certificate| certificate.vote.height != height)
                     .then(|| self.prove_finality(height)),
             },
+            Query::CommitHeight => Answer::CommitHeight(height),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Finality(selector) => {
                 Answer::Finality(self.prove_finality(self.select_height(height, selector)?))
             }
             Query::Blocks { from_height, .. } => {
-                let blocks = self.blocks.iter().skip(from_height as usize - 1).take(BLOCKS_PER_REPLY);
+                let blocks = self.blocks[..height as usize]
+                    .iter()
+                    .skip(from_height as usize - 1)
+                    .take(BLOCKS_PER_REPLY);
                 let finality =
                     blocks.clone().next_back().map(|block| self.prove_finality(block.get_height()));
                 Answer::Blocks { blocks: blocks.map(|block| block.as_bytes().clone()).collect(), finality }

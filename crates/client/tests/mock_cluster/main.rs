@@ -5,5 +5,7 @@ mod chain;
 mod cluster;
 mod exactly_once;
 mod failover;
+mod fresh_reads;
 mod reads;
+mod restored_log;
 mod retries;

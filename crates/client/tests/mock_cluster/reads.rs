@@ -236,6 +236,6 @@ async fn minority_cannot_make_a_committed_id_pending() {
     cluster.commit_operations(vec![transfer]);
     cluster.tamper_with_replies(|_, _, reply| reply.answer = Answer::Lookup(Default::default()));
     cluster.set_query_handler(MAJORITY, |_, _, _| Some(Err(QueryError::NotReady)));
-    let result = cluster.create_reader().lookup_id(transfer.id).await.unwrap();
+    let result = cluster.create_reader().with_min_height(0).lookup_id(transfer.id).await.unwrap();
     assert!(matches!(result, LookupResult::Unconfirmed), "{result:?}");
 }

@@ -30,6 +30,16 @@ impl Core {
         }
     }
 
+    /// Returns at least the height of every final block that this verifier has sent a `Commit` for, as of the
+    /// actions of the last input. It is `None` on other roles, and while the verifier cannot know: during the
+    /// restart handshake, and as an amnesiac. The driver publishes it before it performs those actions.
+    pub fn get_commit_height(&self) -> Option<u64> {
+        self.rules
+            .get_fence()
+            .filter(|_| self.role == Role::Verifier && !self.rules.get_record().is_amnesiac)?;
+        Some(self.rules.get_lock().block.height)
+    }
+
     /// Returns the first view that can still cut blocks.
     fn find_open_view(&self) -> Option<u64> {
         let is_open = |view: &u64| {

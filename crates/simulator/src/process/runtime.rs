@@ -143,7 +143,7 @@ impl NodeRuntime {
             PeerFrame::Consensus(message) => machine
                 .run_adversary(world, |adversary, context| adversary.observe_message(context, from, message)),
             PeerFrame::Forwarded(batch) if machine.drops_envelopes() => batch.envelopes.clear(),
-            PeerFrame::Forwarded(_) | PeerFrame::Sync(_) => {}
+            PeerFrame::Forwarded(_) | PeerFrame::Sync(_) | PeerFrame::CommitHeight(_) => {}
         }
         match route_frame(&self.replica, from, frame) {
             Ok(delivery) => return self.deliver(machine, world, from, delivery),
@@ -175,6 +175,9 @@ impl NodeRuntime {
                 self.handle_event(machine, world, DriverEvent::PoolGrew)
             }
             Delivery::Pool { .. } => Ok(()),
+            Delivery::Reply(_) | Delivery::CommitHeight { .. } => {
+                unreachable!("no simulated node runs a freshness round")
+            }
         }
     }
 

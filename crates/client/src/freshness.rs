@@ -1,0 +1,207 @@
+//! Finds a height that covers every receipt that existed when a read arrived. See `docs/fresh-reads.md`.
+//!
+//! A round asks every verifier for its commit height. A final block has `Commit` votes from a quorum, so any
+//! quorum of later replies includes an honest one with at least that block's height. The round is confirmed
+//! once a quorum has reported heights that the caller knows to be final. A false high reply is left out of that
+//! quorum, and a false low one cannot hide the honest one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::{Genesis, NodeIndex};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use crate::{FreshnessError, NodeError};
+
+/// Limits one caller to about 16,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
+const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(64);
+const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
+/// A waiting read joins another round this often, because replies get lost and locks get abandoned.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
+
+/// How a client or a node reaches the verifiers and learns of finality.
+pub trait RoundTransport: Send + Sync + 'static {
+    /// Returns the commit height in an authenticated reply to a request that this call sends.
+    fn query_commit_height(&self, verifier: NodeIndex)
+    -> impl Future<Output = Result<u64, NodeError>> + Send;
+
+    /// Returns once `height` is known to be final. Cancel safe.
+    fn wait_for_final_height(&self, height: u64) -> impl Future<Output = ()> + Send;
+
+    /// Called at the start of each round, so that fetching the next certificate overlaps the round.
+    fn prefetch_finality(&self) {}
+}
+
+/// Runs one round for all the reads that arrived before it started. Rounds overlap.
+pub struct FreshnessRounds<T> {
+    genesis: Arc<Genesis>,
+    transport: T,
+    spacing: Duration,
+    schedule: Mutex<Schedule>,
+    /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
+    confirmed: watch::Sender<(u64, u64)>,
+}
+
+#[derive(Default)]
+struct Schedule {
+    /// The round that reads join. It has not started.
+    open_round: Option<Arc<Round>>,
+    round_count: u64,
+    last_start_time: Option<Instant>,
+}
+
+pub(crate) struct Round {
+    pub number: u64,
+    replies: Mutex<Replies>,
+}
+
+#[derive(Default)]
+struct Replies {
+    /// Each commit height with the stake of its verifier, in ascending order.
+    heights: Vec<(u64, u64)>,
+    /// The stake that refused the token or the connection, and the last such error.
+    rejection: Option<(u64, NodeIndex, NodeError)>,
+}
+
+impl Replies {
+    fn add_reply(&mut self, verifier: NodeIndex, stake: u64, reply: Result<u64, NodeError>) {
+        match reply {
+            Ok(height) => {
+                let index = self.heights.partition_point(|(other_height, _)| *other_height <= height);
+                self.heights.insert(index, (height, stake));
+            }
+            Err(error) if error.is_rejection() => {
+                let rejected_stake = self.rejection.as_ref().map_or(0, |(stake, ..)| *stake);
+                self.rejection = Some((rejected_stake + stake, verifier, error));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Returns the lowest height that is at least the commit height of each member of some quorum.
+    fn find_quorum_height(&self, genesis: &Genesis) -> Option<u64> {
+        let mut total_stake = 0;
+        let completes_quorum = |(_, stake): &&(u64, u64)| {
+            total_stake += stake;
+            genesis.is_quorum(total_stake)
+        };
+        self.heights.iter().find(completes_quorum).map(|(height, _)| *height)
+    }
+
+    fn build_error(&self, genesis: &Genesis) -> FreshnessError {
+        match (self.find_quorum_height(genesis), &self.rejection) {
+            (Some(height), _) => FreshnessError::NotFinal { height },
+            (None, Some((stake, node, error))) if genesis.is_blocking(*stake) => {
+                FreshnessError::Rejected { node: *node, error: error.clone() }
+            }
+            (None, _) => FreshnessError::NoQuorum {
+                replied_stake: self.heights.iter().map(|(_, stake)| stake).sum(),
+                total_stake: genesis.get_total_stake(),
+            },
+        }
+    }
+}
+
+impl<T: RoundTransport> FreshnessRounds<T> {
+    pub fn new(genesis: Arc<Genesis>, transport: T) -> Arc<Self> {
+        let spacing = ROUND_SPACING_PER_VERIFIER * u32::from(genesis.get_verifiers().end);
+        Arc::new(Self {
+            genesis,
+            transport,
+            spacing: spacing.max(MIN_ROUND_SPACING),
+            schedule: Mutex::default(),
+            confirmed: watch::Sender::new((0, 0)),
+        })
+    }
+
+    /// Returns a final height that is at least that of every block that was final before this call.
+    pub async fn confirm_height(self: &Arc<Self>, timeout: Duration) -> Result<u64, FreshnessError> {
+        self.wait_for_round(&self.join_round(), timeout).await
+    }
+
+    /// Returns the next round to start. Timers have a resolution of 1 ms, so under load it is a read that
+    /// starts a round on time.
+    pub(crate) fn join_round(self: &Arc<Self>) -> Arc<Round> {
+        let mut schedule = self.schedule.lock();
+        let is_first = schedule.open_round.is_none();
+        schedule.round_count += u64::from(is_first);
+        let number = schedule.round_count;
+        let create_round = || Arc::new(Round { number, replies: Mutex::default() });
+        let round = schedule.open_round.get_or_insert_with(create_round).clone();
+        if let Some(due_time) = self.start_round_if_due(&mut schedule).filter(|_| is_first) {
+            let rounds = self.clone();
+            tokio::spawn(async move {
+                sleep_until(due_time).await;
+                // If the open round is not due, it is a later one, which has its own timer.
+                rounds.start_round_if_due(&mut rounds.schedule.lock());
+            });
+        }
+        round
+    }
+
+    pub(crate) async fn wait_for_round(
+        self: &Arc<Self>,
+        round: &Round,
+        timeout: Duration,
+    ) -> Result<u64, FreshnessError> {
+        let deadline = Instant::now() + timeout;
+        let mut confirmed = self.confirmed.subscribe();
+        loop {
+            let confirmation = confirmed.wait_for(|(number, _)| *number >= round.number);
+            if let Ok(Ok(value)) =
+                timeout_at(deadline.min(Instant::now() + RETRY_INTERVAL), confirmation).await
+            {
+                return Ok(value.1);
+            }
+            let error = round.replies.lock().build_error(&self.genesis);
+            if Instant::now() >= deadline || matches!(error, FreshnessError::Rejected { .. }) {
+                return Err(error);
+            }
+            self.join_round();
+        }
+    }
+
+    /// Returns the time at which the open round is due, if that is in the future.
+    fn start_round_if_due(self: &Arc<Self>, schedule: &mut Schedule) -> Option<Instant> {
+        let now = Instant::now();
+        let due_time = schedule.last_start_time.map(|time| time + self.spacing).filter(|time| now < *time);
+        if let Some(round) = schedule.open_round.take_if(|_| due_time.is_none()) {
+            schedule.last_start_time = Some(now);
+            tokio::spawn(timeout(MAX_ROUND_DURATION, self.clone().run_round(round)));
+        }
+        due_time
+    }
+
+    async fn run_round(self: Arc<Self>, round: Arc<Round>) {
+        let (genesis, transport) = (&self.genesis, &self.transport);
+        transport.prefetch_finality();
+        let query_verifier =
+            |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
+        let mut queries: FuturesUnordered<_> = genesis.get_verifiers().map(query_verifier).collect();
+        let mut confirmed = self.confirmed.subscribe();
+        let mut quorum_height = None;
+        while quorum_height.is_some() || !queries.is_empty() {
+            let height = quorum_height.unwrap_or_default();
+            tokio::select! {
+                biased;
+                Some((verifier, reply)) = queries.next() => {
+                    let mut replies = round.replies.lock();
+                    replies.add_reply(verifier, genesis.get_stake(verifier), reply);
+                    quorum_height = replies.find_quorum_height(genesis);
+                }
+                () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
+                    self.confirmed.send_if_modified(|latest| {
+                        *latest = (round.number, height).max(*latest);
+                        latest.0 == round.number
+                    });
+                    return;
+                }
+                _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
+            }
+        }
+    }
+}

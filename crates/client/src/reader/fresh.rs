@@ -1,0 +1,159 @@
+//! Runs freshness rounds over the client port.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use attestlog_types::NodeIndex;
+use attestlog_types::wire::{Answer, BlockSelector, Query};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::connection::NodeConnection;
+use super::{DEFAULT_TIMEOUT, Reader, make_mismatch_error};
+use crate::cluster::Cluster;
+use crate::freshness::{Round, RoundTransport};
+use crate::{FreshnessError, LogChange, NodeError, ReadError};
+
+/// How long a round waits for a certificate before more nodes are polled. Each further hedge waits twice as long.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(320);
+
+/// A round that a read has joined.
+pub(super) struct JoinedRound {
+    pub round: Arc<Round>,
+    /// The highest height that was verified before the round started.
+    verified_height: u64,
+}
+
+impl Reader {
+    /// Runs a freshness round, whatever this reader's `min_height`. Returns a height that covers every receipt
+    /// that any client had before the call, and raises the floor height to at least that.
+    pub async fn confirm_fresh_height(&self) -> Result<u64, ReadError> {
+        self.wait_for_round(&self.join_round()).await
+    }
+
+    /// Runs a freshness round unless the caller has set `min_height`.
+    pub(super) async fn ensure_fresh(&self) -> Result<(), ReadError> {
+        if self.is_fresh() {
+            self.confirm_fresh_height().await?;
+        }
+        Ok(())
+    }
+
+    /// For data that never changes once it is final: only the answer that it is missing can be stale.
+    pub(super) async fn read_immutable<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, ReadError> {
+        match read().await {
+            Err(ReadError::NotFound(_) | ReadError::Unconfirmed) if self.is_fresh() => {
+                self.confirm_fresh_height().await?;
+                read().await
+            }
+            result => result,
+        }
+    }
+
+    pub(super) fn join_round(&self) -> JoinedRound {
+        let verified_height = self.get_cluster().get_verified_height();
+        JoinedRound { round: self.shared.rounds.join_round(), verified_height }
+    }
+
+    pub(super) async fn wait_for_round(&self, joined: &JoinedRound) -> Result<u64, ReadError> {
+        self.check_log_unchanged()?;
+        let result = self.shared.rounds.wait_for_round(&joined.round, self.timeout).await;
+        self.check_log_unchanged()?;
+        match result {
+            // In one log, every quorum has a member that reports at least the height of each final block.
+            Ok(height) if height < joined.verified_height => {
+                Err(LogChange::Shortened { height: joined.verified_height, log_height: height }.into())
+            }
+            Ok(height) => Ok(height),
+            Err(FreshnessError::Rejected { node, error }) => Err(self.make_node_error(node, error)),
+            Err(error) => Err(ReadError::NotFresh(error)),
+        }
+    }
+}
+
+pub(super) struct ClientTransport(Arc<FinalityPoller>);
+
+/// Long-polls nodes for the next finality certificate, with at most one poll at each node.
+struct FinalityPoller {
+    cluster: Arc<Cluster>,
+    connections: Arc<[NodeConnection]>,
+    /// By node index: the requests for a poll that no finished poll covers.
+    request_counts: Vec<AtomicUsize>,
+    /// A sequencer or an observer. Verifiers learn of finality up to 15 ms later.
+    preferred_node: AtomicU16,
+}
+
+impl ClientTransport {
+    pub fn new(cluster: Arc<Cluster>, connections: Arc<[NodeConnection]>) -> Self {
+        let preferred_node = rand::random_range(cluster.genesis.get_sequencers()).into();
+        let request_counts = connections.iter().map(|_| AtomicUsize::new(0)).collect();
+        Self(Arc::new(FinalityPoller { cluster, connections, request_counts, preferred_node }))
+    }
+}
+
+impl RoundTransport for ClientTransport {
+    async fn query_commit_height(&self, verifier: NodeIndex) -> Result<u64, NodeError> {
+        match self.0.connections[usize::from(verifier)].send_query(0, Query::CommitHeight).await?.answer {
+            Answer::CommitHeight(height) => Ok(height),
+            _ => Err(make_mismatch_error()),
+        }
+    }
+
+    async fn wait_for_final_height(&self, height: u64) {
+        let (poller, verifiers) = (&self.0, self.0.cluster.genesis.get_verifiers());
+        let mut finality = poller.cluster.subscribe_to_finality();
+        let (mut hedge_delay, mut hedge_time) = (HEDGE_DELAY, Instant::now() + HEDGE_DELAY);
+        // After a log change no height is verified again, and `wait_for_round` discards the result.
+        while poller.cluster.get_verified_height() < height && poller.cluster.check_log_unchanged().is_ok() {
+            self.prefetch_finality();
+            if timeout_at(hedge_time, finality.changed()).await.is_err() {
+                let non_verifiers = verifiers.end..poller.cluster.genesis.get_nodes().end;
+                let verifier = rand::random_range(verifiers.clone());
+                non_verifiers.chain([verifier]).for_each(|node| poller.request_poll(node));
+                hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
+                hedge_time = Instant::now() + hedge_delay;
+            }
+        }
+    }
+
+    fn prefetch_finality(&self) {
+        self.0.request_poll(self.0.preferred_node.load(Ordering::Relaxed));
+    }
+}
+
+impl FinalityPoller {
+    /// A poll in progress may be for a lower height than the caller needs, so another one follows it.
+    fn request_poll(self: &Arc<Self>, node: NodeIndex) {
+        if self.request_counts[usize::from(node)].fetch_add(1, Ordering::SeqCst) == 0 {
+            tokio::spawn(self.clone().run_polls(node));
+        }
+    }
+
+    async fn run_polls(self: Arc<Self>, node: NodeIndex) {
+        let request_count = &self.request_counts[usize::from(node)];
+        loop {
+            let covered_count = request_count.load(Ordering::SeqCst);
+            let result = timeout(DEFAULT_TIMEOUT, self.poll_node(node)).await;
+            if result == Ok(Ok(true)) && !self.cluster.genesis.is_verifier(node) {
+                self.preferred_node.store(node, Ordering::Relaxed);
+            }
+            if request_count.fetch_sub(covered_count, Ordering::SeqCst) == covered_count {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether `node` proved the highest height that this process knows.
+    async fn poll_node(&self, node: NodeIndex) -> Result<bool, NodeError> {
+        let (min_height, query) =
+            (self.cluster.get_verified_height() + 1, Query::Finality(BlockSelector::Latest));
+        let reply = self.connections[usize::from(node)].send_query(min_height, query).await?;
+        let Answer::Finality(mut proof) = reply.answer else { return Err(make_mismatch_error()) };
+        self.cluster.verify_finality(&mut proof)?;
+        Ok(proof.header.height >= min_height.max(self.cluster.get_verified_height()))
+    }
+}

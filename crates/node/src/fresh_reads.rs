@@ -1,0 +1,79 @@
+//! Runs freshness rounds over the peer mesh, for HTTP callers that reach only this node.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use attestlog_client::{NodeError, RoundTransport};
+use attestlog_driver::{CommitHeightMessage, PeerFrame};
+use attestlog_network::PeerNetwork;
+use attestlog_types::NodeIndex;
+use attestlog_types::wire::QueryError;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::host::send_frame;
+use crate::shared::Shared;
+
+type ReplySender = oneshot::Sender<Option<u64>>;
+
+/// Matches the verifiers' replies to this node's requests, and sends its own replies.
+pub struct CommitHeightExchange {
+    /// Unset until the peer network has started.
+    network: OnceLock<PeerNetwork>,
+    /// Starts at random, so that a reply that was queued for an earlier process matches no request.
+    next_request_id: AtomicU64,
+    requests: Mutex<HashMap<(NodeIndex, u64), ReplySender>>,
+}
+
+impl CommitHeightExchange {
+    pub fn new() -> Self {
+        let next_request_id = AtomicU64::new(rand::random());
+        Self { network: OnceLock::new(), next_request_id, requests: Mutex::default() }
+    }
+
+    pub fn set_network(&self, network: PeerNetwork) {
+        self.network.get_or_init(|| network);
+    }
+
+    /// A message that is lost is replaced by that of a later round.
+    pub fn send_message(&self, peer: NodeIndex, message: CommitHeightMessage) {
+        if let Some(network) = self.network.get() {
+            send_frame(network, [peer], &PeerFrame::CommitHeight(message));
+        }
+    }
+
+    pub fn handle_reply(&self, verifier: NodeIndex, request_id: u64, height: Option<u64>) {
+        if let Some(sender) = self.requests.lock().remove(&(verifier, request_id)) {
+            // The round may have ended.
+            let _ = sender.send(height);
+        }
+    }
+
+    async fn query_verifier(&self, verifier: NodeIndex) -> Option<u64> {
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        self.requests.lock().insert((verifier, request_id), sender);
+        let _cleanup = scopeguard::guard((), |()| drop(self.requests.lock().remove(&(verifier, request_id))));
+        self.send_message(verifier, CommitHeightMessage::Request { request_id });
+        receiver.await.ok().flatten()
+    }
+}
+
+pub struct PeerTransport(pub Arc<Shared>);
+
+impl RoundTransport for PeerTransport {
+    async fn query_commit_height(&self, verifier: NodeIndex) -> Result<u64, NodeError> {
+        let height = match verifier == self.0.replica.node {
+            true => self.0.replica.get_commit_height(),
+            false => self.0.commit_heights.query_verifier(verifier).await,
+        };
+        Ok(height.ok_or(QueryError::NotReady)?)
+    }
+
+    async fn wait_for_final_height(&self, height: u64) {
+        let mut heights = self.0.readable_height.subscribe();
+        // The sender lives in `Shared`.
+        let _ = heights.wait_for(|readable_height| *readable_height >= Some(height)).await;
+    }
+}
