@@ -47,6 +47,8 @@ pub(crate) struct TreeNode {
 pub(crate) struct BlockTree {
     final_header: Header,
     nodes: BTreeMap<BlockId, TreeNode>,
+    /// The written blocks that garbage collection dropped. Any attested block can still become a base.
+    evicted_ids: BTreeSet<BlockId>,
     /// By height, the hashes above the final height that a finality certificate covers.
     certified_hashes: BTreeMap<u64, Hash>,
     /// By height, the finality certificates above the final height.
@@ -63,6 +65,7 @@ impl BlockTree {
         Self {
             final_header,
             nodes: BTreeMap::new(),
+            evicted_ids: BTreeSet::new(),
             certified_hashes: BTreeMap::new(),
             certificates: BTreeMap::new(),
             recent_hashes: VecDeque::from([final_header.compute_hash()]),
@@ -89,6 +92,10 @@ impl BlockTree {
 
     pub fn get_node_mut(&mut self, id: BlockId) -> Option<&mut TreeNode> {
         self.nodes.get_mut(&id)
+    }
+
+    pub fn is_evicted(&self, id: BlockId) -> bool {
+        self.evicted_ids.contains(&id)
     }
 
     pub fn get_block_count(&self) -> usize {
@@ -289,12 +296,13 @@ impl BlockTree {
     fn remove_final_heights(&mut self) {
         let height = self.get_final_height() + 1;
         self.nodes = self.nodes.split_off(&BlockId { height, hash: Hash::ZERO });
+        self.evicted_ids = self.evicted_ids.split_off(&BlockId { height, hash: Hash::ZERO });
         self.certified_hashes = self.certified_hashes.split_off(&height);
         self.certificates = self.certificates.split_off(&height);
     }
 
     /// Drops every block other than `retained_ids` and the lowest certified blocks, which are kept up to
-    /// `max_unexecuted_entries`. A dropped block stays on disk if it was written, and can be fetched again.
+    /// `max_unexecuted_entries`. A dropped block stays on disk if it was written, and can be loaded again.
     pub fn collect_garbage(&mut self, retained_ids: &BTreeSet<BlockId>, max_unexecuted_entries: u64) {
         let mut entry_count = 0;
         let first_excess = self.iter_certified_nodes().find(|node| {
@@ -308,10 +316,11 @@ impl BlockTree {
         let top_height = self.certified_hashes.last_key_value().map_or(0, |(height, _)| *height);
 
         let certified_hashes = &self.certified_hashes;
-        self.nodes.retain(|id, _| {
-            retained_ids.contains(id)
-                || (id.height <= max_height && certified_hashes.get(&id.height) == Some(&id.hash))
+        let dropped_nodes = self.nodes.extract_if(.., |id, _| {
+            !retained_ids.contains(id)
+                && (id.height > max_height || certified_hashes.get(&id.height) != Some(&id.hash))
         });
+        self.evicted_ids.extend(dropped_nodes.filter(|(_, node)| node.is_persisted).map(|(id, _)| id));
         let is_retained = |height: u64| height <= window_end || height + RETAINED_DEPTH > top_height;
         self.certified_hashes.retain(|height, _| is_retained(*height));
         self.certificates.retain(|height, _| is_retained(*height));

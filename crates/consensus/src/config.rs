@@ -20,13 +20,17 @@ pub struct CoreConfig {
     /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
     pub verifier_finality_spacing_us: u64,
 
-    /// The length of a term, from the first finality of its view.
+    /// The length of a term, from the entry into its view. It lasts at least until a block is final.
     pub term_us: u64,
     /// How long after `term_us` a verifier times out if the sequencer has not ended its term.
     pub term_grace_us: u64,
     /// A verifier's timeout ends the term early, so that a restarted verifier passes its fence, but not
-    /// before the term is this old. This bounds the rotation rate that a faulty verifier can cause.
+    /// before the term is this old.
     pub min_term_us: u64,
+    /// After a short burst, a sequencer does so at most this often, because faulty verifiers can always ask.
+    pub early_rotation_interval_us: u64,
+    /// How long a sequencer that is far behind at the start of its view catches up before it declines.
+    pub catch_up_wait_us: u64,
     pub progress_timeout_us: u64,
     /// The cap of the exponential backoff of `progress_timeout_us`.
     pub max_progress_timeout_us: u64,
@@ -69,6 +73,8 @@ impl Default for CoreConfig {
             term_us: 2_000_000,
             term_grace_us: 500_000,
             min_term_us: 200_000,
+            early_rotation_interval_us: 20_000_000,
+            catch_up_wait_us: 200_000,
             progress_timeout_us: 500_000,
             max_progress_timeout_us: 2_000_000,
             heartbeat_interval_us: 100_000,

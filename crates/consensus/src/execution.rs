@@ -12,7 +12,12 @@ use serde::Serialize;
 pub enum ExecutionRequest {
     /// Answered by `ExecutionResult::Executed`. After a mismatch on the tuned path, the executor retries on
     /// the plain path, and keeps using that path if it matches.
-    Execute { block: Arc<Block>, check_signatures: bool },
+    Execute {
+        block: Arc<Block>,
+        check_signatures: bool,
+        /// Makes a block invalid if no honest builder would cut it. Never set for a locked block.
+        check_admission: bool,
+    },
     /// Builds a block from the pool, empty if need be. Answered by `ExecutionResult::Built`.
     Build {
         parent_hash: Hash,
@@ -27,6 +32,8 @@ pub enum ExecutionRequest {
     /// Executes `block` on the plain path over the state of its parent, which may be final, and changes
     /// nothing. Answered by `ExecutionResult::Traced`.
     Trace { block: Arc<Block> },
+    /// Reads an unfinalized block of an earlier `Action::Persist`. Answered by `ExecutionResult::Loaded`.
+    Load { height: u64, block_hash: Hash },
 }
 
 #[derive(Clone, Debug)]
@@ -36,6 +43,8 @@ pub enum ExecutionResult {
     Built(Option<Arc<Block>>),
     /// `None` if the parent's state is unavailable or the block is invalid.
     Traced(Option<ExecutionTrace>),
+    /// `None` if the block is unreadable or not written yet.
+    Loaded(Option<Arc<Block>>),
 }
 
 #[derive(Clone, Debug)]
@@ -48,7 +57,8 @@ pub enum ExecutionOutcome {
     },
     /// Both paths differed from the header. Holds the plain path's trace.
     Mismatched(ExecutionTrace),
-    /// The header does not follow from its parent, or an envelope's signer or signature is invalid.
+    /// The header does not follow from its parent, an envelope's signer or signature is invalid, or
+    /// the admission check failed.
     Invalid {
         reason: String,
     },

@@ -16,6 +16,7 @@ pub(crate) enum Request {
     Trace {
         id: BlockId,
     },
+    Load,
     /// Issued before a state sync, so its result means nothing.
     Abandoned,
 }
@@ -53,6 +54,17 @@ impl ExecutorQueue {
         self.requests.iter().any(|request| matches!(request, Request::Build { .. }))
     }
 
+    pub fn count_uncertified_requests(&self) -> usize {
+        self.requests
+            .iter()
+            .filter(|request| matches!(request, Request::Execute { was_certified: false, .. }))
+            .count()
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.requests.contains(&Request::Load)
+    }
+
     pub fn is_tracing(&self) -> bool {
         self.requests.iter().any(|request| matches!(request, Request::Trace { .. }))
     }
@@ -82,6 +94,10 @@ impl ExecutorQueue {
 
     pub fn push_trace(&mut self, id: BlockId) {
         self.requests.push_back(Request::Trace { id });
+    }
+
+    pub fn push_load(&mut self) {
+        self.requests.push_back(Request::Load);
     }
 
     pub fn pop_request(&mut self) -> Option<Request> {

@@ -4,6 +4,7 @@ use attestlog_ledger::{Ledger, find_invalid_signatures, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
+use crate::admission::has_new_id;
 use crate::duplicate_filter::DuplicateFilter;
 use crate::{Executor, PooledEnvelope, Replica};
 
@@ -117,12 +118,10 @@ fn select_envelopes(
     selection: &mut Selection,
 ) {
     let signers = ledger.get_signers();
-    let admitted_times = ledger.get_genesis().get_admitted_id_times(request.timestamp_us);
     let is_logged = |id| ledger.find_id(id).is_some();
     for pooled in candidates {
         let ids = || pooled.envelope.get_operations().iter().map(|operation| operation.id);
-        // Anybody who reads the log can send its envelopes again. Including those would fill the disks.
-        let has_new_id = ids().any(|id| admitted_times.contains(&id.get_time_ms()) && !is_logged(id));
+        let has_new_id = has_new_id(ledger, request.timestamp_us, pooled.envelope.get_operations());
         let is_unpublished = |id| ledger.find_id(id).is_some_and(|position| position >= published_end);
         let refusal = match signers.get_signer(pooled.envelope.get_signer()) {
             None => Refusal::UnknownSigner,

@@ -11,6 +11,7 @@ use attestlog_types::entry_tree::compute_entries_root;
 use rayon::ThreadPool;
 
 use crate::Replica;
+use crate::admission::find_admission_fault;
 use crate::builder::BlockRequest;
 use crate::duplicate_filter::DuplicateFilter;
 
@@ -35,9 +36,20 @@ impl Executor {
 
     pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {
         match request {
-            ExecutionRequest::Execute { block, check_signatures } => ExecutionResult::Executed(
-                self.execute_block(&block, check_signatures).unwrap_or_else(classify_error),
-            ),
+            ExecutionRequest::Execute { block, check_signatures, check_admission } => {
+                ExecutionResult::Executed(
+                    match check_admission.then(|| self.find_admission_fault(&block)).flatten() {
+                        Some(reason) => ExecutionOutcome::Invalid { reason },
+                        None => self.execute_block(&block, check_signatures).unwrap_or_else(classify_error),
+                    },
+                )
+            }
+            ExecutionRequest::Load { height, block_hash } => {
+                let block = self.replica.chain.get_reader().read_unfinalized_block(height, block_hash);
+                let block = block
+                    .inspect_err(|error| tracing::warn!(%error, height, "cannot read an attested block"));
+                ExecutionResult::Loaded(block.ok().flatten())
+            }
             ExecutionRequest::Build {
                 parent_hash,
                 timestamp_us,
@@ -71,6 +83,14 @@ impl Executor {
         ledger.release_history(find_oldest_needed_height(ledger));
         // An id is in the index of a sealed segment once every block that could hold it is sealed.
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
+    }
+
+    /// Leaves it to the execution to report a missing parent.
+    fn find_admission_fault(&self, block: &Block) -> Option<String> {
+        let mut ledger = self.replica.ledger.write();
+        let ledger = ledger.as_mut()?;
+        ledger.rollback_to(block.get_header().parent_hash).ok()?;
+        find_admission_fault(ledger, block)
     }
 
     fn execute_block(

@@ -3,6 +3,7 @@
 //! Everything here is synchronous and takes time as an argument, so the node and the simulator run the same
 //! code. The node decides which thread runs each part.
 
+mod admission;
 mod builder;
 mod chain;
 mod duplicate_filter;

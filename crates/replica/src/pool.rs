@@ -6,11 +6,11 @@ use std::io;
 use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::admission::MAX_BLOCK_ENVELOPES;
+
 /// Identifies one client connection.
 pub type ClientId = u64;
 
-/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
-const MAX_BLOCK_ENVELOPES: usize = 4096;
 /// What one envelope counts for, in operations, so that the pool holds about as many blocks of either kind.
 const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
 

@@ -68,6 +68,10 @@ impl Chain {
         self.find_final_index(height).map(|index| &self.final_entries[index])
     }
 
+    pub fn find_unfinalized(&self, height: u64, hash: Hash) -> Option<&ChainEntry> {
+        self.unfinalized.get(&(height, hash))
+    }
+
     fn find_final_index(&self, height: u64) -> Option<usize> {
         self.final_entries.binary_search_by_key(&height, |entry| entry.header.height).ok()
     }

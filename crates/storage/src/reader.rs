@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_types::{Block, Certificate, FinalityProof, Header, TransferId};
+use attestlog_types::{Block, Certificate, FinalityProof, Hash, Header, TransferId};
 use bytes::Bytes;
 
 use crate::catalog::{HeldRange, Segment};
@@ -104,6 +104,13 @@ impl LogReader {
             Some(block) => Ok(block),
             None => self.read_sealed(height, |segment| self.log.read_sealed_block(segment, height)),
         }
+    }
+
+    /// Returns a block that was appended to the journal, if its height is not final.
+    pub fn read_unfinalized_block(&self, height: u64, hash: Hash) -> Result<Option<Arc<Block>>> {
+        let source =
+            self.log.state.read().chain.find_unfinalized(height, hash).and_then(|it| it.source.clone());
+        source.map(|source| self.log.read_journal_block(hash, &source)).transpose()
     }
 
     /// Returns `Block::as_bytes`. For a sealed block this verifies checksums but no hashes.

@@ -16,11 +16,13 @@ use crate::{Evidence, MAX_REPORTED_TIPS, Message, Proposal, Recipients};
 
 /// One failure can be the network's. A block that failed twice under live sequencers is itself suspect.
 const MAX_FAILED_VIEWS: u32 = 2;
+/// After one tip of a sequencer could not be fetched, its other tips are not awaited for this long.
+const MISSING_TIP_PENALTY_US: u64 = 600_000_000;
 
 #[derive(Debug)]
 struct ReportedTip {
     proposal: Proposal,
-    reporters: Vec<NodeIndex>,
+    reporters: BTreeSet<NodeIndex>,
 }
 
 #[derive(Debug)]
@@ -62,9 +64,9 @@ impl Core {
     }
 
     /// Iterates over the reported tips, each with the verifiers that hold it.
-    pub(super) fn iter_carry_over_tips(&self) -> impl Iterator<Item = (BlockId, &[NodeIndex])> {
+    pub(super) fn iter_carry_over_tips(&self) -> impl Iterator<Item = (BlockId, &BTreeSet<NodeIndex>)> {
         let tips = self.get_carry_over().into_iter().flat_map(|carry_over| carry_over.tips.values());
-        tips.map(|tip| (tip.proposal.get_block(), &tip.reporters[..]))
+        tips.map(|tip| (tip.proposal.get_block(), &tip.reporters))
     }
 
     pub(super) fn request_missing_reports(&mut self) {
@@ -90,13 +92,17 @@ impl Core {
         if expects_reports && !self.clock.poll_deadline(quorum_us + self.config.report_wait_us) {
             return None;
         }
-        let expects_blocks = carry_over.tips.values().any(|tip| {
-            self.tree
-                .find_missing_ancestor(tip.proposal.get_block())
-                .is_some_and(|id| id.height > carry_over.base.height)
-        });
-        if expects_blocks && !self.clock.poll_deadline(quorum_us + self.config.carry_over_timeout_us) {
+        let awaited_tips = carry_over.tips.values().filter(|tip| self.is_tip_awaited(tip, carry_over.base));
+        let awaited_views: Vec<u64> = awaited_tips.map(|tip| tip.proposal.view).collect();
+        if !awaited_views.is_empty()
+            && !self.clock.poll_deadline(quorum_us + self.config.carry_over_timeout_us)
+        {
             return None;
+        }
+        for view in awaited_views {
+            self.sequencer
+                .missing_tip_times_us
+                .insert(self.genesis.get_view_sequencer(view), self.clock.get_now_us());
         }
         let path = self.tree.get_path(carry_over.base, carry_over.target)?;
         let is_checked = |node: &&TreeNode| {
@@ -105,6 +111,17 @@ impl Core {
                 || self.executor.find_link(id).is_some_and(|link| link.checks_signatures)
         };
         (self.is_applied(carry_over.target) && path.iter().all(is_checked)).then_some(carry_over.target)
+    }
+
+    /// A faulty sequencer can sign any number of tips that do not exist, and one faulty verifier can report them.
+    /// The reports of a blocking set prove that a tip exists.
+    fn is_tip_awaited(&self, tip: &ReportedTip, base: BlockId) -> bool {
+        let Proposal { view, .. } = tip.proposal;
+        let missing_us = self.sequencer.missing_tip_times_us.get(&self.genesis.get_view_sequencer(view));
+        let is_plausible = view >= self.rules.get_lock().view
+            && missing_us.is_none_or(|time_us| self.clock.get_now_us() >= time_us + MISSING_TIP_PENALTY_US);
+        self.tree.find_missing_ancestor(tip.proposal.get_block()).is_some_and(|id| id.height > base.height)
+            && (is_plausible || self.genesis.is_blocking(self.sum_stake(tip.reporters.iter().copied())))
     }
 
     /// Without the sequencer's signature on each tip, one faulty verifier could invent a rival block.
@@ -120,12 +137,12 @@ impl Core {
             let rank = proposal.get_view_block().get_rank();
             let key = (Reverse(rank), proposal.get_block());
             if let Some(tip) = carry_over.tips.get_mut(&key) {
-                tip.reporters.push(verifier);
+                tip.reporters.insert(verifier);
             } else if proposal.verify(&self.genesis).is_ok() {
                 if let Some((_, rival)) = carry_over.tips.iter().find(|((other, _), _)| other.0 == rank) {
                     self.handle_evidence(Evidence::Proposals([rival.proposal, proposal]));
                 }
-                carry_over.tips.insert(key, ReportedTip { proposal, reporters: vec![verifier] });
+                carry_over.tips.insert(key, ReportedTip { proposal, reporters: [verifier].into() });
                 if carry_over.tips.len() > MAX_REPORTED_TIPS {
                     carry_over.tips.pop_last();
                 }

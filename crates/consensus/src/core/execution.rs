@@ -14,6 +14,8 @@ use crate::{Action, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposa
 
 /// Enough to keep the executor busy during replay, and few enough that a change of fork takes effect soon.
 const MAX_EXECUTION_REQUESTS: usize = 32;
+/// A request cannot be cancelled, so this bounds the work that a faulty sequencer leaves behind its view.
+const MAX_UNCERTIFIED_REQUESTS: usize = 3;
 
 impl Core {
     pub(super) fn schedule_execution(&mut self) {
@@ -29,11 +31,15 @@ impl Core {
             if self.executor.find_link(id).is_some_and(|link| link.checks_signatures || !check_signatures) {
                 continue;
             }
-            if node.verdict == Verdict::Failed || self.executor.get_request_count() >= MAX_EXECUTION_REQUESTS
+            if node.verdict == Verdict::Failed
+                || self.executor.get_request_count() >= MAX_EXECUTION_REQUESTS
+                || (!is_certified && self.executor.count_uncertified_requests() >= MAX_UNCERTIFIED_REQUESTS)
             {
                 return;
             }
-            let request = ExecutionRequest::Execute { block: node.block.clone(), check_signatures };
+            let check_admission = !is_certified && id.height > self.rules.get_base().height;
+            let request =
+                ExecutionRequest::Execute { block: node.block.clone(), check_signatures, check_admission };
             self.executor.push_execute(id, is_certified, check_signatures);
             self.outbox.actions.push(Action::Execute(request));
         }
@@ -82,6 +88,9 @@ impl Core {
             }
             (Some(Request::Trace { id }), ExecutionResult::Traced(trace)) => {
                 self.divergence.record_trace(id, trace)
+            }
+            (Some(Request::Load), ExecutionResult::Loaded(block)) => {
+                block.into_iter().for_each(|block| self.handle_fetched_block(block))
             }
             (request, result) => panic!("the executor answered the request {request:?} with {result:?}"),
         }

@@ -1,13 +1,13 @@
 //! Fetches single blocks by hash: the missing ancestors of a base, a proposal or a reported tip.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use attestlog_types::{Block, NodeIndex};
 
 use super::Core;
 use crate::block_tree::{BlockId, RETAINED_DEPTH, get_block_id, get_parent_id};
-use crate::{Message, Recipients};
+use crate::{Action, ExecutionRequest, Message, Recipients};
 
 #[derive(Debug, Default)]
 pub(super) struct Fetcher {
@@ -32,23 +32,38 @@ impl Core {
         let now_us = self.clock.get_now_us();
         // The whole cluster waits for a sequencer that is preparing its term.
         let is_urgent = self.get_carry_over_target().is_some();
-        let (retry_us, peer_count) =
-            if is_urgent { (self.config.fetch_delay_us / 4, 2) } else { (self.config.fetch_delay_us / 2, 1) };
+        let retry_us = self.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
         for (id, holders) in missing_blocks {
             let new_fetch = Fetch { missed_us: now_us, next_request_us: now_us, request_count: 0 };
             let mut fetch = self.fetcher.fetches.get(&id).copied().unwrap_or(new_fetch);
-            let delay_us = if is_urgent { 0 } else { self.get_fetch_delay_us(id) };
+            let is_evicted = self.tree.is_evicted(id);
+            let delay_us = if is_urgent || is_evicted { 0 } else { self.get_fetch_delay_us(id) };
             if self.clock.poll_deadline(fetch.missed_us + delay_us)
                 && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
             {
                 let peers = self.list_fetch_peers(holders);
-                for peer in peers.iter().cycle().skip(fetch.request_count).take(peer_count.min(peers.len())) {
+                let next_peer = peers.get(fetch.request_count % peers.len().max(1)).copied();
+                let sampled_peer = is_urgent.then(|| self.sampler.draw_verifier(&self.genesis));
+                for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer)) {
                     let request = Message::BlockRequest { height: id.height, block_hash: id.hash };
-                    self.outbox.send(Recipients::Node(*peer), request);
+                    self.outbox.send(Recipients::Node(peer), request);
                 }
-                fetch.request_count = (fetch.request_count + peer_count) % peers.len().max(1);
+                fetch.request_count += 1;
+                if is_evicted {
+                    self.load_block(id);
+                }
             }
             self.fetcher.fetches.insert(id, fetch);
+        }
+    }
+
+    /// Every signer of a lock loads its block on learning of the lock, and then serves it from memory. So no
+    /// peer's request causes a read of the disk.
+    fn load_block(&mut self, id: BlockId) {
+        if !self.executor.is_loading() {
+            self.executor.push_load();
+            let request = ExecutionRequest::Load { height: id.height, block_hash: id.hash };
+            self.outbox.actions.push(Action::Execute(request));
         }
     }
 

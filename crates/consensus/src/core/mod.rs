@@ -7,8 +7,10 @@ mod divergence;
 mod equivocation;
 mod execution;
 mod fetch;
+mod heartbeats;
 mod replay;
 mod restart;
+mod sampler;
 mod status;
 mod term;
 mod timeouts;
@@ -40,6 +42,8 @@ pub struct Core {
     clock: Clock,
     outbox: Outbox,
     peers: Peers,
+    heartbeats: heartbeats::Heartbeats,
+    sampler: sampler::VerifierSampler,
 
     /// Tracks the view, its base and the restart fence for every role. Only verifiers sign through it.
     rules: SigningRules<Hash>,
@@ -88,6 +92,10 @@ impl Core {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             peers: Peers::new(genesis.nodes.len(), config.silence_timeout_us),
+            heartbeats: Default::default(),
+            sampler: sampler::VerifierSampler::new(u64::from_le_bytes(std::array::from_fn(|index| {
+                nonce[index]
+            }))),
             rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
             certificates: Default::default(),
             view: view::ViewState::new(now.monotonic_us),
@@ -206,6 +214,7 @@ impl Core {
         }
         self.advance_handshake();
         if self.role == Role::Sequencer {
+            self.admit_unproven_timeouts();
             self.advance_investigation();
             self.advance_term();
             self.send_heartbeat();

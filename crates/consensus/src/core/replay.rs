@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use attestlog_types::{Block, FinalityProof, Header, NodeIndex};
+use attestlog_types::{Block, FinalityProof, Header, NodeIndex, Role};
 
 use super::Core;
 use crate::block_tree::{REPLAY_WINDOW_BLOCKS, RETAINED_DEPTH, Verdict, get_block_id, get_parent_id};
@@ -21,6 +21,7 @@ const FAULTY_PEER_DELAY_US: u64 = 5_000_000;
 #[derive(Debug)]
 struct RangeRequest {
     heights: Range<u64>,
+    sent_us: u64,
     deadline_us: u64,
 }
 
@@ -30,8 +31,8 @@ struct FirstGap {
     height: u64,
     since_us: u64,
     failed_peers: BTreeSet<NodeIndex>,
-    /// A peer claimed to be past `height` without holding it.
-    is_pruned: bool,
+    /// The peers that claimed to be past `height` without holding it.
+    pruned_peers: BTreeSet<NodeIndex>,
 }
 
 #[derive(Debug)]
@@ -83,7 +84,7 @@ impl Replay {
         if self.requests.get(&peer).is_some_and(|request| request.heights.start == from_height) {
             self.fail_request(peer, now_us + LACKING_PEER_DELAY_US);
             if let Some(gap) = self.first_gap.as_mut().filter(|gap| gap.height == from_height) {
-                gap.is_pruned |= final_height >= from_height;
+                gap.pruned_peers.extend((final_height >= from_height).then_some(peer));
             }
         }
     }
@@ -136,6 +137,7 @@ impl Core {
         self.request_certified_header();
         let gaps = self.list_gaps();
         if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
+            self.hedge_request(gaps[0].start);
             self.request_gaps(gaps);
         }
     }
@@ -213,7 +215,8 @@ impl Core {
         let delay_us = if is_urgent { 0 } else { self.get_transit_delay_us(height) };
         self.replay.first_gap.take_if(|gap| gap.height != height);
         let since_us = self.clock.get_now_us();
-        let new_gap = FirstGap { height, since_us, failed_peers: BTreeSet::new(), is_pruned: false };
+        let new_gap =
+            FirstGap { height, since_us, failed_peers: BTreeSet::new(), pruned_peers: BTreeSet::new() };
         self.clock.poll_deadline(self.replay.first_gap.get_or_insert(new_gap).since_us + delay_us)
     }
 
@@ -257,7 +260,7 @@ impl Core {
         if peer.is_some() || !self.replay.requests.is_empty() {
             return peer;
         }
-        if gap.is_pruned {
+        if self.is_pruning_proven(&gap.pruned_peers) {
             self.start_state_sync(StateSyncReason::Behind, gap.height);
             return None;
         }
@@ -266,6 +269,30 @@ impl Core {
         self.replay.first_gap.as_mut()?.failed_peers.clear();
         self.replay.scan_us = self.clock.get_now_us() + LACKING_PEER_DELAY_US;
         unconnected_peer
+    }
+
+    /// A sequencer in state sync cannot lead, so faulty peers alone must not be able to start one. A verifier
+    /// can hold so much stake that its peers are no blocking set.
+    fn is_pruning_proven(&self, pruned_peers: &BTreeSet<NodeIndex>) -> bool {
+        let stake = self.sum_stake(pruned_peers.iter().copied());
+        self.genesis.is_blocking(stake)
+            || (!pruned_peers.is_empty() && self.genesis.is_quorum(stake + self.genesis.get_stake(self.node)))
+    }
+
+    /// A standby that waited for faulty peers to time out would be too far behind for its term.
+    fn hedge_request(&mut self, height: u64) {
+        let covering = self.replay.requests.values().filter(|request| request.heights.contains(&height));
+        let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
+        let delay_us =
+            self.config.fetch_delay_us / if self.get_carry_over_target().is_some() { 8 } else { 2 };
+        let (heights, is_late) =
+            (height..latest.heights.end, self.clock.get_now_us() >= latest.sent_us + delay_us);
+        if is_late && self.role == Role::Sequencer && self.is_ready() {
+            let peer = self.sampler.draw_verifier(&self.genesis);
+            if !self.replay.requests.contains_key(&peer) {
+                self.request_range(peer, heights);
+            }
+        }
     }
 
     fn request_range(&mut self, peer: NodeIndex, heights: Range<u64>) {
@@ -277,9 +304,10 @@ impl Core {
         };
         self.outbox.send(Recipients::Node(peer), request);
         self.replay.last_peer = peer;
+        let sent_us = self.clock.get_now_us();
         self.replay
             .requests
-            .insert(peer, RangeRequest { heights, deadline_us: self.clock.get_now_us() + timeout_us });
+            .insert(peer, RangeRequest { heights, sent_us, deadline_us: sent_us + timeout_us });
     }
 
     pub(super) fn handle_final_blocks_request(&mut self, to: NodeIndex, from_height: u64, max_blocks: u32) {

@@ -1,8 +1,9 @@
 //! A sequencer's term: it carries over what was signed, cuts blocks, and hands over.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use attestlog_types::{Block, Certificate, Phase, Vote};
+use attestlog_types::{Block, Certificate, NodeIndex, Phase, Vote};
 
 use super::Core;
 use super::carry_over::CarryOver;
@@ -13,6 +14,8 @@ use crate::{Action, CoreConfig, ExecutionRequest, Message, Proposal, Recipients,
 
 /// A sequencer declines its term if more certified entries than this await execution.
 const MAX_BACKLOG_ENTRIES: usize = 1 << 18;
+/// A rolling restart needs several early term ends in quick succession.
+const EARLY_END_BURST: u64 = 4;
 
 #[derive(Debug)]
 pub(super) enum Stage {
@@ -45,6 +48,10 @@ pub(super) struct SequencerState {
     pub pending_operations: usize,
     pub is_shutting_down: bool,
     pub operation_limit: OperationLimit,
+    /// When the token bucket of early term ends is full again.
+    early_end_debt_us: u64,
+    /// By sequencer, when this node last waited in vain for a block that the sequencer had signed.
+    pub missing_tip_times_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl SequencerState {
@@ -54,6 +61,8 @@ impl SequencerState {
             pending_operations: 0,
             is_shutting_down: false,
             operation_limit: OperationLimit::new(config),
+            early_end_debt_us: 0,
+            missing_tip_times_us: BTreeMap::new(),
         }
     }
 
@@ -95,6 +104,13 @@ impl Core {
         });
         if !follows_scheduled_handover && self.can_lead(view) {
             self.request_missing_reports();
+        }
+        // Replay needs a finality certificate, and fetching a long chain by hash takes a round trip for each block.
+        if base.height > self.get_certified_height() && self.tree.find_missing_ancestor(base).is_some() {
+            for _ in 0..3 {
+                let verifier = self.sampler.draw_verifier(&self.genesis);
+                self.outbox.send(Recipients::Node(verifier), Message::CertificatesRequest);
+            }
         }
     }
 
@@ -158,8 +174,8 @@ impl Core {
     }
 
     /// Whether the view cannot produce another lock, so that verifiers should not wait for their timers.
-    fn must_abandon_term(&self, term: &Term) -> bool {
-        if matches!(term.stage, Stage::Preparing(_)) && !self.can_build_on(term.tip) {
+    fn must_abandon_term(&mut self, term: &Term) -> bool {
+        if matches!(term.stage, Stage::Preparing(_)) && self.must_decline(term.tip) {
             return true;
         }
         let timeouts = &self.timeouts.tally;
@@ -176,10 +192,12 @@ impl Core {
                 .any(|node| self.failed_blocks.get_failures(get_block_id(&node.block)).has_blocking_dissent)
     }
 
-    fn can_build_on(&self, base: BlockId) -> bool {
-        self.can_lead(self.rules.get_view())
-            && !self.is_far_behind()
-            && base.height >= self.tree.get_final_height()
+    /// If the previous leader could make the standbys decline at once by withholding blocks, it would lead again.
+    fn must_decline(&mut self, base: BlockId) -> bool {
+        let wait_us = if self.is_ready() { self.config.catch_up_wait_us } else { 0 };
+        !self.can_lead(self.rules.get_view())
+            || base.height < self.tree.get_final_height()
+            || (self.is_far_behind() && self.clock.poll_deadline(self.view.entered_us + wait_us))
     }
 
     /// A quorum reproduced the base, so this node is wrong, and only finality starts its repair. Declining
@@ -197,15 +215,19 @@ impl Core {
     }
 
     fn is_term_over(&mut self) -> bool {
-        let Some(first_finality_us) = self.view.first_finality_us else {
+        if self.sequencer.is_shutting_down || !self.view.has_finality {
             return self.sequencer.is_shutting_down;
-        };
+        }
         // A verifier that timed out, as a restarted one does, can vote again only in the next view.
-        let end_us = match self.timeouts.tally.get_stake() {
-            0 => first_finality_us.saturating_add(self.config.term_us),
-            _ => self.view.entered_us + self.config.min_term_us,
-        };
-        self.sequencer.is_shutting_down || self.clock.poll_deadline(end_us)
+        let interval_us = self.config.early_rotation_interval_us;
+        let allowed_us = self.sequencer.early_end_debt_us.saturating_sub(EARLY_END_BURST * interval_us);
+        let early_end_us = (self.view.entered_us + self.config.min_term_us).max(allowed_us);
+        if self.timeouts.tally.get_stake() > 0 && self.clock.poll_deadline(early_end_us) {
+            let debt_end_us = self.sequencer.early_end_debt_us.max(self.clock.get_now_us());
+            self.sequencer.early_end_debt_us = debt_end_us + interval_us;
+            return true;
+        }
+        self.clock.poll_deadline(self.view.entered_us.saturating_add(self.config.term_us))
     }
 
     fn end_term(&mut self, term: &mut Term) {
@@ -332,7 +354,7 @@ impl Core {
         let Some(term) = &self.sequencer.term else { return };
         let view = self.rules.get_view();
         let first_unlocked_height = term.tip.height + 1 - self.count_unlocked_blocks(term);
-        let is_idle = self.view.first_finality_us.is_some() && term.tip.height <= self.get_certified_height();
+        let is_idle = self.view.has_finality && term.tip.height <= self.get_certified_height();
         match term.stage {
             Stage::Ended => self.outbox.send(to, Message::EndTerm { view, lock: None }),
             Stage::Preparing(_) => {

@@ -14,6 +14,8 @@ use crate::{
 pub(super) struct TimeoutCollector {
     /// The timeouts of the current view.
     pub tally: Tally<TimeoutSignature>,
+    /// Timeouts of the current view that name a higher lock than this node has.
+    unproven: BTreeMap<NodeIndex, TimeoutSignature>,
     /// By verifier, its latest report, and the view below which the report is complete.
     reports: BTreeMap<NodeIndex, (u64, Vec<Proposal>)>,
 }
@@ -21,6 +23,7 @@ pub(super) struct TimeoutCollector {
 impl TimeoutCollector {
     pub fn reset_view(&mut self) {
         self.tally = Tally::default();
+        self.unproven.clear();
     }
 
     /// Iterates over the reports that cover every view below `view`. Their signatures are not verified.
@@ -54,6 +57,24 @@ impl Core {
         } else if signature.lock_rank <= self.rules.get_lock().get_rank() {
             // The handover certificate carries this node's lock, so a lower claim needs no proof of its own.
             self.timeouts.tally.add_signature(&self.genesis, from, signature);
+            self.assemble_handover();
+        } else if self.timeouts.unproven.insert(from, signature).is_none()
+            && self.genesis.is_blocking(self.sum_stake(self.timeouts.unproven.keys().copied()))
+        {
+            // The leader announced its last lock to the verifiers alone, so their timeouts omit it.
+            self.outbox.send(Recipients::Node(from), Message::CertificatesRequest);
+        }
+    }
+
+    /// Counts the timeouts whose locks have arrived since.
+    pub(super) fn admit_unproven_timeouts(&mut self) {
+        let lock_rank = self.rules.get_lock().get_rank();
+        let count = self.timeouts.unproven.len();
+        for (verifier, signature) in self.timeouts.unproven.extract_if(.., |_, it| it.lock_rank <= lock_rank)
+        {
+            self.timeouts.tally.add_signature(&self.genesis, verifier, signature);
+        }
+        if self.timeouts.unproven.len() < count {
             self.assemble_handover();
         }
     }

@@ -197,25 +197,35 @@ impl Core {
             || self.has_sequencer_ended(view)
             || self.equivocation.has_equivocated(sequencer, view)
             || (!self.is_sequencer_live(sequencer) && self.has_live_sequencer());
-        let failed_cycle_count = self.view.failed_view_count / self.genesis.get_sequencers().len() as u64;
         if is_view_hopeless {
             // Views must not spin at the speed of the disk while every sequencer declines.
-            let delay_us = if failed_cycle_count >= 3 { self.config.resend_interval_us / 2 } else { 0 };
+            let delay_us =
+                if self.count_failed_cycles() >= 3 { self.config.resend_interval_us / 2 } else { 0 };
             return self.clock.poll_deadline(self.view.entered_us + delay_us);
         }
+        let timeout_us = self.get_progress_timeout_us();
+        self.clock.poll_deadline(
+            self.get_progress_deadline_us(timeout_us).min(self.get_term_deadline_us(timeout_us)),
+        )
+    }
+
+    fn get_progress_timeout_us(&self) -> u64 {
+        let base_timeout_us = self.config.progress_timeout_us;
+        (base_timeout_us.saturating_mul(1 << self.count_failed_cycles().min(16)))
+            .min(self.config.max_progress_timeout_us.max(base_timeout_us))
+    }
+
+    /// No message extends this. It leaves a view as long for its first finality as the progress timer can.
+    fn get_term_deadline_us(&self, progress_timeout_us: u64) -> u64 {
         let term_limit_us = self.config.term_us.saturating_add(self.config.term_grace_us);
-        let term_deadline_us =
-            self.view.first_finality_us.map_or(u64::MAX, |time| time.saturating_add(term_limit_us));
-        self.clock.poll_deadline(self.get_progress_deadline_us(failed_cycle_count).min(term_deadline_us))
+        let first_finality_limit_us = 2 * self.config.progress_timeout_us + progress_timeout_us;
+        self.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
     }
 
     /// Activity without finality extends the deadline, so that overload slows the log down instead of
     /// ending views. The extension is bounded, because a faulty sequencer can cause activity.
-    fn get_progress_deadline_us(&self, failed_cycle_count: u64) -> u64 {
-        let base_timeout_us = self.config.progress_timeout_us;
-        let timeout_us = (base_timeout_us.saturating_mul(1 << failed_cycle_count.min(16)))
-            .min(self.config.max_progress_timeout_us.max(base_timeout_us));
-        let latest_start_us = self.view.progress_us + 2 * base_timeout_us;
+    fn get_progress_deadline_us(&self, timeout_us: u64) -> u64 {
+        let latest_start_us = self.view.progress_us + 2 * self.config.progress_timeout_us;
         let is_executing = self.executor.get_request_count() > 0;
         let start_us =
             if is_executing { latest_start_us } else { self.view.activity_us.min(latest_start_us) };
@@ -264,7 +274,7 @@ impl Core {
         if to.get_nodes(&self.genesis).contains(&sequencer) {
             for (&vote, &signature) in &self.verifier.sent_votes {
                 // An attestation at the certified height answers a sequencer that missed that finality.
-                if vote.height > certified_height || self.view.first_finality_us.is_none() {
+                if vote.height > certified_height || !self.view.has_finality {
                     self.outbox
                         .send_after_sync(Recipients::Node(sequencer), Message::Vote { vote, signature });
                 }

@@ -9,19 +9,12 @@ use crate::handover::get_lock_rank;
 use crate::rules::{Rank, SigningRules};
 use crate::{Message, Recipients};
 
-/// A heartbeat that was ahead of this node when it arrived.
-#[derive(Clone, Copy, Debug)]
-struct LeadingHeartbeat {
-    view: u64,
-    certified_height: u64,
-    arrival_us: u64,
-}
-
 #[derive(Debug)]
 pub(super) struct ViewState {
     pub entered_us: u64,
-    pub first_finality_us: Option<u64>,
-    /// The time of view entry or of the last rise of the certified height.
+    /// A block has become final in this view.
+    pub has_finality: bool,
+    /// The time of view entry or of the last finality in the view.
     pub progress_us: u64,
     /// The time of the last sign that the view is slow and not dead: a proposal, an execution or a lock.
     pub activity_us: u64,
@@ -33,26 +26,21 @@ pub(super) struct ViewState {
     ended_views: BTreeMap<NodeIndex, u64>,
     /// The rank of the lock in the latest `Message::EndTerm`, which is addressed to every node.
     pub announced_lock_rank: Rank,
-    /// By sequencer, the oldest heartbeat that this node has not caught up with.
-    leading_heartbeats: BTreeMap<NodeIndex, LeadingHeartbeat>,
     resend_us: u64,
-    heartbeat_us: u64,
 }
 
 impl ViewState {
     pub fn new(now_us: u64) -> Self {
         Self {
             entered_us: now_us,
-            first_finality_us: None,
+            has_finality: false,
             progress_us: now_us,
             activity_us: now_us,
             failed_view_count: 0,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
             announced_lock_rank: Rank::default(),
-            leading_heartbeats: BTreeMap::new(),
             resend_us: now_us,
-            heartbeat_us: now_us,
         }
     }
 }
@@ -68,7 +56,7 @@ impl Core {
     }
 
     fn enter_view(&mut self, previous_view: u64) {
-        let has_failed = self.view.first_finality_us.take().is_none();
+        let has_failed = !std::mem::take(&mut self.view.has_finality);
         self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
         self.view.entered_us = self.clock.get_now_us();
         self.view.progress_us = self.view.entered_us;
@@ -87,12 +75,18 @@ impl Core {
     }
 
     pub(super) fn record_finality_progress(&mut self, certificate_view: u64) {
-        self.record_lock_progress();
-        self.view.progress_us = self.clock.get_now_us();
-        self.view.failed_view_count = 0;
+        // Faulty sequencers can hoard the certificates of earlier views, and release them one at a time.
         if certificate_view == self.rules.get_view() {
-            self.view.first_finality_us.get_or_insert(self.view.progress_us);
+            self.record_lock_progress();
+            self.view.progress_us = self.clock.get_now_us();
+            self.view.failed_view_count = 0;
+            self.view.has_finality = true;
         }
+    }
+
+    /// Returns how often every sequencer has had a view without finality, since the last view with it.
+    pub(super) fn count_failed_cycles(&self) -> u64 {
+        self.view.failed_view_count / self.genesis.get_sequencers().len() as u64
     }
 
     /// Only the highest view of each sequencer's statements is kept. One about a distant view would displace
@@ -136,46 +130,6 @@ impl Core {
 
     pub(super) fn has_live_sequencer(&self) -> bool {
         self.genesis.get_sequencers().any(|sequencer| self.is_sequencer_live(sequencer))
-    }
-
-    pub(super) fn send_heartbeat(&mut self) {
-        if self.clock.poll_periodic(&mut self.view.heartbeat_us, self.config.heartbeat_interval_us) {
-            let heartbeat = Message::Heartbeat {
-                view: self.rules.get_view(),
-                certified_height: self.get_certified_height(),
-            };
-            self.outbox.send(Recipients::All, heartbeat);
-        }
-    }
-
-    /// A broadcast certificate of the current view tells every node as much as a heartbeat would.
-    pub(super) fn postpone_heartbeat(&mut self, certificate_view: u64) {
-        if certificate_view == self.rules.get_view() {
-            self.view.heartbeat_us = self.clock.get_now_us() + self.config.heartbeat_interval_us;
-        }
-    }
-
-    pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
-        if self.genesis.is_sequencer(from) {
-            let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
-            self.view.leading_heartbeats.entry(from).or_insert(heartbeat);
-        }
-    }
-
-    /// A heartbeat that is ahead has usually only overtaken the next certificate. If every node asked at once,
-    /// the answers would cost a sequencer more than its blocks do. See `journal/large-clusters.md`.
-    pub(super) fn request_missed_certificates(&mut self) {
-        let (view, certified_height) = (self.rules.get_view(), self.get_certified_height());
-        let (progress_us, delay_us) = (self.view.progress_us, self.config.resend_interval_us / 2);
-        self.view.leading_heartbeats.retain(|sequencer, heartbeat| {
-            let is_ahead = heartbeat.view > view || heartbeat.certified_height > certified_height;
-            let is_due =
-                is_ahead && self.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
-            if is_due {
-                self.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
-            }
-            is_ahead && !is_due
-        });
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {

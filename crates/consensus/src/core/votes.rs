@@ -83,10 +83,7 @@ impl Core {
                 self.votes.open_tally(Vote { phase: Phase::Commit, ..vote });
                 self.record_own_lock(certificate);
             }
-            Phase::Commit => {
-                self.outbox.send(Recipients::All, Message::Certificate(certificate));
-                self.postpone_heartbeat(vote.view);
-            }
+            Phase::Commit => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
         }
     }
 }

@@ -360,7 +360,8 @@ impl Cluster {
     }
 
     fn run_request(&mut self, index: NodeIndex, request: ExecutionRequest) {
-        let process = self.nodes[usize::from(index)].process.as_mut().unwrap();
+        let Node { process, disk, .. } = &mut self.nodes[usize::from(index)];
+        let process = process.as_mut().unwrap();
         let entry_count = match &request {
             ExecutionRequest::Execute { block, .. } | ExecutionRequest::Trace { block } => {
                 block.get_results().len()
@@ -368,8 +369,9 @@ impl Cluster {
             ExecutionRequest::Build { max_operations, .. } => {
                 process.executor.pool.len().min(*max_operations)
             }
+            _ => 0,
         };
-        let result = process.executor.run_request(&self.genesis, &self.final_headers, request);
+        let result = process.executor.run_request(&self.genesis, &self.final_headers, &disk.records, request);
         let finish_us = process.executor_free_us.max(self.now_us)
             + 100
             + entry_count as u64 * self.execution_us_per_entry;

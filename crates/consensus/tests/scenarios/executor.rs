@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use attestlog_consensus::{ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionTrace};
+use attestlog_types::record::Record;
 use attestlog_types::{Block, BlockBody, Domain, Envelope, Genesis, Hash, Header, ResultCode};
 
 const STATE_DOMAIN: Domain = Domain::new("attestlog/test-state");
@@ -40,10 +41,11 @@ impl Executor {
         &mut self,
         genesis: &Genesis,
         final_headers: &[Header],
+        records: &[Record],
         request: ExecutionRequest,
     ) -> ExecutionResult {
         match request {
-            ExecutionRequest::Execute { block, check_signatures } => {
+            ExecutionRequest::Execute { block, check_signatures, .. } => {
                 ExecutionResult::Executed(self.execute_block(genesis, &block, check_signatures))
             }
             ExecutionRequest::Build {
@@ -60,6 +62,12 @@ impl Executor {
                 let (block, _) = self.compute_block(&parent, timestamp_us, body, use_plain_path);
                 self.chain.push(*block.get_header());
                 ExecutionResult::Built(Some(Arc::new(block)))
+            }
+            ExecutionRequest::Load { block_hash, .. } => {
+                ExecutionResult::Loaded(records.iter().find_map(|record| match record {
+                    Record::Block(block) if block.get_hash() == block_hash => Some(block.clone()),
+                    _ => None,
+                }))
             }
             ExecutionRequest::Trace { block } => {
                 let mut headers = self.chain.iter().chain(final_headers.iter().rev());

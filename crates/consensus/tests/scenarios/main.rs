@@ -10,6 +10,7 @@ mod divergence;
 mod executor;
 mod failover;
 mod good_path;
+mod lying_sequencers;
 mod node;
 mod random_faults;
 mod restart;

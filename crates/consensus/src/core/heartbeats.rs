@@ -1,0 +1,92 @@
+//! Sequencers' heartbeats, which show either side that the other has missed certificates.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::NodeIndex;
+
+use super::Core;
+use crate::{Message, Recipients};
+
+/// About this many verifiers answer each heartbeat of a lagging sequencer.
+const INFORMANT_COUNT: u128 = 6;
+
+/// A heartbeat that was ahead of this node when it arrived.
+#[derive(Clone, Copy, Debug)]
+struct LeadingHeartbeat {
+    view: u64,
+    certified_height: u64,
+    arrival_us: u64,
+}
+
+/// What this node knew when a sequencer's previous heartbeat arrived. The sequencer should know it by now.
+#[derive(Debug)]
+struct Follower {
+    view: u64,
+    certified_height: u64,
+    /// It is this node's turn to answer when this reaches the total stake.
+    credit: u128,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Heartbeats {
+    send_us: u64,
+    /// By sequencer, the oldest heartbeat that this node has not caught up with.
+    leading: BTreeMap<NodeIndex, LeadingHeartbeat>,
+    followers: BTreeMap<NodeIndex, Follower>,
+}
+
+impl Core {
+    pub(super) fn send_heartbeat(&mut self) {
+        if self.clock.poll_periodic(&mut self.heartbeats.send_us, self.config.heartbeat_interval_us) {
+            let heartbeat = Message::Heartbeat {
+                view: self.rules.get_view(),
+                certified_height: self.get_certified_height(),
+            };
+            self.outbox.send(Recipients::All, heartbeat);
+        }
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
+        if self.genesis.is_sequencer(from) {
+            let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
+            self.heartbeats.leading.entry(from).or_insert(heartbeat);
+            self.inform_lagging_sequencer(from, view, certified_height);
+        }
+    }
+
+    /// A leader could otherwise keep the standbys too far behind to take over. Verifiers share the work by stake.
+    fn inform_lagging_sequencer(&mut self, sequencer: NodeIndex, view: u64, certified_height: u64) {
+        let (own_view, own_height) = (self.rules.get_view(), self.get_certified_height());
+        let (stake, total_stake) = (self.genesis.get_stake(self.node), self.genesis.get_total_stake());
+        let follower = self.heartbeats.followers.entry(sequencer).or_insert_with(|| Follower {
+            view: 0,
+            certified_height: 0,
+            credit: u128::from(total_stake) * u128::from(self.node) / self.genesis.nodes.len() as u128,
+        });
+        let is_lagging = view < follower.view || certified_height < follower.certified_height;
+        (follower.view, follower.certified_height) = (own_view, own_height);
+        if is_lagging {
+            follower.credit += u128::from(stake) * INFORMANT_COUNT;
+        }
+        if follower.credit >= total_stake.into() {
+            follower.credit %= u128::from(total_stake);
+            self.send_certificates(Recipients::Node(sequencer));
+        }
+    }
+
+    /// A heartbeat that is ahead has usually only overtaken the next certificate. If every node asked at once,
+    /// the answers would cost a sequencer more than its blocks do. See `journal/large-clusters.md`.
+    pub(super) fn request_missed_certificates(&mut self) {
+        let (view, certified_height) = (self.rules.get_view(), self.get_certified_height());
+        let (progress_us, delay_us) = (self.view.progress_us, self.config.resend_interval_us / 2);
+        self.heartbeats.leading.retain(|sequencer, heartbeat| {
+            let is_ahead = heartbeat.view > view || heartbeat.certified_height > certified_height;
+            let is_due =
+                is_ahead && self.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
+            if is_due {
+                self.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
+            }
+            is_ahead && !is_due
+        });
+    }
+}

@@ -1,0 +1,47 @@
+//! Chooses verifiers to ask, so that faulty ones cannot take several turns in a row.
+
+use attestlog_types::{Genesis, NodeIndex};
+
+/// 2^64 divided by the golden ratio. Its multiples are spread evenly, and consecutive ones are over a third apart.
+const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Round-robin order would ask ten adjacent faulty verifiers, or any number with a tiny stake, one after another.
+#[derive(Debug)]
+pub(super) struct VerifierSampler {
+    /// A fraction of the total stake, in units of 2^-64.
+    position: u64,
+}
+
+impl VerifierSampler {
+    pub fn new(seed: u64) -> Self {
+        Self { position: seed }
+    }
+
+    /// Returns each verifier with a frequency in proportion to its stake.
+    pub fn draw_verifier(&mut self, genesis: &Genesis) -> NodeIndex {
+        self.position = self.position.wrapping_add(GOLDEN_STEP);
+        let offset = ((u128::from(self.position) * u128::from(genesis.get_total_stake())) >> 64) as u64;
+        let mut stake = 0;
+        let verifier = genesis.get_verifiers().find(|verifier| {
+            stake += genesis.get_stake(*verifier);
+            stake > offset
+        });
+        verifier.expect("the offset is below the total stake")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn adjacent_minority_is_never_drawn_twice_in_a_row() {
+        let genesis = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).genesis;
+        let mut sampler = VerifierSampler::new(0);
+        let draws: Vec<_> = (0..1_000).map(|_| sampler.draw_verifier(&genesis)).collect();
+        assert!(draws.windows(2).all(|pair| pair.iter().any(|verifier| *verifier >= 30)));
+        assert!(genesis.get_verifiers().all(|verifier| draws.contains(&verifier)));
+    }
+}

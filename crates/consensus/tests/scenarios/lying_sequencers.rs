@@ -1,0 +1,307 @@
+//! Sequencers that try to stall the log. Every certificate holds real votes only.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use attestlog_consensus::rules::Rank;
+use attestlog_consensus::{
+    CoreConfig, HandoverCertificate, Input, Message, Proposal, Timeout, TimeoutSet, TimeoutSignature,
+};
+use attestlog_types::testing::TestCluster;
+use attestlog_types::{
+    Block, BlockBody, Certificate, Envelope, Hash, Header, NodeIndex, Operation, Phase, Signature,
+    TransferId, Vote,
+};
+
+use crate::cluster::{Cluster, MS, SECOND};
+
+fn send_message(cluster: &mut Cluster, from: NodeIndex, nodes: Range<NodeIndex>, message: Message) {
+    for to in nodes.filter(|to| *to != from) {
+        if cluster.is_running(to) {
+            cluster.apply_input(to, Input::Message { from, message: message.clone() });
+        }
+    }
+}
+
+/// Runs while the paused `liar` keeps sending heartbeats.
+fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64) {
+    for _ in 0..duration_us.div_ceil(10 * MS) {
+        let nodes = cluster.genesis.get_nodes();
+        send_message(cluster, liar, nodes, Message::Heartbeat { view: 0, certified_height: 0 });
+        cluster.run_for(10 * MS);
+    }
+}
+
+fn build_block(cluster: &mut Cluster, parent: &Header, offset_us: u64, envelopes: &[Envelope]) -> Arc<Block> {
+    let body = BlockBody::from_envelopes(envelopes).unwrap();
+    let timestamp_us = cluster.get_time(0).wall_us.max(parent.timestamp_us + 1) + offset_us;
+    Arc::new(cluster.get_process(0).executor.compute_block(parent, timestamp_us, body, true).0)
+}
+
+fn sign_proposal(cluster: &Cluster, view: u64, height: u64, block_hash: Hash) -> Proposal {
+    let key = &cluster.keys.node_keys[usize::from(cluster.genesis.get_view_sequencer(view))];
+    Proposal::sign(&cluster.genesis, key, view, height, block_hash)
+}
+
+fn propose_block(cluster: &mut Cluster, view: u64, block: Arc<Block>) {
+    let proposal = sign_proposal(cluster, view, block.get_height(), block.get_hash());
+    let (from, verifiers) = (cluster.genesis.get_view_sequencer(view), cluster.genesis.get_verifiers());
+    send_message(cluster, from, verifiers, Message::Proposal { proposal, block: Some(block) });
+}
+
+/// From now on the view's sequencer sends proposals and locks to the nodes below `recipient_count`, and nothing
+/// else. Returns the finality certificates that it withholds, by height.
+fn withhold_finality(
+    cluster: &mut Cluster,
+    recipient_count: NodeIndex,
+) -> Rc<RefCell<BTreeMap<u64, Certificate>>> {
+    let (liar, withheld) = (cluster.get_sequencer(0), Rc::new(RefCell::new(BTreeMap::new())));
+    let recorded = withheld.clone();
+    cluster.filter = Box::new(move |from, to, message| match message {
+        _ if from != liar => true,
+        Message::Certificate(certificate) if certificate.vote.phase == Phase::Commit => {
+            recorded.borrow_mut().insert(certificate.vote.height, certificate.clone());
+            false
+        }
+        Message::Certificate(_) | Message::Proposal { .. } => to < recipient_count,
+        _ => false,
+    });
+    withheld
+}
+
+#[test]
+fn standbys_follow_the_verifiers_when_the_leader_sends_them_nothing() {
+    let mut cluster = Cluster::start_default(7);
+    cluster.run_for(310 * MS);
+    cluster.load_interval_us = Some(MS);
+    let (liar, successor, view) = (cluster.get_sequencer(0), cluster.get_sequencer(1), cluster.get_view());
+    // Two verifiers collude, and serve no sequencer.
+    cluster.filter = Box::new(move |from, to, message| match message {
+        _ if to < 7 => true,
+        Message::Heartbeat { .. } => true,
+        Message::FinalBlocks { .. } | Message::Block(_) | Message::Certificates(_) if from < 2 => false,
+        _ => from != liar,
+    });
+    let start_us = cluster.now_us;
+    cluster.run_for(1_500 * MS);
+    assert!(cluster.get_status(successor).final_height + 120 > cluster.get_height());
+    cluster.run_for(SECOND);
+    assert_eq!((cluster.get_view(), cluster.get_status(successor).leading), (view + 1, true));
+    assert!(cluster.get_longest_gap_us(start_us) < 100 * MS);
+}
+
+#[test]
+fn standby_that_is_shown_a_distant_certificate_catches_up_instead_of_declining() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(310 * MS);
+    cluster.load_interval_us = Some(MS);
+    let (liar, successor, view) = (cluster.get_sequencer(0), cluster.get_sequencer(1), cluster.get_view());
+    cluster.filter = Box::new(move |_, to, _| to < 4 || to == liar);
+    cluster.run_for(SECOND);
+    cluster.pause_node(liar);
+    cluster.run_for(5 * MS);
+    cluster.filter = Box::new(|_, _, _| true);
+    let (lock, nodes) =
+        (cluster.get_process(liar).core.get_highest_finality().cloned(), cluster.genesis.get_nodes());
+    send_message(&mut cluster, liar, nodes, Message::EndTerm { view, lock });
+    let height = cluster.get_height();
+    cluster.wait_until(100 * MS, |cluster| cluster.get_height() > height + 3);
+    assert_eq!((cluster.get_view(), cluster.get_status(successor).leading), (view + 1, true));
+}
+
+/// The liar finalizes 20 blocks that only verifiers hold, shows the certificate to the standbys alone, and answers
+/// their range requests with a claim of pruning.
+#[test]
+fn false_claim_of_pruning_starts_no_state_sync() {
+    for (verifier_count, seed) in [(4, 0), (4, 1), (4, 2), (31, 0)] {
+        let keys = TestCluster::new(&vec![1; verifier_count], 4, 1);
+        let mut cluster = Cluster::start_with(keys, CoreConfig::default(), seed);
+        cluster.max_delay_us = 1_900;
+        cluster.run_for((310 + 10 * seed) * MS);
+        let (liar, sequencers) = (cluster.get_sequencer(0), cluster.genesis.get_sequencers());
+        let withheld = withhold_finality(&mut cluster, sequencers.start);
+        cluster.wait_until(SECOND, |_| withheld.borrow().len() >= 20);
+        let certificate = withheld.borrow().values().next_back().cloned().unwrap();
+        send_message(&mut cluster, liar, sequencers.clone(), Message::Certificate(certificate));
+        for _ in 0..250 {
+            cluster.run_for(MS);
+            let from_height = cluster.get_status(0).final_height + 1;
+            let claim = Message::BlocksUnavailable { from_height, final_height: u64::MAX };
+            send_message(&mut cluster, liar, sequencers.clone(), claim);
+        }
+        assert!(cluster.nodes.iter().all(|node| node.state_syncs.is_empty()), "{verifier_count}, {seed}");
+    }
+}
+
+#[derive(Default)]
+struct Inbox {
+    votes: BTreeMap<Vote, BTreeMap<NodeIndex, Signature>>,
+    timeouts: BTreeMap<u64, BTreeMap<NodeIndex, TimeoutSignature>>,
+}
+
+/// While the honest sequencers are down, the liar hides one lock, and has so many rivals attested that the
+/// locked block leaves every verifier's memory.
+#[test]
+fn log_resumes_after_a_hidden_lock_and_many_rivals() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.load_interval_us = None;
+    cluster.run_for(310 * MS);
+    let (liar, verifiers) = (cluster.get_sequencer(0), cluster.genesis.get_verifiers());
+    cluster.pause_node(liar);
+    let honest: Vec<_> = cluster.genesis.get_sequencers().filter(|node| *node != liar).collect();
+    honest.iter().for_each(|node| cluster.kill_node(*node));
+    let parent = *cluster.final_headers.last().unwrap();
+    let base = cluster.get_process(0).core.get_highest_finality().cloned();
+    let inbox = Rc::new(RefCell::new(Inbox::default()));
+    let recorded = inbox.clone();
+    cluster.filter = Box::new(move |from, to, message| {
+        let mut inbox = recorded.borrow_mut();
+        match message {
+            Message::Vote { vote, signature } if to == liar => {
+                inbox.votes.entry(*vote).or_default().insert(from, *signature);
+            }
+            Message::Timeout(timeout) if to == liar => {
+                inbox.timeouts.entry(timeout.view).or_default().insert(from, timeout.signature);
+            }
+            _ => {}
+        }
+        to != liar
+    });
+    let mut hidden_lock = None;
+    for round in 0..=34 {
+        let (view, block) = (cluster.get_status(0).view, build_block(&mut cluster, &parent, round, &[]));
+        let vote =
+            Vote { phase: Phase::Attest, view, height: block.get_height(), block_hash: block.get_hash() };
+        propose_block(&mut cluster, view, block);
+        run_with_heartbeats(&mut cluster, liar, 10 * MS);
+        hidden_lock.get_or_insert(Certificate::new(vote, inbox.borrow().votes[&vote].clone()));
+        send_message(&mut cluster, liar, verifiers.clone(), Message::EndTerm { view, lock: None });
+        for view in view..view + 4 {
+            while inbox.borrow().timeouts.get(&view).is_none_or(|timeouts| timeouts.len() < 3) {
+                run_with_heartbeats(&mut cluster, liar, 10 * MS);
+            }
+            let signatures = inbox.borrow().timeouts[&view].values().copied().collect();
+            let handover =
+                HandoverCertificate { timeouts: TimeoutSet { view, signatures }, lock: base.clone() };
+            send_message(&mut cluster, liar, verifiers.clone(), Message::Handover(handover));
+        }
+    }
+    let hidden_lock = hidden_lock.unwrap();
+    send_message(&mut cluster, liar, verifiers, Message::Certificate(hidden_lock.clone()));
+    cluster.kill_node(liar);
+    honest.iter().for_each(|node| cluster.start_node(*node));
+    cluster.wait_until_healthy(2 * SECOND);
+    assert_eq!(cluster.final_headers[parent.height as usize + 1].compute_hash(), hidden_lock.vote.block_hash);
+}
+
+/// The first liar collects finality certificates and shows them to nobody. The second releases one at a time.
+#[test]
+fn certificates_of_an_earlier_view_do_not_extend_a_view() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(310 * MS);
+    let (view, first, second) = (cluster.get_view(), cluster.get_sequencer(0), cluster.get_sequencer(1));
+    cluster.pause_node(second);
+    let withheld = withhold_finality(&mut cluster, NodeIndex::MAX);
+    while cluster.get_status(0).view == view {
+        run_with_heartbeats(&mut cluster, second, 10 * MS);
+    }
+    cluster.pause_node(first);
+    let (amount, verifiers) = (cluster.get_next_amount(), cluster.genesis.get_verifiers());
+    cluster.submit_transfer();
+    let certificates = withheld.borrow().clone();
+    assert!(certificates.len() >= 10);
+    for certificate in certificates.into_values() {
+        run_with_heartbeats(&mut cluster, second, 300 * MS);
+        send_message(&mut cluster, second, verifiers.clone(), Message::Certificate(certificate));
+    }
+    cluster.wait_until(SECOND, |cluster| cluster.latencies_us.contains_key(&amount));
+    assert!(cluster.latencies_us[&amount] < 600 * MS, "{} us", cluster.latencies_us[&amount]);
+}
+
+#[test]
+fn late_first_finality_does_not_extend_a_term() {
+    let mut cluster = Cluster::start_default(4);
+    let (liar, view) = (cluster.get_sequencer(1), cluster.get_view() + 1);
+    cluster.filter = Box::new(move |_, to, message| to != liar || !matches!(message, Message::Vote { .. }));
+    cluster.wait_until(3 * SECOND, |cluster| cluster.get_view() == view);
+    let start_us = cluster.now_us;
+    cluster.run_for(300 * MS);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.wait_until(3 * SECOND, |cluster| cluster.get_view() > view);
+    assert!((2 * SECOND..2_050 * MS).contains(&(cluster.now_us - start_us)));
+}
+
+/// Verifier 0 times out of every view at once, and reports `create_tips(view)`.
+fn run_with_early_timeouts(
+    cluster: &mut Cluster,
+    duration_us: u64,
+    create_tips: impl Fn(&Cluster, u64) -> Vec<Proposal>,
+) {
+    cluster.pause_node(0);
+    let (end_us, mut view) = (cluster.now_us + duration_us, 0);
+    while cluster.now_us < end_us {
+        cluster.run_for(10 * MS);
+        if std::mem::replace(&mut view, cluster.get_view()) < view {
+            let signature = TimeoutSignature::sign(
+                &cluster.genesis,
+                0,
+                &cluster.keys.node_keys[0],
+                view,
+                Rank::default(),
+            );
+            let timeout =
+                Timeout { view, signature, lock: None, handover: None, tips: create_tips(cluster, view) };
+            send_message(cluster, 0, cluster.genesis.get_sequencers(), Message::Timeout(Box::new(timeout)));
+        }
+    }
+}
+
+#[test]
+fn verifier_that_always_times_out_shortens_few_terms() {
+    let mut cluster = Cluster::start_default(4);
+    run_with_early_timeouts(&mut cluster, 10 * SECOND, |_, _| Vec::new());
+    let view = cluster.get_view();
+    run_with_early_timeouts(&mut cluster, 20 * SECOND, |_, _| Vec::new());
+    assert!(cluster.get_view() <= view + 14, "{} views", cluster.get_view() - view);
+}
+
+#[test]
+fn reported_tip_that_does_not_exist_delays_one_handover_at_most() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(310 * MS);
+    let (liar_view, start_us) = (cluster.get_view(), cluster.now_us);
+    run_with_early_timeouts(&mut cluster, 30 * SECOND, |cluster, view| {
+        let heights = cluster.get_height() + 200..cluster.get_height() + 203;
+        let view = view - (view - liar_view) % 4;
+        heights.map(|height| sign_proposal(cluster, view, height, Hash::ZERO)).collect()
+    });
+    let gaps =
+        cluster.finality_times_us.windows(2).filter(|pair| pair[0] > start_us && pair[1] - pair[0] > 50 * MS);
+    assert!(gaps.count() <= 1);
+}
+
+/// The liar sends 24 valid blocks that take 100 ms each, children first, and ends its term.
+#[test]
+fn blocks_of_an_ended_view_are_not_executed() {
+    const OPERATION_COUNT: u64 = 1_000;
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(310 * MS);
+    cluster.execution_us_per_entry = 100 * MS / OPERATION_COUNT;
+    let (liar, view, start_us) = (cluster.get_sequencer(0), cluster.get_view(), cluster.now_us);
+    cluster.pause_node(liar);
+    let operation = Operation::new_transfer(TransferId::new(0, 0), 1, 2, 0);
+    let envelopes = [cluster.keys.sign_envelope(vec![operation; OPERATION_COUNT as usize])];
+    let (mut parent, mut blocks) = (*cluster.final_headers.last().unwrap(), Vec::new());
+    for _ in 0..24 {
+        blocks.push(build_block(&mut cluster, &parent, 0, &envelopes));
+        parent = *blocks.last().unwrap().get_header();
+    }
+    blocks.into_iter().rev().for_each(|block| propose_block(&mut cluster, view, block));
+    let nodes = cluster.genesis.get_nodes();
+    send_message(&mut cluster, liar, nodes, Message::EndTerm { view, lock: None });
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_longest_gap_us(start_us) < 350 * MS, "{} us", cluster.get_longest_gap_us(start_us));
+}

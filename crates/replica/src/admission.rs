@@ -1,0 +1,77 @@
+//! Which envelopes a block may hold. These are not ledger rules: a locked block is valid without them.
+
+use std::collections::BTreeSet;
+
+use attestlog_ledger::Ledger;
+use attestlog_types::{Block, Operation};
+
+/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
+pub(crate) const MAX_BLOCK_ENVELOPES: usize = 4096;
+
+/// Whether one of `operations` would get an outcome in a child of the ledger's tip that has `timestamp_us`.
+/// Anybody who reads the log can send its envelopes again. Including those would fill the disks.
+pub(crate) fn has_new_id(ledger: &Ledger, timestamp_us: u64, operations: &[Operation]) -> bool {
+    let admitted_times = ledger.get_genesis().get_admitted_id_times(timestamp_us);
+    let mut ids = operations.iter().map(|operation| operation.id);
+    ids.any(|id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(id).is_none())
+}
+
+/// Returns why no honest builder would have cut `block`, whose parent is the ledger's tip. A sequencer signs no
+/// envelopes, so it can cause no more work than clients have asked for.
+pub(crate) fn find_admission_fault(ledger: &Ledger, block: &Block) -> Option<String> {
+    let (body, timestamp_us) = (block.get_body(), block.get_header().timestamp_us);
+    let envelope_count = body.get_envelopes().len();
+    if envelope_count > MAX_BLOCK_ENVELOPES {
+        return Some(format!(
+            "the block has {envelope_count} envelopes, and the limit is {MAX_BLOCK_ENVELOPES}"
+        ));
+    }
+    let mut encodings = BTreeSet::new();
+    body.get_envelopes().iter().enumerate().find_map(|(index, span)| {
+        if !encodings.insert(&body.as_bytes()[span.bytes.clone()]) {
+            return Some(format!("envelope {index} repeats an earlier envelope of the block"));
+        }
+        (!has_new_id(ledger, timestamp_us, &body.get_operations()[span.operations.clone()]))
+            .then(|| format!("every id of envelope {index} is logged already or outside the id window"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_ledger::{ExecutionPath, LedgerConfig};
+    use attestlog_types::state::generate_accounts;
+    use attestlog_types::testing::{TestCluster, build_unexecuted_block};
+    use attestlog_types::{Envelope, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn block_of_replayed_repeated_expired_or_too_many_envelopes_is_refused() {
+        let keys = TestCluster::new(&[1], 1, 10);
+        let mut ledger =
+            Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), generate_accounts(10))
+                .unwrap();
+        let now_ms = keys.genesis.timestamp_us / 1000 + 1_000_000;
+        let sign_transfer = |time_ms, index| {
+            keys.sign_envelope(vec![Operation::new_transfer(TransferId::new(time_ms, index), 1, 2, 5)])
+        };
+        let envelopes: Vec<_> =
+            (0..MAX_BLOCK_ENVELOPES as u128 + 2).map(|index| sign_transfer(now_ms, index)).collect();
+        ledger
+            .build_block(ledger.get_tip_hash(), now_ms * 1000, &envelopes[..1], ExecutionPath::Plain)
+            .unwrap();
+        let find_fault = |envelopes: &[Envelope]| {
+            find_admission_fault(
+                &ledger,
+                &build_unexecuted_block(ledger.get_tip(), now_ms * 1000 + 1, envelopes),
+            )
+        };
+        assert_eq!(find_fault(&envelopes[2..]), None);
+        assert!(find_fault(&envelopes[1..]).unwrap().contains("4097 envelopes"));
+        assert!(find_fault(&envelopes[..2]).unwrap().contains("envelope 0 is logged"));
+        assert!(find_fault(&[sign_transfer(now_ms - 100_000, 0)]).unwrap().contains("id window"));
+        assert!(
+            find_fault(&[envelopes[1].clone(), envelopes[1].clone()]).unwrap().contains("envelope 1 repeats")
+        );
+    }
+}
