@@ -156,10 +156,16 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
     cluster.wait_for_output(NODE, "postponed the backfill")
     assert "ERROR" not in cluster.read_output(NODE)
     assert "invalid catch-up reply" not in cluster.read_output(NODE)
+    backup = cluster.working_directory / "backup"
+    assert "lacks heights 1 to" in cluster.run_failing_command("backup", NODE, "--output", backup)
 
-    cluster.run_command("cluster", "down")
+    cluster.stop_node("verifier-0", wipe=True)
     audit = cluster.run_json("audit", "--archive", archive, "--replay")
     assert audit["valid"] and audit["replayed"] and audit["height"] > 0
+
+    cluster.start_node("verifier-0")
+    height = cluster.wait_until_ready("verifier-0")["height"]
+    wait_until(lambda: int(cluster.list_segments(archive)[-1].name.split("-")[1]) > height, "verifier-0 archives again")
 
 
 def test_online_backup_is_auditable_and_its_restore_is_amnesiac(cluster):
