@@ -2,8 +2,11 @@
 
 use std::collections::VecDeque;
 
+use attestlog_types::Phase;
 use attestlog_types::record::Record;
 
+use crate::handover::get_view_block;
+use crate::rules::Rank;
 use crate::{Action, Message, Recipients};
 
 /// A stalled disk must not make retransmissions pile up. A dropped message is sent again later.
@@ -15,11 +18,22 @@ pub(crate) struct Outbox {
     held_messages: VecDeque<(u64, Recipients, Message)>,
     requested_sequence: u64,
     persisted_sequence: u64,
+    /// The highest `Commit` that this process has sent.
+    sent_commit: Rank,
 }
 
 impl Outbox {
     pub fn send(&mut self, to: Recipients, message: Message) {
+        if let Message::Vote { vote, .. } = &message
+            && vote.phase == Phase::Commit
+        {
+            self.sent_commit = self.sent_commit.max(get_view_block(vote).get_rank());
+        }
         self.actions.push(Action::Send { to, message });
+    }
+
+    pub fn get_sent_commit(&self) -> Rank {
+        self.sent_commit
     }
 
     pub fn append_records(&mut self, records: Vec<Record>) {

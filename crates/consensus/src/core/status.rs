@@ -34,10 +34,12 @@ impl Core {
     /// actions of the last input. It is `None` on other roles, and while the verifier cannot know: during the
     /// restart handshake, and as an amnesiac. The driver publishes it before it performs those actions.
     pub fn get_commit_height(&self) -> Option<u64> {
-        self.rules
-            .get_fence()
-            .filter(|_| self.role == Role::Verifier && !self.rules.get_record().is_amnesiac)?;
-        Some(self.rules.get_lock().block.height)
+        let can_know = self.role == Role::Verifier && !self.rules.get_record().is_amnesiac;
+        let (fence, sent_commit) =
+            (self.rules.get_fence().filter(|_| can_know)?, self.outbox.get_sent_commit());
+        // A lock that outranks a final block descends from it, so the highest rank gives a sufficient height.
+        // The lock covers the votes of earlier processes, and leads `sent_commit` by a sync that reads would wait for.
+        Some(if sent_commit.view > fence { sent_commit.height } else { self.rules.get_lock().block.height })
     }
 
     /// Returns the first view that can still cut blocks.
