@@ -33,7 +33,7 @@ def build_parser() -> argparse.ArgumentParser:
     seed.add_argument("--seed", type=int, default=0)
     load.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     load.add_argument("--duration", type=float, default=60, help="seconds")
-    load.add_argument("--traffic", choices=TRAFFIC_SHAPES, default="steady", help="flood: bursts of retries and reads")
+    load.add_argument("--traffic", choices=TRAFFIC_SHAPES, default="steady", help="see docs/promises.md")
     load.add_argument("--compress", action="store_true", help="keep the history and the log as gzip files")
     faults.add_argument("--scenario", choices=SCENARIOS, default="random")
     faults.add_argument("--soak", action="store_true", help="sample memory and file descriptors, for a check of growth")

@@ -59,6 +59,9 @@ class LogChecker:
         if receipt_hash := claims.receipt_hashes[position]:
             if receipt_hash != hash_receipt(entry.id, debit, credit, amount, linked, status, reason, height):
                 report.add_violation("acknowledged", f"bench has another receipt for the position of {entry}")
+        elif entry.id in claims.refusals and entry.id not in claims.other_submissions:
+            server, status_code = claims.refusals[entry.id]
+            report.add_violation("refused", f"{server} answered {status_code} to the only request with {entry}")
         elif is_outcome and entry.kind == "transfer" and position >= self.first_exclusive_position:
             report.expect_true("submitted", content in claims.other_submissions.get(entry.id, ()), "nobody sent", entry)
         for check, source, fields in claims.entry_claims.pop(position, ()):

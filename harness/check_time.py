@@ -4,8 +4,11 @@ import heapq
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
+from operator import attrgetter
 from statistics import median
+from typing import NamedTuple
 
+from harness.cluster import GATEWAY, SECOND_GATEWAY
 from harness.formats import Json
 from harness.report import Report
 
@@ -13,34 +16,53 @@ Interval = tuple[int, int]
 # A process may grow by this factor, plus the slack, from the second quarter of a soak to the last.
 MAX_RESOURCE_GROWTH = 1.25
 RESOURCE_SLACK = {"resident_bytes": 32 * 2**20, "descriptor_count": 32}
+get_height = attrgetter("height")
+
+
+class Answer(NamedTuple):
+    start_us: int
+    end_us: int
+    height: int
+    server: str
+    # "receipt" for a submission, which can return an old receipt and so is only a lower bound.
+    path: str
+    is_fresh: bool
 
 
 class ReadOrder:
-    """A read that starts after a server's earlier answer ended must not have a lower height."""
+    """A read must not be below an answer that ended before it started: of its server, or if it is fresh, of any."""
 
     def __init__(self) -> None:
-        self.answers: defaultdict[str, list[tuple[int, int, int, str]]] = defaultdict(list)
+        self.answers: list[Answer] = []
 
     def add_event(self, event: Json) -> None:
+        server = event["server"]
         if event["type"] == "read":
-            self.answers[event["server"]].append((event["start_us"], event["end_us"], event["height"], event["path"]))
+            is_fresh = server in (GATEWAY, SECOND_GATEWAY) and event["kind"] != "status" and not event["min_height"]
+            height, path = event["height"], event["path"]
         elif event["results"]:
-            # A receipt raises the gateway's read height. It can itself be old, so it is only a lower bound.
-            height = max(result.get("height", 0) for result in event["results"])
-            self.answers[event["server"]].append((event["start_us"], event["end_us"], height, "receipt"))
+            height, path, is_fresh = max(result.get("height", 0) for result in event["results"]), "receipt", False
+        else:
+            return
+        self.answers.append(Answer(event["start_us"], event["end_us"], height, server, path, is_fresh))
 
     def check_order(self, report: Report) -> None:
-        for server, answers in self.answers.items():
-            in_progress: list[tuple[int, int, str]] = []
-            highest = (0, 0, "")
-            for start_us, end_us, height, path in sorted(answers):
-                while in_progress and in_progress[0][0] < start_us:
-                    earlier_end_us, earlier_height, earlier_path = heapq.heappop(in_progress)
-                    highest = max(highest, (earlier_height, earlier_end_us, earlier_path))
-                if path != "receipt":
-                    context = (server, path, "at", start_us, "has height", height, "after", highest)
-                    report.expect_true("monotonic_reads", height >= highest[0], *context)
-                heapq.heappush(in_progress, (end_us, height, path))
+        in_progress: list[tuple[int, Answer]] = []
+        no_answer = highest = Answer(0, 0, 0, "", "", False)
+        highest_by_server: dict[str, Answer] = {}
+        for answer in sorted(self.answers):
+            while in_progress and in_progress[0][0] < answer.start_us:
+                _, earlier = heapq.heappop(in_progress)
+                highest = max(highest, earlier, key=get_height)
+                highest_by_server[earlier.server] = max(
+                    highest_by_server.get(earlier.server, no_answer), earlier, key=get_height
+                )
+            if answer.path != "receipt":
+                bound = highest_by_server.get(answer.server, no_answer)
+                report.expect_true("monotonic_reads", answer.height >= bound.height, answer, "is below", bound)
+            if answer.is_fresh:
+                report.expect_true("fresh_reads", answer.height >= highest.height, answer, "is below", highest)
+            heapq.heappush(in_progress, (answer.end_us, answer))
 
 
 def check_gaps(times_us: list[int], load: Interval, outages: list[Interval], max_gap_us: int, report: Report) -> None:

@@ -32,6 +32,8 @@ class Claims:
         self.absences: dict[str, tuple[float, str]] = {}
         # By id: content that was sent and has no entry in `receipt_hashes`.
         self.other_submissions: defaultdict[str, set[Content]] = defaultdict(set)
+        # By id: the server and the status code of a request that was answered with a 4xx, and so submitted nothing.
+        self.refusals: dict[str, tuple[str, int]] = {}
         self.receipt_times_ms: set[int] = set()
         self.status_counts: Counter[str] = Counter()
 
@@ -54,6 +56,10 @@ class Claims:
         transfers, results = event["transfers"], event["results"]
         is_expected_code = event["status_code"] in (0, 200, 429, 503)
         self.report.expect_true("valid_request", is_expected_code, "status", event["status_code"], "for", transfers[:3])
+        if 400 <= event["status_code"] < 500:
+            self.refusals |= {transfer["id"]: (event["server"], event["status_code"]) for transfer in transfers}
+            self.report.checked_counts["refused"] += len(transfers)
+            return
         pending_results = [{"id": transfer["id"], "status": "pending"} for transfer in transfers]
         ids = [[item["id"] for item in items] for items in (results or pending_results, transfers)]
         self.report.expect_equal("valid_request", ids[0], ids[1], "the order of the results")

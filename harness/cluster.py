@@ -3,10 +3,12 @@
 import http.client
 import json
 import subprocess
+import tempfile
 import time
 import tomllib
 from collections.abc import Callable
-from functools import cached_property
+from contextlib import ExitStack
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,6 +16,9 @@ from harness.formats import Json
 from harness.model import load_genesis
 
 GATEWAY = "gateway"
+SECOND_GATEWAY = "gateway-2"
+LOOPBACK = "127.0.0.1"
+TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 Value = TypeVar("Value")
 
 
@@ -45,14 +50,28 @@ class HttpClient:
 
     def send_request(self, path: str, body: Json | None = None) -> tuple[int, Json]:
         """Returns the status code and the reply. Code 0 is a transport error. A `body` makes the request a POST."""
+        return self.start_request(path, body)()
+
+    def start_request(self, path: str, body: Json | None = None) -> Callable[[], tuple[int, Json]]:
+        """Sends a request, and returns the function that reads its reply."""
+
+        def report_error(error: Exception) -> tuple[int, Json]:
+            self.connection.close()
+            return 0, {"detail": repr(error)}
+
+        def read_reply() -> tuple[int, Json]:
+            try:
+                response = self.connection.getresponse()
+                return response.status, json.loads(response.read())
+            except TRANSPORT_ERRORS as error:
+                return report_error(error)
+
         try:
             method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
             self.connection.request(method, path, data, self.headers)
-            response = self.connection.getresponse()
-            return response.status, json.loads(response.read())
-        except (OSError, http.client.HTTPException) as error:
-            self.connection.close()
-            return 0, {"detail": repr(error)}
+        except TRANSPORT_ERRORS as error:
+            return partial(report_error, error)
+        return read_reply
 
 
 class Cluster:
@@ -62,6 +81,7 @@ class Cluster:
         self.directory = directory
         self.binary = binary
         self.working_directory = working_directory
+        self.second_gateway_address = ""
 
     @cached_property
     def genesis(self) -> Json:
@@ -90,7 +110,21 @@ class Cluster:
     def list_names(self, role: str) -> list[str]:
         return [node["name"] for node in self.genesis["nodes"] if node["role"] == role]
 
+    def create_linked_directory(self, new_addresses: dict[str, str], cleanup: ExitStack) -> Path:
+        """Returns a cluster directory of symbolic links, whose own `addresses.toml` replaces some addresses."""
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        for path in self.directory.resolve().iterdir():
+            if path.name != "addresses.toml":
+                (directory / path.name).symlink_to(path)
+        text = (self.directory / "addresses.toml").read_text()
+        for old_address, new_address in new_addresses.items():
+            text = text.replace(f'"{old_address}"', f'"{new_address}"')
+        (directory / "addresses.toml").write_text(text)
+        return directory
+
     def get_http_address(self, server: str) -> str:
+        if server == SECOND_GATEWAY:
+            return self.second_gateway_address
         return str(self.addresses[GATEWAY] if server == GATEWAY else self.addresses["nodes"][server]["http"])
 
     def create_client(self, server: str, timeout: float = 20) -> HttpClient:

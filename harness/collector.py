@@ -18,6 +18,7 @@ SAMPLE_GROUP_COUNT = 2000
 SAMPLE_HEIGHT_COUNT = 100
 SAMPLE_PAGE_COUNT = 10
 BATCH_SIZE = 500
+MAX_RESENT_GROUP_SIZE = 16
 HEADER_BATCH_SIZE = 1000
 WORKER_COUNT = 8
 CONCURRENT_AUDIT_COUNT = 3
@@ -141,6 +142,8 @@ def sample_groups(record: Record) -> list[list[Json]]:
         for event in read_events(record.events_path)
         if event["type"] == "submit" and event["results"] and all(r["status"] != "pending" for r in event["results"])
     ]
+    # A request of `BATCH_SIZE` larger batches would exceed the gateway's limit.
+    answered = [transfers for transfers in answered if len(transfers) <= MAX_RESENT_GROUP_SIZE]
     return groups + answered[:: len(answered) // BATCH_SIZE + 1]
 
 

@@ -6,15 +6,13 @@ threads: use them with small clusters and low rates.
 
 import contextlib
 import socket
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from harness.cluster import Cluster
+from harness.cluster import LOOPBACK, Cluster
 
-LOOPBACK = "127.0.0.1"
 Link = tuple[str, str]
 
 
@@ -38,19 +36,23 @@ class ProxyNetwork:
             yield
 
     def create_node_directory(self, name: str, cleanup: contextlib.ExitStack) -> Path:
-        """Returns a cluster directory of symbolic links, whose own `addresses.toml` leads `name` to its proxies."""
-        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        for path in self.cluster.directory.resolve().iterdir():
-            if path.name != "addresses.toml":
-                (directory / path.name).symlink_to(path)
-        text = (self.cluster.directory / "addresses.toml").read_text()
-        for peer, addresses in self.cluster.addresses["nodes"].items():
-            if peer != name:
-                listener = cleanup.enter_context(socket.create_server((LOOPBACK, 0)))
-                start_thread(self.accept_connections, listener, (name, peer), int(addresses["peer"].split(":")[1]))
-                text = text.replace(f'"{addresses["peer"]}"', f'"{LOOPBACK}:{listener.getsockname()[1]}"')
-        (directory / "addresses.toml").write_text(text)
-        return directory
+        """Returns a cluster directory whose addresses lead `name` to its proxies."""
+        proxy_addresses = {
+            addresses["peer"]: self.start_proxy((name, peer), addresses["peer"], cleanup)
+            for peer, addresses in self.cluster.addresses["nodes"].items()
+            if peer != name
+        }
+        return self.cluster.create_linked_directory(proxy_addresses, cleanup)
+
+    def start_proxy(self, link: Link, address: str, cleanup: contextlib.ExitStack) -> str:
+        """Returns the address of a proxy for the local `address`."""
+        listener = cleanup.enter_context(socket.create_server((LOOPBACK, 0)))
+        start_thread(self.accept_connections, listener, link, int(address.split(":")[1]))
+        return f"{LOOPBACK}:{listener.getsockname()[1]}"
+
+    def wait_for_link(self, link: Link) -> None:
+        while link in self.cut_links:
+            time.sleep(0.01)
 
     def accept_connections(self, listener: socket.socket, link: Link, port: int) -> None:
         with contextlib.suppress(OSError):
@@ -67,8 +69,7 @@ class ProxyNetwork:
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(65_536):
-                while link in self.cut_links:
-                    time.sleep(0.01)
+                self.wait_for_link(link)
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

@@ -4,7 +4,7 @@ import gzip
 import json
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import islice, pairwise
 from operator import itemgetter
 from pathlib import Path
@@ -73,12 +73,26 @@ class EventLog:
 
     def record_submission(self, client: HttpClient, transfers: list[Json]) -> list[Json] | None:
         """Sends `transfers` once, and returns the results if the gateway answered."""
+        return self.start_submission(client, transfers)()
+
+    def start_submission(
+        self, client: HttpClient, transfers: list[Json], query: str = ""
+    ) -> Callable[[], list[Json] | None]:
+        """Sends `transfers`, and returns the function that reads and records the reply."""
         start_us = get_time_us()
-        status_code, reply = client.send_request("/v1/transfers", {"transfers": transfers})
-        times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
-        results: list[Json] | None = reply.get("results")
-        self.append_event("submit", **times, transfers=transfers, status_code=status_code, results=results)
-        return results
+        read_reply = client.start_request(f"/v1/transfers{query}", {"transfers": transfers})
+
+        def record_reply() -> list[Json] | None:
+            status_code, reply = read_reply()
+            times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
+            results: list[Json] | None = reply.get("results")
+            for result in results or []:
+                for proof_field in ("entry", "receipt"):
+                    result.pop(proof_field, None)
+            self.append_event("submit", **times, transfers=transfers, status_code=status_code, results=results)
+            return results
+
+        return record_reply
 
 
 class Record:

@@ -9,11 +9,13 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from functools import partial
 
-from harness.cluster import GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
+from harness.cluster import GATEWAY, SECOND_GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
 from harness.formats import Json
 from harness.record import COMPRESSION_LEVEL, EventLog, Record, get_compressed_path
+from harness.second_gateway import run_second_gateway
 from harness.workload import TrafficShape, Workload, create_transfers
 
 GATEWAY_CLIENT_COUNT = 6
@@ -21,6 +23,9 @@ GATEWAY_CLIENT_COUNT = 6
 POLLS_PER_SECOND = 200
 MIN_POLL_INTERVAL_SECONDS = 0.02
 READ_BURST_INTERVAL_SECONDS = 0.5
+SUBMIT_BURST_INTERVAL_SECONDS = 2
+# One more than a gateway renders on the request's own task.
+BURST_TRANSFER_COUNT = 65
 
 
 class Recorder:
@@ -36,6 +41,8 @@ class Recorder:
         self.events = EventLog(record.events_path)
         self.stopped = threading.Event()
         self.recent_groups: deque[list[Json]] = deque(maxlen=20_000)
+        has_gateway_key = (cluster.directory / GATEWAY).is_dir()
+        self.gateways = [GATEWAY, SECOND_GATEWAY] if has_gateway_key else [GATEWAY]
 
     def record_load(self, rate: int, duration_seconds: float) -> Json:
         """Returns the report of `attestlog bench`."""
@@ -43,19 +50,24 @@ class Recorder:
             shutil.copy(path, self.record.directory)
         self.workload.write_trace(self.record.trace_path, rate, duration_seconds)
         wait_until(lambda: self.cluster.get_status(GATEWAY).get("ready"), "the gateway is ready")
-        first_position = self.get_next_position()
-        reader_count = self.workload.shape.burst_reader_count
-        with ThreadPoolExecutor(len(self.cluster.server_names) + GATEWAY_CLIENT_COUNT + reader_count + 2) as pool:
+        log_path = self.record.directory / f"{SECOND_GATEWAY}.log"
+        with run_second_gateway(self.cluster, log_path) if SECOND_GATEWAY in self.gateways else nullcontext():
+            return self.run_clients(duration_seconds)
+
+    def run_clients(self, duration_seconds: float) -> Json:
+        first_position, shape = self.get_next_position(), self.workload.shape
+        clients = [partial(self.poll_server, name) for name in self.cluster.node_names + self.gateways]
+        clients += [partial(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
+        clients += [partial(self.run_burst_reader, index) for index in range(shape.burst_reader_count)]
+        clients += [partial(self.run_burst_submitters)] if shape.burst_submitter_count else []
+        with ThreadPoolExecutor(len(clients) + 2) as pool:
             bench = pool.submit(self.run_bench)
             bench.add_done_callback(lambda _: self.stopped.set())
             # `bench` first parses the whole trace.
             wait_until(lambda: bench.done() or self.get_next_position() > first_position, "the load starts", 1800)
             schedule = {"start_us": get_time_us(), "duration_us": int(duration_seconds * 1_000_000)}
             self.record.write_json("schedule", schedule | {"first_position": first_position})
-            tasks = [pool.submit(self.poll_server, name) for name in self.cluster.server_names]
-            tasks += [pool.submit(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
-            tasks += [pool.submit(self.run_burst_reader) for _ in range(reader_count)]
-            for task in [*tasks, pool.submit(self.toggle_freeze)]:
+            for task in [*map(pool.submit, clients), pool.submit(self.toggle_freeze)]:
                 task.result()
             return bench.result()
 
@@ -111,15 +123,32 @@ class Recorder:
         path = f"/v1/accounts/{self.random.choice(self.workload.hot_account_ids)}"
         self.events.record_read(client, "account", path, min_height=min_height)
 
-    def run_burst_reader(self) -> None:
+    def create_gateway_client(self, index: int) -> HttpClient:
+        return self.cluster.create_client(self.gateways[index % len(self.gateways)])
+
+    def run_burst_reader(self, client_index: int) -> None:
         """Every reader wakes at the same multiples of the interval, so the gateway batches their reads."""
-        client = self.cluster.create_client(GATEWAY)
+        client = self.create_gateway_client(client_index)
         while not self.stopped.wait(-time.time() % READ_BURST_INTERVAL_SECONDS):
             self.events.record_read(client, "account", f"/v1/accounts/{self.workload.choose_account()}")
 
+    def run_burst_submitters(self) -> None:
+        """Sends each batch once, so that only the refused request can have committed a refused transfer."""
+        clients = [self.create_gateway_client(-1) for _ in range(self.workload.shape.burst_submitter_count)]
+        while not self.stopped.wait(SUBMIT_BURST_INTERVAL_SECONDS):
+            replies = [
+                self.events.start_submission(client, self.create_batch(), "?receipts=true") for client in clients
+            ]
+            for record_reply in replies:
+                record_reply()
+
+    def create_batch(self) -> list[Json]:
+        payment = [(self.workload.choose_account(), self.workload.choose_account(), 1)]
+        return [transfer for _ in range(BURST_TRANSFER_COUNT) for transfer in create_transfers(payment)]
+
     def run_gateway_client(self, client_index: int) -> None:
         """Client 0 sends the ids near and past the ends of the window, whose answers can take seconds."""
-        client = self.cluster.create_client(GATEWAY)
+        client, other_client = self.create_gateway_client(client_index), self.create_gateway_client(client_index + 1)
         node_client = self.cluster.create_client(self.random.choice(self.cluster.node_names), timeout=1)
         while not self.stopped.wait(0.05):
             transfers = self.create_boundary_group() if client_index == 0 else self.create_group()
@@ -127,6 +156,7 @@ class Recorder:
             results = self.events.record_submission(client, transfers)
             while results is None and not self.stopped.wait(0.2):
                 results = self.events.record_submission(client, transfers)
+            self.read_hot_account(other_client)
             self.read_hot_account(client)
             self.read_hot_account(node_client, max((result.get("height", 0) for result in results or []), default=0))
 

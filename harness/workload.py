@@ -25,12 +25,16 @@ class TrafficShape(NamedTuple):
     max_retry_distance: int
     # Gateway clients that read a balance at the same instant.
     burst_reader_count: int
+    # Gateway clients that request receipts for a large batch at the same instant.
+    burst_submitter_count: int = 0
 
 
 TRAFFIC_SHAPES = {
     "steady": TrafficShape(16, 1, 0.02, 1, 5000, 0),
     # Only large envelopes with many logged ids get `PartlyLogged`, and only concurrent reads share a multiproof.
     "flood": TrafficShape(2, 100_000, 0.4, 10, 250_000, 128),
+    # More large replies at once than a gateway renders, above all when a stall ends.
+    "overload": TrafficShape(16, 1, 0.02, 1, 5000, 128, 900),
 }
 
 

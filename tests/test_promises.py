@@ -11,6 +11,7 @@ from harness.cluster import wait_until
 from harness.collector import EXPORT_PART_BLOCK_COUNT, read_flipped_segment, run_audit
 from harness.processes import flip_bit
 from harness.record import Record, read_events
+from harness.recorder import BURST_TRANSFER_COUNT
 from harness.workload import generate_id
 
 
@@ -55,6 +56,18 @@ def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
     # Every envelope of the flood has new ids, so a row has no entry only if its signer removed it.
     bench_entry_count = sum(int(entry.signer) > GATEWAY_SIGNER for entry in record.read_entries())
     assert bench_entry_count < record.read_json("bench")["offered_count"]
+
+
+def test_promises_hold_when_a_gateway_is_overloaded(tmp_path):
+    """The outage makes 900 large requests complete together."""
+    record = Record(tmp_path / "record")
+    with start_cluster(tmp_path, "--sequencers=4", "--stakes=3,2,2,2,1", "--accounts=1000") as cluster:
+        run_harness(
+            cluster, record.directory, "--scenario=no-quorum", "--traffic=overload", "--duration=12", "--rate=500"
+        )
+    submissions = [event for event in read_events(record.events_path) if event["type"] == "submit"]
+    assert {event["server"] for event in submissions} == {"gateway", "gateway-2"}
+    assert sum(len(event["transfers"]) == BURST_TRANSFER_COUNT for event in submissions) >= 900
 
 
 def check_scenario(tmp_path, scenario, duration, expected_fault, **tuning):

@@ -262,6 +262,27 @@ def certify_during_a_halt(record):
     EventLog(record.faults_path).append_event("halt", start_us=start_us, end_us=2**62, height=height)
 
 
+@breaks_check("fresh_reads")
+def read_below_a_receipt_of_the_other_gateway(record):
+    read = find_item(read_events(record.events_path), kind="account", server="gateway-2")
+    submission = find_item(read_events(record.events_path), type="submit", server="gateway", status_code=200)
+    submission["results"][0]["height"] = read["height"] + 1
+    submission |= {"start_us": read["start_us"] - 2, "end_us": read["start_us"] - 1}
+    EventLog(record.events_path).append_event(submission.pop("type"), **submission)
+
+
+@breaks_check("refused")
+def commit_a_refused_transfer(record):
+    events = list(read_events(record.events_path))
+    submissions = [event for event in events if event["type"] == "submit"]
+    results = [result for event in submissions for result in event["results"] or []]
+    committed_id = find_item(results, status="committed")["id"]
+    for event in submissions:
+        if any(transfer["id"] == committed_id for transfer in event["transfers"]):
+            event |= {"status_code": 429, "results": None}
+    record.events_path.write_text("".join(json.dumps(event) + "\n" for event in events))
+
+
 @breaks_check("no_crash")
 def crash_a_node(record):
     EventLog(record.faults_path).append_event("crash", names=["verifier-0"])
