@@ -162,3 +162,31 @@ def test_each_transfer_commits_once_while_a_sequencer_and_the_gateway_are_killed
     assert [entry.position for entry in entries] == list(range(start.end_position, head.end_position))
     logged_outcomes = [entry for entry in entries if entry.result.is_outcome and entry.operation.debit == 21]
     assert logged_outcomes == sorted(outcome.entry for outcome in outcomes)
+
+
+def test_client_of_one_node_sees_the_receipts_of_another_client(cluster):
+    payer = create_client(cluster)
+    reader = create_client(cluster, gateway_urls=[], node_urls=[cluster.urls["verifier-1"]])
+    for index in range(60):
+        transfer = create_transfer(71, 72, 1)
+        height = payer.submit_operation(transfer).entry.height
+        if index % 3 == 0:
+            assert reader.read_account(72).balance == 1_000_001 + index
+        elif index % 3 == 1:
+            assert reader.read_head().height >= height
+        else:
+            assert get_statuses(reader.look_up_outcomes([transfer])) == ["committed"]
+
+
+def test_only_min_height_reads_answer_without_a_quorum(cluster):
+    client, pid = create_client(cluster), cluster.get_pids()["verifier-0"]
+    transfer = create_transfer(73, 74, 1)
+    client.submit_operation(transfer)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        with pytest.raises(attestlog.UnavailableError, match="min_height=0 still answers"):
+            create_client(cluster, node_urls=[]).read_account(74, timeout=8)
+        assert client.read_account(74, min_height=0).balance == 1_000_001
+        assert get_statuses(client.look_up_outcomes([transfer])) == ["committed"]
+    finally:
+        os.kill(pid, signal.SIGCONT)

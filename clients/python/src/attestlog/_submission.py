@@ -13,6 +13,7 @@ from .signer import Signer
 G = TypeVar("G", bound=Group)
 
 MAX_BATCH_SIZE = 1024  # The server's limit on operations or ids in a request with receipts.
+FRESH_PARAMETER = "fresh=true"
 _SUBMIT_TIMEOUT = 12.0  # A gateway answers `pending` after 10 s.
 _LOOKUP_TIMEOUT = 3.0
 _RECOVERY_TIMEOUT = 6.0  # Unresponsive nodes must not delay the next submission for longer.
@@ -68,7 +69,9 @@ def _pack_groups(groups: Iterable[G]) -> list[list[G]]:
     return batches
 
 
-def look_up_pending(servers: ServerPool, collector: OutcomeCollector, deadline: Deadline) -> list[str]:
+def look_up_pending(
+    servers: ServerPool, collector: OutcomeCollector, deadline: Deadline, parameters: str = "min_height=0"
+) -> list[str]:
     """Asks each server once, until no id is pending. Returns descriptions of the failed requests."""
     failures = []
     for server, attempt_deadline in servers.iter_attempts(deadline, _LOOKUP_TIMEOUT):
@@ -76,7 +79,8 @@ def look_up_pending(servers: ServerPool, collector: OutcomeCollector, deadline: 
             break
         body = {"ids": [str(operation_id) for operation_id in collector.pending]}
         try:
-            collector.add_reply(server, server.fetch_json("/v1/transfers/lookup?receipts=true", attempt_deadline, body))
+            reply = server.fetch_json(f"/v1/transfers/lookup?receipts=true&{parameters}", attempt_deadline, body)
+            collector.add_reply(server, reply)
             server.record_success()
         except AttestlogError as error:
             failures.append(server.record_failure(error))

@@ -10,7 +10,7 @@ from uuid import UUID
 from ._chain_reader import ChainReader
 from ._collector import OutcomeCollector
 from ._encoding import check_integer
-from ._submission import Submission, look_up_pending, split_lookup, split_submission
+from ._submission import FRESH_PARAMETER, Submission, look_up_pending, split_lookup, split_submission
 from ._transport import Deadline, Server, ServerPool, get_field, get_hex_field
 from .blocks import Block, Header, check_child
 from .errors import VerificationError
@@ -105,46 +105,58 @@ class Client:
     def submit_operation(self, operation: Operation, *, timeout: float | None = None) -> Outcome:
         return self.submit_operations([operation], timeout=timeout)[0]
 
-    def look_up_outcomes(self, items: Sequence[Operation | UUID], *, timeout: float | None = None) -> list[Outcome]:
-        """Asks each server at most once and submits nothing. Only operations, not ids, can give `CONFLICT`."""
+    def look_up_outcomes(
+        self, items: Sequence[Operation | UUID], *, timeout: float | None = None, min_height: int | None = None
+    ) -> list[Outcome]:
+        """Submits nothing. Only operations, not ids, can give `CONFLICT`. `min_height` is as in `read_account`.
+
+        Asks each server once, and then for a fresh answer about the ids that are still pending.
+        """
         batches = split_lookup(items)
+        parameters = f"min_height={_check_height(min_height)}"
         deadline = self._create_deadline(timeout)
         outcomes = []
         for batch in batches:
             collector = OutcomeCollector(self._verifier, batch, is_submission=False)
             self._readers.wait_for_server(deadline)
-            failures = look_up_pending(self._readers, collector, deadline)
+            failures = look_up_pending(self._readers, collector, deadline, parameters)
+            if min_height is None and len(failures) < len(self._readers.servers):
+                failures += look_up_pending(self._readers, collector, deadline, FRESH_PARAMETER)
             collector.accept_unknown_claims(self._gateways.urls, self._nodes.urls)
             collector.detail = "; ".join(["no server returned a proof", *failures])
             outcomes += self._take_outcomes(collector)
         return outcomes
 
-    def read_account(self, account_id: int, *, timeout: float | None = None) -> Account:
-        """Returns the account at `verified_height` or later. An unknown account raises RequestError with status 404."""
+    def read_account(self, account_id: int, *, timeout: float | None = None, min_height: int | None = None) -> Account:
+        """Returns the account after every receipt that any client had before the call, which needs a quorum.
+
+        With `min_height`, it is instead at that height and `verified_height`, or later. An unknown account raises
+        RequestError with status 404.
+        """
         check_integer("account_id", account_id, 64)
         deadline = self._create_deadline(timeout)
-        min_height = self._verified_height
+        floor_height, parameters = self._plan_read(min_height)
 
         def fetch_account(server: Server, attempt_deadline: Deadline) -> Account:
-            path = f"/v1/accounts/{account_id}?proof=true&min_height={min_height}"
+            path = f"/v1/accounts/{account_id}?proof=true&{parameters}"
             reply = server.fetch_json(path, attempt_deadline)
             account = self._verifier.verify_balance(get_hex_field(reply, "proof"), account_id)
-            _check_min_height(account.height, min_height)
+            _check_min_height(account.height, floor_height)
             return account
 
         account = self._readers.run_read(fetch_account, deadline)
         self._raise_verified_height(account.height)
         return account
 
-    def read_head(self, *, timeout: float | None = None) -> Header:
-        """Returns a server's latest final header, at `verified_height` or later."""
+    def read_head(self, *, timeout: float | None = None, min_height: int | None = None) -> Header:
+        """Returns a final header that covers every earlier receipt. `min_height` is as in `read_account`."""
         deadline = self._create_deadline(timeout)
-        min_height = self._verified_height
+        floor_height, parameters = self._plan_read(min_height)
 
         def fetch_head(server: Server, attempt_deadline: Deadline) -> Header:
-            status = server.fetch_json(f"/v1/status?min_height={min_height}", attempt_deadline)
+            status = server.fetch_json(f"/v1/status?{parameters}", attempt_deadline)
             header = self._chain.fetch_header(server, get_field(status, "height", int), attempt_deadline)
-            _check_min_height(header.height, min_height)
+            _check_min_height(header.height, floor_height)
             return header
 
         header = self._readers.run_read(fetch_head, deadline)
@@ -158,13 +170,13 @@ class Client:
             return Block(self._verifier.genesis.header, [])
         return self._read_blocks(height, height, self._create_deadline(timeout))[0]
 
-    def verify_chain(self, start: Header | None = None) -> Header:
+    def verify_chain(self, start: Header | None = None, *, min_height: int | None = None) -> Header:
         """Verifies each block from the trusted `start` (default: the genesis) to the head, and returns the last header.
 
-        The client's timeout applies to each run of blocks.
+        The client's timeout applies to each run of blocks. `min_height` is as in `read_account`.
         """
         parent = start or self._verifier.genesis.header
-        head = self.read_head()
+        head = self.read_head(min_height=min_height)
         while parent.height < head.height:
             blocks = self._read_blocks(parent.height + 1, head.height, self._create_deadline(None))
             check_child(parent, blocks[0].header)
@@ -181,6 +193,11 @@ class Client:
         if position and cursor:
             raise ValueError("position and cursor exclude each other")
         return LogFollower(self._readers, self._chain, cursor or Cursor(position), self._timeout)
+
+    def _plan_read(self, min_height: int | None) -> tuple[int, str]:
+        """Returns the lowest acceptable height, and the query parameters."""
+        floor_height = max(self._verified_height, _check_height(min_height))
+        return floor_height, f"{FRESH_PARAMETER}&" * (min_height is None) + f"min_height={floor_height}"
 
     def _read_blocks(self, first_height: int, last_height: int, deadline: Deadline) -> list[Block]:
         def fetch_blocks(server: Server, attempt_deadline: Deadline) -> list[Block]:
@@ -205,6 +222,13 @@ def _check_timeout(timeout: float) -> float:
     if not timeout > 0:
         raise ValueError(f"timeout must be a positive number of seconds, got {timeout!r}")
     return timeout
+
+
+def _check_height(min_height: int | None) -> int:
+    if min_height is None:
+        return 0
+    check_integer("min_height", min_height, 64)
+    return min_height
 
 
 def _check_min_height(height: int, min_height: int) -> None:

@@ -73,7 +73,9 @@ class LogFollower(Iterator[Entry]):
         """Returns the next blocks, if any, or the server's head if that is below the blocks already verified."""
         position, tip = self._cursor.position, self._tip
         wait_ms = int(1000 * min(_MAX_POLL_SECONDS, deadline.remaining / 4)) if self._is_idle else 0
-        page = server.fetch_json(f"/v1/log?from={position}&limit=1&wait_ms={wait_ms}", deadline)
+        # Only the end of the log needs a quorum's confirmation: a server that is cut off would seem idle for ever.
+        freshness = "fresh=true" if self._is_idle else "min_height=0"
+        page = server.fetch_json(f"/v1/log?from={position}&limit=1&wait_ms={wait_ms}&{freshness}", deadline)
         entries, head_height = get_field(page, "entries", list), get_field(page, "height", int)
         self._is_idle = True
         if not entries:
