@@ -131,7 +131,10 @@ class ServerPool:
                     refusing_servers.add(server)
                     failures[server] = f"{server.url}: {error}"
                 except AttestlogError as error:
-                    failures[server] = server.record_failure(error)
+                    description = server.record_failure(error)
+                    # A request that its deadline interrupted diagnoses less than the one before it.
+                    if attempt_deadline.remaining or server not in failures:
+                        failures[server] = description
                 else:
                     server.record_success()
                     return result
