@@ -25,10 +25,18 @@ def get_binary_path(variable="ATTESTLOG_BIN"):
 def require_program(name, package, directories=()):
     """Returns the path of a program in PATH or `directories`. Without it, the test is skipped, or fails in CI."""
     path = shutil.which(name, path=os.pathsep.join([*os.get_exec_path(), *map(str, directories)]))
-    if not path:
-        report = pytest.fail if os.environ.get("CI") else pytest.skip
-        report(f"{name} was not found; install the Debian package {package} or its equivalent")
-    return path
+    return path or report_missing_file(name, package)
+
+
+def require_library(name, package):
+    """Like `require_program`, for a shared library to preload."""
+    path = next(Path("/usr/lib").glob(f"*/{name}"), None)
+    return str(path) if path else report_missing_file(name, package)
+
+
+def report_missing_file(name, package):
+    report = pytest.fail if os.environ.get("CI") else pytest.skip
+    report(f"{name} was not found; install the Debian package {package} or its equivalent")
 
 
 @contextmanager

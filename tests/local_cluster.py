@@ -77,6 +77,26 @@ class LocalCluster(Cluster, ExitStack):
         self.callback(process.kill)
         return process
 
+    @contextmanager
+    def replace_process(self, name, settings="", wait=True, command=None, **options):
+        """Runs the server `name` with more settings and `Popen` options, in place of the one of `cluster up`."""
+        is_gateway = name == GATEWAY
+        path = self.directory / GATEWAY / "gateway.toml" if is_gateway else self.get_node_path(name, "node.toml")
+        command = command or self.build_command(*([GATEWAY] if is_gateway else ["node", "--name", name]))
+        previous_settings = path.read_text()
+        self.run_command("cluster", "stop", name, "--grace-period=1s")
+        path.write_text(settings + previous_settings)
+        process = subprocess.Popen(command, **{"stderr": subprocess.DEVNULL} | options)
+        try:
+            if wait:
+                wait_until(lambda: self.get_status(name), f"{name} answers", 30)
+            yield process
+        finally:
+            process.kill()
+            process.wait()
+            path.write_text(previous_settings)
+            self.run_command("cluster", "up")
+
     def get_nodes(self):
         return {node["name"]: node for node in self.run_json("cluster", "status")["nodes"]}
 

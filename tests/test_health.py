@@ -6,10 +6,9 @@ import shutil
 import signal
 import subprocess
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
-from environment import require_program
+from environment import require_library
 from local_cluster import make_transfer, start_cluster
 
 from harness.cluster import GATEWAY, wait_until
@@ -52,25 +51,11 @@ def stop_processes(cluster, *names):
         cluster.run_command("cluster", "up")
 
 
-@contextmanager
-def run_replacement(cluster, name, **variables):
-    """Runs `name` with more environment variables, in place of the process that `cluster up` started."""
-    arguments = [GATEWAY] if name == GATEWAY else ["node", "--name", name]
-    with stop_processes(cluster, name):
-        process = cluster.start_command(*arguments, env=os.environ | variables, stderr=subprocess.DEVNULL)
-        try:
-            wait_until(lambda: cluster.create_client(name).send_request("/v1/status")[0], f"{name} answers")
-            yield
-        finally:
-            process.kill()
-            process.wait()
-
-
 def shift_clock(cluster, name, offset):
     """Restarts `name` with its wall clock shifted by `offset`, such as `+120s`."""
-    libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    require_program("faketime", "faketime")
-    return run_replacement(cluster, name, LD_PRELOAD=libraries[0], FAKETIME=offset, FAKETIME_DONT_FAKE_MONOTONIC="1")
+    library = require_library("faketime/libfaketimeMT.so.1", "libfaketime")
+    variables = {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    return cluster.replace_process(name, env=os.environ | variables)
 
 
 def test_healthy_servers_pass_both_probes_without_a_token(cluster):
@@ -124,7 +109,7 @@ def replace_gateway_file(cluster, name, source):
     path = cluster.directory / "gateway" / name
     contents = path.read_bytes()
     shutil.copyfile(source, path)
-    with run_replacement(cluster, GATEWAY):
+    with cluster.replace_process(GATEWAY):
         path.write_bytes(contents)
         yield
 

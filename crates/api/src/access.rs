@@ -1,10 +1,14 @@
 //! Extractors that require a bearer token with a scope. A handler lists one first, so it runs before parsing.
 
+use std::sync::Arc;
+
+use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::wire::Scopes;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 
+use crate::server::Connection;
 use crate::{ApiState, Problem};
 
 /// Requires the `read` scope.
@@ -16,11 +20,28 @@ pub struct RelayAccess;
 /// Requires the `submit` scope.
 pub struct SubmitAccess;
 
+/// The credentials of a read in progress. A long poll must not deliver what was logged after their revocation.
+pub(crate) struct ReadGrant {
+    state: ApiState,
+    authorization: Option<HeaderValue>,
+}
+
+impl ReadGrant {
+    pub fn check_validity(&self) -> Result<(), Problem> {
+        require_scope(authenticate_header(self.authorization.as_ref(), &self.state)?.read, "read")
+    }
+}
+
 impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for ReadAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?.read, "read").map(|()| Self)
+        require_scope(authenticate_request(parts, state.as_ref())?.read, "read")?;
+        if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+            let authorization = parts.headers.get(header::AUTHORIZATION).cloned();
+            connection.replace_read_grant(Some(ReadGrant { state: state.as_ref().clone(), authorization }));
+        }
+        Ok(Self)
     }
 }
 
@@ -50,12 +71,33 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for SubmitAccess {
 }
 
 fn authenticate_request(parts: &Parts, state: &ApiState) -> Result<Scopes, Problem> {
+    let scopes = authenticate_header(parts.headers.get(header::AUTHORIZATION), state)?;
+    parts
+        .extensions
+        .get::<Arc<Connection>>()
+        .map(|connection| connection.admit_authenticated())
+        .transpose()?;
+    Ok(scopes)
+}
+
+/// Returns the scopes of the token in an `Authorization` header.
+pub(crate) fn authenticate_header(
+    authorization: Option<&HeaderValue>,
+    state: &ApiState,
+) -> Result<Scopes, Problem> {
     let to_problem = |detail| Problem::new(StatusCode::UNAUTHORIZED, detail);
-    let (_, token) = (parts.headers.get(header::AUTHORIZATION))
+    let (_, token) = authorization
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
         .ok_or_else(|| to_problem("the header `Authorization: Bearer TOKEN` is required"))?;
-    state.authorize_token(token.trim()).ok_or_else(|| to_problem("the token is unknown or revoked"))
+    state.authorize_token(token.trim()).ok_or_else(|| {
+        match PROCESS_PROBLEMS.list_problems().iter().any(|problem| problem.kind == ProblemKind::TokenFile) {
+            true => Problem::unavailable(
+                "the server's tokens.toml is unreadable or invalid; its log has the cause",
+            ),
+            false => to_problem("the token is unknown or revoked"),
+        }
+    })
 }
 
 fn require_scope(is_granted: bool, scope: &str) -> Result<(), Problem> {

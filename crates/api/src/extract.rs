@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
+use crate::access::authenticate_header;
 use crate::{ApiState, Problem};
 
 /// Twice the size of 8,192 transfers with every field at its longest.
@@ -46,7 +47,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
     }
 }
 
-/// A body within the size and time limits.
+/// A body within the size and time limits, whose request's token is still valid at its end.
 pub struct RawBody(pub Bytes);
 
 impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
@@ -54,7 +55,9 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
         let make_size_problem = || Problem::too_large(format!("the body exceeds {MAX_BODY_BYTES} bytes"));
-        let body = request.into_body();
+        let (parts, body) = request.into_parts();
+        let read_scopes = || authenticate_header(parts.headers.get(header::AUTHORIZATION), state.as_ref());
+        let scopes = read_scopes()?;
         let max_length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
         if max_length > MAX_BODY_BYTES as u64 {
             discard_body(body).await;
@@ -63,6 +66,11 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
         let _permit = (state.as_ref().get_body_budget().try_acquire_many(max_length as u32))
             .map_err(|_| Problem::unavailable("too many request bodies are being received"))?;
         match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+            // A caller must not keep a payment ready for after its revocation by withholding the body's end.
+            Ok(Ok(_)) if read_scopes()? != scopes => Err(Problem::new(
+                StatusCode::FORBIDDEN,
+                "the token's scopes changed while the body was received",
+            )),
             Ok(Ok(collected)) => Ok(Self(collected.to_bytes())),
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err(make_size_problem()),
             Ok(Err(error)) => Err(Problem::bad_request(format!("cannot read the body: {error}"))),

@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod demo;
+mod logging;
 mod node;
 mod output;
 mod recover;
@@ -11,14 +12,18 @@ mod setup;
 mod token;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use runtime::LogFormat;
+use logging::LogFormat;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// How long a server's exit waits for standard error. Other commands wait as long as their reader takes.
+const SERVER_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 const VERSION: &str = if cfg!(feature = "fault-injection") {
     concat!(env!("CARGO_PKG_VERSION"), " (fault-injection)")
@@ -72,7 +77,16 @@ enum Command {
     Tool(Box<attestlog_tools::ToolCommand>),
 }
 
+impl Command {
+    fn is_server(&self) -> bool {
+        matches!(self, Self::Node(_) | Self::Gateway(_))
+    }
+}
+
 fn run_command(command: Command) -> Result<()> {
+    if command.is_server() {
+        runtime::disable_terminating_signals()?;
+    }
     match command {
         Command::Demo(arguments) => demo::run_demo(&arguments),
         Command::Cluster(command) => cluster::run_cluster_command(command),
@@ -95,14 +109,17 @@ fn main() -> ExitCode {
     let Arguments { command, log_format } = Arguments::parse();
     runtime::set_purge_delay(runtime::DEFAULT_PURGE_DELAY);
     runtime::abort_on_panic();
-    runtime::initialize_logging(log_format);
+    logging::initialize_logging(log_format);
     runtime::raise_open_file_limit();
-    let Err(error) = run_command(command) else { return ExitCode::SUCCESS };
-    match log_format {
-        LogFormat::Text => eprintln!("error: {error:#}"),
-        LogFormat::Json => tracing::error!("{error:#}"),
+    let flush_timeout = if command.is_server() { SERVER_FLUSH_TIMEOUT } else { Duration::MAX };
+    let result = run_command(command);
+    match (&result, log_format) {
+        (Ok(()), _) => {}
+        (Err(error), LogFormat::Text) => logging::queue_line(format!("error: {error:#}\n").as_bytes()),
+        (Err(error), LogFormat::Json) => tracing::error!("{error:#}"),
     }
-    ExitCode::FAILURE
+    logging::flush_log(flush_timeout);
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 #[cfg(test)]

@@ -1,46 +1,46 @@
-//! Process-wide set-up that every command shares: logging, panics and resource limits.
+//! Process-wide set-up: panics, signals and resource limits.
 
-use std::io::{self, IsTerminal};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use clap::ValueEnum;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
+use signal_hook::consts::{SIGHUP, SIGXFSZ};
 
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum LogFormat {
-    Text,
-    /// One JSON object on each line.
-    Json,
-}
+use crate::logging::{flush_log, queue_line};
 
-/// Sends logs to standard error, at the level that `RUST_LOG` selects (default `info`).
-pub fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    match format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
-    }
-}
+/// How long the other threads may run after a panic, if standard error does not take its message.
+const PANIC_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A panic means that an invariant is broken, so no other thread may go on signing or answering.
 pub fn abort_on_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    // The default hook would wait forever on a full pipe.
+    std::panic::set_hook(Box::new(|information| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        queue_line(format!("thread '{}' {information}\n", thread.name().unwrap_or("unnamed")).as_bytes());
+        if backtrace.status() == BacktraceStatus::Captured {
+            queue_line(backtrace.to_string().as_bytes());
+        }
+        flush_log(PANIC_FLUSH_TIMEOUT);
         std::process::abort();
     }));
+}
+
+/// Keeps a server running on SIGHUP, which only reloads its certificate, and on SIGXFSZ, which a log file at
+/// the size limit raises. A write past that limit still fails.
+pub fn disable_terminating_signals() -> io::Result<()> {
+    [SIGHUP, SIGXFSZ]
+        .into_iter()
+        .try_for_each(|signal| signal_hook::flag::register(signal, Arc::default()).map(drop))
 }
 
 /// The usual soft limit of 1,024 is less than a node needs for its peers and clients.
 pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%error, "cannot raise the soft limit on open files to the hard limit");
-    }
+    // Servers divide whatever limit is in force, and report one that is too low.
+    let _ = setrlimit(Resource::Nofile, limit);
 }
 
 /// A sequencer is idle for three terms in four, and with a shorter delay would take page faults for its

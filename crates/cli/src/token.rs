@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use attestlog_config::{
     ClusterDirectory, Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, files, format_token,
 };
@@ -63,7 +63,7 @@ fn create_token(directory: &ClusterDirectory, name: &str, scopes: &[Scope], as_j
         "token name {name:?} must be 1 to 64 letters, digits, hyphens, underscores or dots"
     );
     let token = format_token(&rand::random());
-    update_token_file(directory, |file| {
+    TokenFile::update_file(&directory.get_token_file_path(), |file| {
         let previous = file.tokens.insert(name.to_owned(), TokenRecord::new(&token, scopes.iter().copied()));
         ensure!(previous.is_none(), "a token named {name:?} exists; revoke it or choose another name");
         Ok(())
@@ -90,25 +90,14 @@ fn list_tokens(directory: &ClusterDirectory, as_json: bool) -> Result<()> {
 }
 
 fn revoke_token(directory: &ClusterDirectory, name: &str) -> Result<()> {
-    update_token_file(directory, |file| {
-        ensure!(
-            file.tokens.remove(name).is_some(),
-            "there is no token named {name:?}; `token list` shows the names"
-        );
+    TokenFile::update_file(&directory.get_token_file_path(), |file| {
+        let revoked = (file.tokens.remove(name))
+            .with_context(|| format!("there is no token named {name:?}; `token list` shows the names"))?;
+        // An edited file may list one token under several names.
+        file.tokens.retain(|_, record| record.hash != revoked.hash);
         Ok(())
     })?;
     // After this interval no running process accepts the token.
     std::thread::sleep(TOKEN_RELOAD_INTERVAL);
     Ok(())
-}
-
-fn update_token_file(
-    directory: &ClusterDirectory,
-    update: impl FnOnce(&mut TokenFile) -> Result<()>,
-) -> Result<()> {
-    let _lock = directory.lock()?;
-    let path = directory.get_token_file_path();
-    let mut file = files::read_optional_toml(&path)?;
-    update(&mut file)?;
-    files::write_toml(&path, &file)
 }

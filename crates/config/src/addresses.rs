@@ -2,7 +2,7 @@
 //! node can move; its pinned key identifies it.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_types::Genesis;
@@ -71,7 +71,9 @@ pub(crate) fn derive_listen_address(address: &str) -> Result<SocketAddr> {
     let ip_address = match address.parse::<SocketAddr>().map(|address| address.ip()) {
         Ok(ip_address) if ip_address.is_loopback() => ip_address,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        Err(_) if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        // A name may have addresses of either family, now or later, and this socket accepts both.
+        Err(_) if is_ipv6_enabled() => Ipv6Addr::UNSPECIFIED.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip_address, port))
@@ -81,9 +83,20 @@ pub(crate) fn derive_listen_address(address: &str) -> Result<SocketAddr> {
 pub(crate) fn derive_http_listen_address(address: &str, http: &HttpConfig) -> Result<SocketAddr> {
     let mut listen_address = derive_listen_address(address)?;
     if !(listen_address.ip().is_loopback() || http.has_tls() || http.allow_plain_http) {
-        listen_address.set_ip(Ipv4Addr::LOCALHOST.into());
+        let is_ipv6_loopback = |resolved: SocketAddr| resolved.ip() == Ipv6Addr::LOCALHOST;
+        let names_ipv6_loopback =
+            address.to_socket_addrs().is_ok_and(|mut resolved| resolved.all(is_ipv6_loopback));
+        listen_address.set_ip(if names_ipv6_loopback {
+            Ipv6Addr::LOCALHOST.into()
+        } else {
+            Ipv4Addr::LOCALHOST.into()
+        });
     }
     Ok(listen_address)
+}
+
+fn is_ipv6_enabled() -> bool {
+    UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).is_ok()
 }
 
 /// True if `host` has only the characters of a DNS name or an IPv4 address.
@@ -109,8 +122,12 @@ mod tests {
         let derive = |address, http| derive_http_listen_address(address, &http).unwrap().to_string();
         let with_tls =
             || HttpConfig { tls_certificate: Some("certificate.pem".into()), ..HttpConfig::default() };
-        assert_eq!(derive("node.example:80", HttpConfig::default()), "127.0.0.1:80");
-        assert_eq!(derive("node.example:80", with_tls()), "0.0.0.0:80");
+        assert_eq!(derive("192.0.2.1:80", HttpConfig::default()), "127.0.0.1:80");
+        assert_eq!(derive("192.0.2.1:80", with_tls()), "0.0.0.0:80");
+        assert_eq!(
+            derive("node.example:80", with_tls()),
+            if is_ipv6_enabled() { "[::]:80" } else { "0.0.0.0:80" }
+        );
         assert_eq!(derive("[2001:db8::1]:80", with_tls()), "[::]:80");
         assert_eq!(derive("127.0.0.2:80", with_tls()), "127.0.0.2:80");
     }

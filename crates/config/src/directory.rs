@@ -1,6 +1,6 @@
 //! The layout of a cluster directory.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use attestlog_types::{Genesis, SigningKey};
 
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
+use crate::settings::get_default_data_directory;
 use crate::{
     Addresses, GatewayConfig, GenesisAccounts, ListenAddresses, NodeConfig, TokenStore, files, genesis_files,
 };
@@ -57,9 +58,7 @@ impl ClusterDirectory {
     /// Creates the directory if necessary, and excludes other commands that change it until the
     /// result is dropped. The lock is not reentrant.
     pub fn lock(&self) -> Result<File> {
-        let file = fs::create_dir_all(&self.root).and_then(|()| File::open(&self.root));
-        let locked_file = file.and_then(|file| file.lock().map(|()| file));
-        locked_file.with_context(|| format!("cannot lock the directory {}", self.root.display()))
+        files::lock_directory(&self.root)
     }
 
     /// Returns an absolute path.
@@ -123,7 +122,8 @@ impl ClusterDirectory {
 
     /// Returns `data_directory` from the node's settings, or `data/NAME`.
     pub fn get_data_directory(&self, name: &str) -> Result<PathBuf> {
-        Ok(self.load_node_config(name)?.data_directory.unwrap_or_else(|| self.root.join("data").join(name)))
+        let path = self.parse_node_config(name)?.data_directory.map(|path| self.root.join(path));
+        Ok(path.unwrap_or_else(|| get_default_data_directory(&self.root, name)))
     }
 }
 
@@ -178,25 +178,34 @@ impl ClusterDirectory {
     /// An absent file means default settings.
     pub fn load_node_config(&self, name: &str) -> Result<NodeConfig> {
         let path = self.get_node_config_path(name);
-        let mut config: NodeConfig = files::read_optional_toml(&path)?;
-        config.validate_and_resolve(&self.root).with_context(|| format!("{} is invalid", path.display()))?;
+        let mut config = self.parse_node_config(name)?;
+        config
+            .validate_and_resolve(&self.root, name)
+            .with_context(|| format!("{} is invalid", path.display()))?;
         Ok(config)
     }
 
     /// An absent file means default settings.
     pub fn load_gateway_config(&self) -> Result<GatewayConfig> {
         let path = self.get_gateway_config_path();
-        let mut config: GatewayConfig = files::read_optional_toml(&path)?;
-        config
-            .http
-            .validate_and_resolve(&self.root)
-            .with_context(|| format!("{} is invalid", path.display()))?;
+        let mut config = self.parse_gateway_config()?;
+        config.validate_and_resolve(&self.root).with_context(|| format!("{} is invalid", path.display()))?;
         Ok(config)
+    }
+
+    /// Returns the settings as written, for commands that must locate a node whose settings are out of range.
+    pub fn parse_node_config(&self, name: &str) -> Result<NodeConfig> {
+        files::read_optional_toml(&self.get_node_config_path(name))
+    }
+
+    /// Like [`Self::parse_node_config`].
+    pub fn parse_gateway_config(&self) -> Result<GatewayConfig> {
+        files::read_optional_toml(&self.get_gateway_config_path())
     }
 
     /// Returns the `[listen]` settings of the node, completed from `addresses.toml`.
     pub fn load_listen_addresses(&self, name: &str) -> Result<ListenAddresses> {
-        let NodeConfig { listen, http, .. } = self.load_node_config(name)?;
+        let NodeConfig { listen, http, .. } = self.parse_node_config(name)?;
         let addresses = self.load_addresses()?;
         let node = addresses.get(name)?;
         Ok(ListenAddresses {
@@ -207,7 +216,7 @@ impl ClusterDirectory {
     }
 
     pub fn load_gateway_listen_address(&self) -> Result<SocketAddr> {
-        let GatewayConfig { listen, http, .. } = self.load_gateway_config()?;
+        let GatewayConfig { listen, http, .. } = self.parse_gateway_config()?;
         Ok(listen.unwrap_or(derive_http_listen_address(&self.load_addresses()?.gateway, &http)?))
     }
 }

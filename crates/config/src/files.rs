@@ -2,30 +2,37 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_types::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
-const GROUP_AND_OTHER_BITS: u32 = 0o077;
+/// The kernel's limit on a chain of symbolic links.
+const MAX_SYMLINK_COUNT: usize = 40;
 
-/// A file that appears at its path, complete and durable, only on [`Self::commit`].
+/// A file that appears at its path, complete and durable, only on [`Self::commit`]. If it replaces a file, it
+/// takes over that file's owner, mode and access control list, and symbolic links to that file stay.
 pub struct AtomicFile {
     path: PathBuf,
     file: NamedTempFile,
-    is_secret: bool,
+    may_replace: bool,
 }
 
 impl AtomicFile {
     /// Creates missing parent directories.
     pub fn create(path: &Path) -> Result<Self> {
-        Self::create_with_secrecy(path, false)
+        Self::create_with_mode(path, PUBLIC_MODE, true)
+    }
+
+    /// Like [`Self::create`], but a new file has mode 0600.
+    pub fn create_private(path: &Path) -> Result<Self> {
+        Self::create_with_mode(path, SECRET_MODE, true)
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
@@ -38,21 +45,29 @@ impl AtomicFile {
     }
 
     pub fn commit(self) -> Result<()> {
-        let Self { path, file, is_secret } = self;
+        let Self { path, file, may_replace } = self;
         let sync_and_rename = || -> io::Result<()> {
             file.as_file().sync_all()?;
-            if is_secret { file.persist_noclobber(&path) } else { file.persist(&path) }?;
+            if may_replace { file.persist(&path) } else { file.persist_noclobber(&path) }?;
             File::open(get_parent(&path))?.sync_all()
         };
         sync_and_rename().with_context(|| describe_write_error(&path))
     }
 
-    fn create_with_secrecy(path: &Path, is_secret: bool) -> Result<Self> {
-        let permissions = Permissions::from_mode(if is_secret { SECRET_MODE } else { PUBLIC_MODE });
-        let file = fs::create_dir_all(get_parent(path))
-            .and_then(|()| tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path)))
-            .with_context(|| describe_write_error(path))?;
-        Ok(Self { path: path.to_owned(), file, is_secret })
+    fn create_with_mode(path: &Path, new_file_mode: u32, may_replace: bool) -> Result<Self> {
+        let target = follow_symlinks(path)?;
+        let (parent, previous) = (get_parent(&target), target.metadata().ok().filter(|_| may_replace));
+        // Nobody else may open the file before it has the rights of the one that it replaces.
+        let permissions =
+            Permissions::from_mode(if previous.is_some() { SECRET_MODE } else { new_file_mode });
+        let create_file = || -> Result<_> {
+            fs::create_dir_all(parent)?;
+            let file = tempfile::Builder::new().permissions(permissions).tempfile_in(parent)?;
+            previous.map(|previous| copy_access_rights(&target, &previous, file.as_file())).transpose()?;
+            Ok(file)
+        };
+        let file = create_file().with_context(|| describe_write_error(path))?;
+        Ok(Self { path: target, file, may_replace })
     }
 }
 
@@ -65,7 +80,7 @@ pub fn write_file(path: &Path, contents: &str) -> Result<()> {
 
 /// Creates `path` with mode 0600. Fails if it exists, because a secret cannot be recomputed.
 pub fn write_secret(path: &Path, secret: &str) -> Result<()> {
-    let mut file = AtomicFile::create_with_secrecy(path, true)?;
+    let mut file = AtomicFile::create_with_mode(path, SECRET_MODE, false)?;
     file.append(format!("{secret}\n").as_bytes())?;
     file.commit()
 }
@@ -73,9 +88,13 @@ pub fn write_secret(path: &Path, secret: &str) -> Result<()> {
 /// Reads a secret without surrounding white space. Refuses a file that other users can access.
 pub fn read_secret(path: &Path) -> Result<String> {
     let mut file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let mode = file.metadata()?.permissions().mode() & 0o777;
+    let metadata = file.metadata()?;
+    let mode = metadata.mode() & 0o777;
+    // systemd and Kubernetes provide a secret as a read-only file or as root's, which the service reads through
+    // the group bits. On the user's own writable file, those bits are an accident of the umask.
+    let is_provided = mode & 0o200 == 0 || metadata.uid() != rustix::process::geteuid().as_raw();
     ensure!(
-        mode & GROUP_AND_OTHER_BITS == 0,
+        mode & if is_provided { 0o037 } else { 0o077 } == 0,
         "{0} has mode {mode:04o}, which lets other users access it; run `chmod 600 {0}`",
         path.display()
     );
@@ -107,13 +126,58 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
 }
 
-/// Returns the default value if `path` does not exist.
+/// Returns the default value if `path` does not exist. A dangling symbolic link is an error.
 pub fn read_optional_toml<T: DeserializeOwned + Default>(path: &Path) -> Result<T> {
-    if matches!(path.try_exists(), Ok(false)) { Ok(T::default()) } else { read_toml(path) }
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        _ => read_toml(path),
+    }
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write_file(path, &toml::to_string(value)?)
+}
+
+/// Returns the path at the end of the symbolic links that start at `path`. That file need not exist.
+pub fn follow_symlinks(path: &Path) -> Result<PathBuf> {
+    let mut target = path.to_owned();
+    for _ in 0..MAX_SYMLINK_COUNT {
+        let Ok(next) = fs::read_link(&target) else { return Ok(target) };
+        target = get_parent(&target).join(next);
+    }
+    bail!("{} is a chain of more than {MAX_SYMLINK_COUNT} symbolic links", path.display())
+}
+
+/// Excludes other processes that lock the directory that holds `path`, until the result is dropped.
+pub fn lock_parent_directory(path: &Path) -> Result<File> {
+    lock_directory(get_parent(path))
+}
+
+pub(crate) fn lock_directory(path: &Path) -> Result<File> {
+    let file = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let locked_file = file.and_then(|file| file.lock().map(|()| file));
+    locked_file.with_context(|| format!("cannot lock the directory {}", path.display()))
+}
+
+/// Gives `file` the access rights of the file at `path`, so that whoever could read that can read `file`.
+fn copy_access_rights(path: &Path, previous: &fs::Metadata, file: &File) -> Result<()> {
+    ensure!(previous.is_file(), "it exists and is not a regular file");
+    let (user, group, current) = (previous.uid(), previous.gid(), file.metadata()?);
+    if (current.uid(), current.gid()) != (user, group) {
+        fchown(file, Some(user), Some(group)).with_context(|| {
+            format!("cannot keep its owner {user}:{group}; run the command as that user or as root")
+        })?;
+    }
+    #[cfg(target_os = "linux")]
+    {
+        const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+        let mut acl = vec![0; 64 << 10];
+        if let Ok(length) = rustix::fs::getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
+            rustix::fs::fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], rustix::fs::XattrFlags::empty())
+                .context("cannot keep its access control list")?;
+        }
+    }
+    Ok(file.set_permissions(previous.permissions())?)
 }
 
 fn get_parent(path: &Path) -> &Path {

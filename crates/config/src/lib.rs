@@ -15,6 +15,7 @@ pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
 pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
 pub use settings::{
-    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, get_worker_thread_count,
+    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, check_duration, check_range,
+    get_worker_thread_count,
 };
 pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore, format_token};

@@ -1,13 +1,16 @@
 //! The settings of one process: `node.toml` and `gateway.toml`.
 
+mod validation;
+
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use attestlog_network::DisseminationConfig;
 use serde::{Deserialize, Serialize};
+
+pub use validation::{check_duration, check_range};
 
 /// `node.toml`. Loading resolves relative paths against the cluster directory.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,10 @@ pub struct HttpConfig {
     /// to the network. Turn it on only behind a TLS proxy or on a test network.
     pub allow_plain_http: bool,
     pub max_connections: usize,
+    /// How long a connection may stay open without a request. It must exceed the idle timeout of a load
+    /// balancer, which would otherwise send requests into connections that are being closed.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Duration,
 }
 
 /// Performance parameters of a node. They never affect results.
@@ -90,12 +97,19 @@ pub struct GatewayConfig {
     pub listen: Option<SocketAddr>,
     /// See [`get_worker_thread_count`].
     pub worker_threads: Option<NonZeroUsize>,
+    /// How long a gateway whose readiness is being probed keeps serving after SIGTERM.
+    #[serde(with = "humantime_serde")]
+    pub drain_delay: Option<Duration>,
     pub http: HttpConfig,
 }
 
 /// Returns `worker_threads` if it is set, and otherwise the number of usable cores.
 pub fn get_worker_thread_count(worker_threads: Option<NonZeroUsize>) -> usize {
     worker_threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+}
+
+pub(crate) fn get_default_data_directory(root: &Path, name: &str) -> PathBuf {
+    root.join("data").join(name)
 }
 
 impl Default for HttpConfig {
@@ -105,6 +119,8 @@ impl Default for HttpConfig {
             tls_private_key: None,
             allow_plain_http: false,
             max_connections: 16_384,
+            // Above the 60 s of most load balancers and the 600 s of Google Cloud's.
+            idle_timeout: Duration::from_secs(620),
         }
     }
 }
@@ -117,32 +133,5 @@ impl HttpConfig {
     /// Returns the base URL of a server with these settings at `address` (`host:port`).
     pub fn format_url(&self, address: &str) -> String {
         format!("{}://{address}", if self.has_tls() { "https" } else { "http" })
-    }
-
-    pub(crate) fn validate_and_resolve(&mut self, root: &Path) -> Result<()> {
-        ensure!(
-            self.tls_certificate.is_some() == self.tls_private_key.is_some(),
-            "http.tls_certificate and http.tls_private_key must be set together"
-        );
-        ensure!(self.max_connections > 0, "http.max_connections must be at least 1");
-        resolve_paths(root, [&mut self.tls_certificate, &mut self.tls_private_key]);
-        Ok(())
-    }
-}
-
-impl NodeConfig {
-    pub(crate) fn validate_and_resolve(&mut self, root: &Path) -> Result<()> {
-        ensure!(
-            self.retention != Some(Duration::ZERO),
-            "retention must be longer than 0s; omit it to keep every block"
-        );
-        resolve_paths(root, [&mut self.data_directory, &mut self.archive_directory]);
-        self.http.validate_and_resolve(root)
-    }
-}
-
-fn resolve_paths(root: &Path, paths: [&mut Option<PathBuf>; 2]) {
-    for path in paths.into_iter().flatten() {
-        *path = root.join(&path);
     }
 }

@@ -1,14 +1,15 @@
 //! `tokens.toml`: the hashes and scopes of API tokens.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::fs::Permissions;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_types::Hash;
+use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::wire::Scopes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,29 @@ pub struct TokenFile {
     pub tokens: BTreeMap<String, TokenRecord>,
 }
 
+impl TokenFile {
+    /// Changes the file at `path`, so that every process that could read it sees the change.
+    pub fn update_file(path: &Path, update: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        // Several cluster directories may link to one file, so the lock is beside the file itself.
+        let target = files::follow_symlinks(path)?;
+        let _lock = files::lock_parent_directory(&target)?;
+        let link_count = target.metadata().ok().map(|metadata| metadata.nlink());
+        ensure!(
+            link_count.is_none_or(|count| count == 1),
+            "{} has other hard links, which would keep the previous tokens; replace them with symbolic links",
+            target.display()
+        );
+        let mut file = files::read_optional_toml(&target)?;
+        update(&mut file)?;
+        files::write_toml(&target, &file)?;
+        if link_count.is_none() {
+            // The file holds no secret, and the umask must not hide it from a server that runs as another user.
+            std::fs::set_permissions(&target, Permissions::from_mode(files::PUBLIC_MODE))?;
+        }
+        Ok(())
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRecord {
@@ -84,7 +108,8 @@ fn hash_token(token: &str) -> Hash {
     Hash(blake3::hash(token.as_bytes()).into())
 }
 
-/// Authorizes bearer tokens, and follows changes to `tokens.toml` without a restart.
+/// Authorizes bearer tokens, and follows changes to `tokens.toml` without a restart. While the file is
+/// unreadable or invalid it refuses every token, because the change may have been a revocation.
 pub struct TokenStore {
     path: PathBuf,
     state: RwLock<LoadedTokens>,
@@ -92,16 +117,17 @@ pub struct TokenStore {
 
 struct LoadedTokens {
     scopes_by_hash: HashMap<[u8; 32], Scopes>,
+    /// `None` unless `scopes_by_hash` is the contents of a file.
     file_version: Option<FileVersion>,
     checked_at: Instant,
 }
 
-/// The inode, length and change time of a file.
-type FileVersion = (u64, u64, i64, i64);
+/// The device, inode, length and change time of a file.
+type FileVersion = (u64, u64, u64, i64, i64);
 
 impl TokenStore {
     pub fn open(path: &Path) -> Result<Self> {
-        let (checked_at, file_version) = (Instant::now(), read_file_version(path)?);
+        let (checked_at, file_version) = (Instant::now(), Some(read_file_version(path)?));
         let scopes_by_hash = index_tokens(&files::read_toml(path)?);
         Ok(Self {
             path: path.to_owned(),
@@ -121,25 +147,27 @@ impl TokenStore {
             }
         }
         // An unknown token also checks the file, so that a new token works at once.
-        if let Err(error) = self.reload_if_changed() {
-            tracing::error!("keeping the previous tokens: {error:#}");
+        let mut state = self.state.write();
+        let problem = self.reload_if_changed(&mut state).err().map(|error| {
+            (state.scopes_by_hash, state.file_version) = Default::default();
+            format!("every API token is refused: {error:#}")
+        });
+        if PROCESS_PROBLEMS.set_problem(ProblemKind::TokenFile, problem.clone())
+            && let Some(problem) = problem
+        {
+            tracing::error!("{problem}");
         }
-        self.state.read().scopes_by_hash.get(&hash).copied()
+        state.scopes_by_hash.get(&hash).copied()
     }
 
-    fn reload_if_changed(&self) -> Result<()> {
-        let mut state = self.state.write();
+    fn reload_if_changed(&self, state: &mut LoadedTokens) -> Result<()> {
         state.checked_at = Instant::now();
-        let file_version = read_file_version(&self.path)?;
-        if file_version == state.file_version {
-            return Ok(());
+        let file_version = Some(read_file_version(&self.path)?);
+        if file_version != state.file_version {
+            state.scopes_by_hash = index_tokens(&files::read_toml(&self.path)?);
+            state.file_version = file_version;
+            tracing::info!(token_count = state.scopes_by_hash.len(), "reloaded the API tokens");
         }
-        // A failed read is retried, but an invalid version of the file is reported only once.
-        let text = if file_version.is_some() { files::read_text(&self.path)? } else { String::new() };
-        state.file_version = file_version;
-        let file = toml::from_str(&text).with_context(|| format!("{} is invalid", self.path.display()))?;
-        state.scopes_by_hash = index_tokens(&file);
-        tracing::info!(token_count = state.scopes_by_hash.len(), "reloaded the API tokens");
         Ok(())
     }
 }
@@ -148,10 +176,7 @@ fn index_tokens(file: &TokenFile) -> HashMap<[u8; 32], Scopes> {
     file.tokens.values().map(|record| (record.hash.0, record.get_scopes())).collect()
 }
 
-fn read_file_version(path: &Path) -> Result<Option<FileVersion>> {
-    match path.metadata() {
-        Ok(metadata) => Ok(Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
-    }
+fn read_file_version(path: &Path) -> Result<FileVersion> {
+    let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+    Ok((metadata.dev(), metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
 }

@@ -1,7 +1,7 @@
 //! Secrets, settings and tokens in a cluster directory.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::Duration;
 
 use attestlog_config::{ClusterDirectory, Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, files};
@@ -55,7 +55,31 @@ fn invalid_settings_name_the_file_and_the_field() {
     for (text, expected) in [
         ("data_dir = 'disk'", "data_dir"),
         ("worker_threads = 0", "worker_threads"),
+        ("worker_threads = 100000", "worker_threads is 100000, but must be from 1 to 1024"),
         ("retention = '0s'", "retention"),
+        ("archive_directory = 'archive'", "unless retention is set"),
+        ("retention = '1h'\narchive_directory = 'data/verifier-0/archive'", "outside data_directory"),
+        ("data_directory = 'nodes'", "must not contain the node's key"),
+        ("listen.peer = '127.0.0.1:0'", "the port of listen.peer is 0"),
+        ("listen = { peer = '[::1]:9', http = '[::1]:9' }", "listen.peer and listen.http"),
+        ("http.idle_timeout = '0s'", "http.idle_timeout is 0s"),
+        ("tuning.progress_timeout = '0s'", "tuning.progress_timeout is 0s, but must be from 250ms to 1m"),
+        ("tuning.progress_timeout = '1000years'", "tuning.progress_timeout is 1000years"),
+        (
+            "tuning = { progress_timeout = '300ms', min_block_spacing = '200ms' }",
+            "twice tuning.min_block_spacing",
+        ),
+        ("tuning.min_block_spacing = '1s'", "tuning.min_block_spacing is 1s"),
+        ("tuning.term = '0s'", "tuning.term is 0s"),
+        ("tuning.max_unfinalized_blocks = 17", "from 1 to 16"),
+        (
+            "tuning = { max_unlocked_blocks = 4, max_unfinalized_blocks = 3 }",
+            "at most tuning.max_unfinalized",
+        ),
+        ("tuning.max_block_operations = 65537", "from 8 to 65536"),
+        ("tuning.snapshot_interval_entries = 0", "snapshot_interval_entries is 0"),
+        ("tuning.max_replay_entries = 0", "max_replay_entries is 0"),
+        ("tuning.dissemination.recovery_delay_us_per_megabyte = 4000000000", "from 0 to 100000"),
         ("[http]\ntls_certificate = 'certificate.pem'", "tls_private_key"),
     ] {
         files::write_file(&directory.get_node_config_path("verifier-0"), text).unwrap();
@@ -82,16 +106,42 @@ fn token_store_follows_creation_and_revocation() {
 }
 
 #[test]
-fn invalid_token_file_keeps_the_tokens_and_a_deleted_one_revokes_them() {
+fn invalid_or_deleted_token_file_refuses_every_token_until_it_is_repaired() {
     let (_root, directory) = create_directory();
+    let path = directory.get_token_file_path();
     write_tokens(&directory, &[("first", Scope::Read)]);
     let store = directory.open_token_store().unwrap();
+    for damage in [|path| fs::write(path, "[tokens"), fs::remove_file] {
+        damage(&path).unwrap();
+        std::thread::sleep(TOKEN_RELOAD_INTERVAL);
+        assert_eq!(store.authorize("first"), None);
+        write_tokens(&directory, &[("first", Scope::Read)]);
+        assert!(store.authorize("first").is_some());
+    }
+}
 
-    fs::write(directory.get_token_file_path(), "[tokens").unwrap();
-    std::thread::sleep(TOKEN_RELOAD_INTERVAL);
-    assert!(store.authorize("first").is_some());
+#[test]
+fn rewritten_file_keeps_its_mode_and_its_symbolic_links() {
+    let (root, _) = create_directory();
+    let [target, link, outer_link] = ["target", "link", "outer-link"].map(|name| root.path().join(name));
+    symlink("target", &link).and_then(|()| symlink(&link, &outer_link)).unwrap();
+    files::write_file(&outer_link, "first").unwrap();
+    for mode in [0o600, 0o666, 0o440] {
+        fs::set_permissions(&target, Permissions::from_mode(mode)).unwrap();
+        files::write_file(&outer_link, &mode.to_string()).unwrap();
+        assert_eq!(files::read_text(&target).unwrap(), mode.to_string());
+        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, mode);
+        assert!(link.is_symlink() && outer_link.is_symlink());
+    }
+    let socket_path = root.path().join("socket");
+    let _socket = std::os::unix::net::UnixListener::bind(&socket_path).unwrap();
+    assert!(format!("{:#}", files::write_file(&socket_path, "").unwrap_err()).contains("not a regular file"));
+}
 
-    fs::remove_file(directory.get_token_file_path()).unwrap();
-    std::thread::sleep(TOKEN_RELOAD_INTERVAL);
-    assert_eq!(store.authorize("first"), None);
+#[test]
+fn dangling_link_to_the_settings_is_not_taken_for_default_settings() {
+    let (_root, directory) = create_directory();
+    fs::create_dir_all(directory.get_node_directory("verifier-0")).unwrap();
+    symlink("unmounted/node.toml", directory.get_node_config_path("verifier-0")).unwrap();
+    assert!(directory.load_node_config("verifier-0").is_err());
 }

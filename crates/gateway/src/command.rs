@@ -8,14 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use attestlog_api::{HttpListener, serve};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
-use attestlog_config::{ClusterDirectory, HttpConfig, get_worker_thread_count};
+use attestlog_config::{ClusterDirectory, GatewayConfig, get_worker_thread_count};
+use attestlog_network::DescriptorBudget;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{GatewayHealth, create_gateway_router};
 
 /// A readiness probe within this time shows that a load balancer sends traffic here.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(60);
-const DRAIN_DELAY: Duration = Duration::from_secs(5);
+const DEFAULT_DRAIN_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -33,15 +34,18 @@ pub fn run_gateway(arguments: &GatewayArguments) -> Result<()> {
         .thread_name("gateway")
         .enable_all()
         .build()?;
-    runtime.block_on(serve_gateway(&directory, &config.http))
+    runtime.block_on(serve_gateway(&directory, &config))
 }
 
-async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Result<()> {
+async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> Result<()> {
     let signals = ShutdownSignals::listen()?;
-    let listener = HttpListener::bind(directory.load_gateway_listen_address()?, config)?;
+    let genesis = directory.load_genesis()?;
+    let max_sockets = DescriptorBudget::for_gateway(genesis.nodes.len())?.http_connections;
+    let listener = HttpListener::bind(directory.load_gateway_listen_address()?, &config.http)?
+        .with_max_sockets(max_sockets);
     let tokens = directory.open_token_store()?;
     let addresses = directory.load_addresses()?;
-    let reader = Reader::new(directory.load_genesis()?, &addresses, &directory.load_gateway_token()?)?;
+    let reader = Reader::new(genesis, &addresses, &directory.load_gateway_token()?)?;
     let watched_reader = reader.clone();
     directory.watch_addresses(addresses, move |node, addresses| {
         watched_reader.set_node_address(node, addresses.client.clone());
@@ -57,7 +61,8 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &HttpConfig) -> Res
         "the gateway is listening"
     );
     let health = GatewayHealth::start(&reader, submitter.clone(), public_key);
-    let shutdown = wait_until_drained(signals, health.clone(), DRAIN_DELAY);
+    let shutdown =
+        wait_until_drained(signals, health.clone(), config.drain_delay.unwrap_or(DEFAULT_DRAIN_DELAY));
     let router = create_gateway_router(reader, submitter, health, move |token| tokens.authorize(token));
     // The accept loop runs on a worker, so that a new connection needs no wakeup across threads.
     tokio::spawn(serve(listener, router, shutdown)).await?;

@@ -76,6 +76,12 @@ pub struct StateBuilder {
     is_present: Vec<bool>,
 }
 
+/// Fails if the process cannot reserve the address space of a ledger.
+pub fn check_address_space() -> Result<(), StateError> {
+    let _reservations = (MappedArray::<Account>::with_capacity(MAX_ACCOUNTS)?, StateTree::new()?);
+    Ok(())
+}
+
 impl StateBuilder {
     /// Allocates the whole state, so check `manifest` against a certified `state_root` first.
     pub fn new(

@@ -54,7 +54,11 @@ pub enum ReadError {
 /// Why a state could not be built.
 #[derive(Debug, thiserror::Error)]
 pub enum StateError {
-    #[error("cannot reserve memory for the ledger: {0}")]
+    #[error(
+        "out of memory or address space ({0}). The ledger reserves over 32 GiB of address space, of which it uses \
+         only what the accounts need, so remove `ulimit -v` and `ulimit -d` (LimitAS and LimitDATA in systemd) and \
+         leave vm.overcommit_memory at 0 or 1"
+    )]
     Memory(#[from] std::io::Error),
     #[error("{0} accounts exceed the limit of {MAX_ACCOUNTS}")]
     TooManyAccounts(u64),

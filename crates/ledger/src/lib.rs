@@ -31,7 +31,7 @@ mod tree;
 mod tree_update;
 mod undo;
 
-pub use builder::{StateBuilder, compute_manifest};
+pub use builder::{StateBuilder, check_address_space, compute_manifest};
 pub use concurrency::run_concurrently;
 pub use config::{ExecutionPath, LedgerConfig, Stage, StageObserver};
 pub use error::{ExecutionError, ReadError, StateError};

@@ -4,6 +4,7 @@
 //! - [`ClientListener`] and [`connect_client`] are the two ends of a node's client port.
 
 mod client;
+mod descriptors;
 pub mod dissemination;
 mod error;
 mod frame;
@@ -17,9 +18,11 @@ mod tls;
 pub use client::{
     Authorizer, ClientConnection, ClientLimits, ClientListener, FrameReader, FrameSender, connect_client,
 };
+pub use descriptors::DescriptorBudget;
 #[cfg(feature = "fuzzing")]
 pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
 pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route, RoutePolicy, Runtimes};
+pub use socket::open_listener;
 pub use tls::create_tls_provider;

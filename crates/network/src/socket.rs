@@ -55,12 +55,20 @@ pub(crate) fn configure_socket(stream: &TcpStream, detection: FailureDetection) 
 pub(crate) fn bind_listener(address: &str) -> Result<(TcpListener, SocketAddr), StartError> {
     let bind = || {
         let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = create_socket(resolved)?;
-        socket.bind(resolved)?;
-        let local_address = socket.local_addr()?;
-        Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+        let listener = open_listener(resolved)?;
+        listener.local_addr().map(|local_address| (listener, local_address))
     };
     bind().map_err(|error| StartError::Bind { address: address.to_owned(), error })
+}
+
+/// Listens on the current runtime. `[::]` accepts IPv4 too, whatever the system's default.
+pub fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    if address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Resolves `address` (`host:port`) and connects to the first result that answers.

@@ -9,9 +9,9 @@ use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, TuningConfig, get_worker_thread_count};
 use attestlog_consensus::Input;
 use attestlog_driver::{Driver, NodeSettings, StateProbe};
-use attestlog_ledger::LedgerConfig;
-use attestlog_network::{ClientLimits, ClientListener, PeerConfig, PeerNetwork, Runtimes};
-use attestlog_replica::{Executor, Replica, recover_ledger};
+use attestlog_ledger::{LedgerConfig, StateError, check_address_space};
+use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerConfig, PeerNetwork, Runtimes};
+use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
 use attestlog_storage::{
     RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
@@ -54,6 +54,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         key.get_public_key() == genesis.get_node(node).public_key,
         "the key of {name} is not the one in the genesis"
     );
+    check_address_space()?;
     let data_directory = directory.get_data_directory(name)?;
     let file_system = Arc::new(RealFileSystem);
     #[cfg(feature = "fault-injection")]
@@ -244,8 +245,13 @@ fn load_state(
             tracing::info!(accounts = ledger.get_account_count(), duration = ?start.elapsed(), "loaded the state");
             *replica.ledger.write() = Some(ledger);
         }
+        // A downloaded state would not fit either.
+        Err(RecoveryError::State(error @ StateError::Memory(_))) => {
+            shared.send_event(Event::Failure(error.into()))
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot load the state from disk");
+            shared.status.lock().state_load_error = Some(error.to_string());
             shared.send_event(Event::Input(Input::StateDamaged));
         }
     }
@@ -258,6 +264,7 @@ async fn start_client_servers(
     config: &NodeConfig,
 ) -> Result<()> {
     let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
+    let budget = DescriptorBudget::for_node(replica.genesis.nodes.len())?;
     let tokens = directory.open_token_store()?;
     let authorize = move |token: &str| tokens.authorize(token);
     let service = Arc::new(NodeService::new(shared.clone(), start_history(shared)?));
@@ -267,11 +274,16 @@ async fn start_client_servers(
         &replica.key,
         replica.genesis.get_cluster_id(),
         Arc::new(authorize.clone()),
-        ClientLimits::default(),
+        ClientLimits {
+            max_connections: budget.client_connections,
+            max_pending_handshakes: budget.pending_handshakes,
+            ..ClientLimits::default()
+        },
     )?;
     tokio::spawn(serve_clients(listener, shared.clone(), service.clone()));
 
-    let listener = HttpListener::bind(addresses.http, &config.http)?;
+    let listener =
+        HttpListener::bind(addresses.http, &config.http)?.with_max_sockets(budget.http_connections);
     tracing::info!(url = listener.get_url(), "listening");
     let router = create_router(ApiState::new(replica.genesis.clone(), service, authorize));
     tokio::spawn(attestlog_api::serve(listener, router, std::future::pending()));

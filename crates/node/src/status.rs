@@ -25,6 +25,8 @@ pub struct StatusBoard {
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.
     pub problems: ProblemBoard,
+    /// Why the state on disk was unusable, until a downloaded one has replaced it.
+    pub state_load_error: Option<String>,
     head: HeadTracker,
     housekeeping_monotonic_us: Option<u64>,
 }
@@ -120,6 +122,7 @@ impl Shared {
             .core
             .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
         board.head.record_head(&head, is_latest, now_us);
+        board.state_load_error.take_if(|_| is_latest);
     }
 
     /// The driver calls it several times a second.

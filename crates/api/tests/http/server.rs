@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_api::{BindError, HttpListener, serve};
 use attestlog_config::HttpConfig;
@@ -15,9 +16,10 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use crate::fixture::MockService;
 
 const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+const MAX_SOCKETS: usize = 16;
 
 fn bind_loopback(config: &HttpConfig) -> (HttpListener, String) {
-    let listener = HttpListener::bind(LOOPBACK, config).unwrap();
+    let listener = HttpListener::bind(LOOPBACK, config).unwrap().with_max_sockets(MAX_SOCKETS);
     let address = listener.get_url().split_once("://").unwrap().1.to_owned();
     (listener, address)
 }
@@ -71,12 +73,53 @@ async fn configured_certificate_enables_tls() {
 }
 
 #[tokio::test]
-async fn connection_above_the_limit_gets_503() {
+async fn connection_above_the_limit_gets_503_until_another_one_is_idle() {
     let address = start_server(&HttpConfig { max_connections: 1, ..HttpConfig::default() });
-    let first_stream = TcpStream::connect(&address).await.unwrap();
+    let mut first_stream = TcpStream::connect(&address).await.unwrap();
+    let head =
+        "POST /v1/query HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer all\r\ncontent-length: 1\r\n";
+    first_stream.write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).await.unwrap();
+    first_stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    // Longer than the idle time after which a connection yields its slot.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
     let response = request_status(TcpStream::connect(&address).await.unwrap()).await;
     assert!(response.starts_with("HTTP/1.1 503") && response.contains("retry-after: 1"), "{response}");
-    assert!(request_status(first_stream).await.starts_with("HTTP/1.1 200"));
+
+    first_stream.write_all(b"x").await.unwrap();
+    while !request_status(TcpStream::connect(&address).await.unwrap()).await.starts_with("HTTP/1.1 200") {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let mut response = String::new();
+    first_stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 400"), "{response}");
+}
+
+#[tokio::test]
+async fn connections_without_a_request_yield_their_sockets() {
+    let address = start_server(&HttpConfig { max_connections: 1, ..HttpConfig::default() });
+    let mut idle_streams = Vec::new();
+    for _ in 0..3 * MAX_SOCKETS {
+        idle_streams.push(TcpStream::connect(&address).await.unwrap());
+    }
+    assert!(request_status(TcpStream::connect(&address).await.unwrap()).await.starts_with("HTTP/1.1 200"));
+    assert_eq!(idle_streams[0].read(&mut [0]).await.unwrap_or(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connection_outlives_the_idle_timeouts_of_load_balancers() {
+    let short_config = HttpConfig { idle_timeout: Duration::from_secs(7), ..HttpConfig::default() };
+    for (config, min_seconds, max_seconds) in [(HttpConfig::default(), 601, u64::MAX), (short_config, 7, 59)]
+    {
+        let mut stream = TcpStream::connect(start_server(&config)).await.unwrap();
+        let start_time = tokio::time::Instant::now();
+        // A paused clock jumps to the next timer while the socket is pending, so short timers bound each jump.
+        while tokio::time::timeout(Duration::from_secs(1), stream.read(&mut [0])).await.is_err() {}
+        assert!(
+            (min_seconds..max_seconds).contains(&start_time.elapsed().as_secs()),
+            "{:?}",
+            start_time.elapsed()
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

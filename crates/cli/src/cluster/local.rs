@@ -159,10 +159,10 @@ impl LocalCluster {
         let directory = &self.directory;
         let (http, mut address) = match member.role {
             Some(_) => (
-                directory.load_node_config(&member.name)?.http,
+                directory.parse_node_config(&member.name)?.http,
                 directory.load_listen_addresses(&member.name)?.http,
             ),
-            None => (directory.load_gateway_config()?.http, directory.load_gateway_listen_address()?),
+            None => (directory.parse_gateway_config()?.http, directory.load_gateway_listen_address()?),
         };
         if address.ip().is_unspecified() {
             address.set_ip(if address.is_ipv4() {

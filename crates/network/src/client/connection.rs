@@ -43,7 +43,7 @@ pub(super) fn open_connection(
     let sender = FrameSender { queue, closed: CancellationToken::new() };
     tokio::spawn(run_writer(write_half, sender.clone(), revoked));
     let decoder = FrameDecoder::new(limits.max_received_frame_bytes);
-    let reader = FrameReader { read_half, decoder, sender: sender.clone() };
+    let reader = FrameReader { read_half, decoder, sender: sender.clone(), is_authorized: None };
     ClientConnection { sender, reader, scopes, remote_address }
 }
 
@@ -119,6 +119,8 @@ pub struct FrameReader {
     read_half: ReadHalf<SecureStream>,
     decoder: FrameDecoder,
     sender: FrameSender,
+    /// On the node's end: checked for each frame, so that none is served after a revocation.
+    pub(super) is_authorized: Option<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl FrameReader {
@@ -126,6 +128,9 @@ impl FrameReader {
     pub async fn read_frame(&mut self) -> Result<Bytes, ReadError> {
         let read = self.decoder.read_frame(&mut self.read_half);
         let error = match self.sender.closed.run_until_cancelled(read).await {
+            Some(Ok(_)) if self.is_authorized.as_ref().is_some_and(|is_authorized| !is_authorized()) => {
+                ReadError::Closed
+            }
             Some(Ok(Frame { kind: FrameKind::Application, payload })) => return Ok(payload),
             Some(Ok(frame)) => ReadError::InvalidKind(frame.kind as u8),
             Some(Err(error)) => error,

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::{ClientConnection, ConnectionLimits, open_connection};
+use crate::descriptors::{MAX_CLIENT_CONNECTIONS, MAX_PENDING_HANDSHAKES};
 use crate::error::{ConnectError, Rejection, StartError};
 use crate::handshake::accept_connection;
 use crate::listener::run_listener;
@@ -24,18 +25,20 @@ pub type Authorizer = Arc<dyn Fn(&str) -> Option<Scopes> + Send + Sync>;
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLimits {
     pub max_connections: usize,
+    pub max_pending_handshakes: usize,
     /// The bound on each connection's send queue.
     pub max_queued_bytes: usize,
-    /// How often the token of an open connection is authorized again.
+    /// How often the token of a silent connection is authorized again. Each request does that too.
     pub token_check_interval: Duration,
 }
 
 impl Default for ClientLimits {
     fn default() -> Self {
         Self {
-            max_connections: 4096,
+            max_connections: MAX_CLIENT_CONNECTIONS,
+            max_pending_handshakes: MAX_PENDING_HANDSHAKES,
             max_queued_bytes: 16 << 20,
-            token_check_interval: Duration::from_secs(2),
+            token_check_interval: Duration::from_millis(500),
         }
     }
 }
@@ -67,9 +70,12 @@ impl ClientListener {
             output,
         });
         let mut accept_task = JoinSet::new();
-        accept_task.spawn(run_listener(listener, "client", move |socket, address| {
-            admission.clone().admit_client(socket, address)
-        }));
+        accept_task.spawn(run_listener(
+            listener,
+            "client",
+            limits.max_pending_handshakes,
+            move |socket, address| admission.clone().admit_client(socket, address),
+        ));
         Ok(Self { local_address, connections, _accept_task: accept_task })
     }
 
@@ -114,9 +120,12 @@ impl Admission {
             max_queued_bytes: self.limits.max_queued_bytes,
         };
         let scopes = grant.scopes;
+        let (authorize, token) = (self.authorize.clone(), grant.token.clone());
         let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
+        let mut connection = open_connection(stream, address, scopes, limits, revoked);
+        connection.reader.is_authorized = Some(Box::new(move || authorize(&token) == Some(scopes)));
         // If the listener was dropped, so is the connection.
-        let _ = self.output.send(open_connection(stream, address, scopes, limits, revoked)).await;
+        let _ = self.output.send(connection).await;
         Ok(())
     }
 

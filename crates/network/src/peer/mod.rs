@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 pub use lane::{Lane, LaneStatistics};
 pub use route::{Route, RoutePolicy};
 
+use crate::descriptors::DescriptorBudget;
 use crate::dissemination::DisseminationConfig;
 use crate::error::StartError;
 use crate::frame::Frame;
@@ -77,6 +78,7 @@ impl PeerNetwork {
         handler: Arc<dyn PeerHandler>,
     ) -> Result<Self, StartError> {
         let _context = runtimes.background.enter();
+        let max_handshakes = DescriptorBudget::for_node(config.genesis.nodes.len())?.pending_handshakes;
         let (listener, local_address) = bind_listener(&config.listen_address)?;
         let mesh = Arc::new(Mesh::new(config, runtimes.clone(), handler)?);
         let mut tasks = JoinSet::new();
@@ -88,7 +90,9 @@ impl PeerNetwork {
         tasks.spawn(broadcast::run_encoder(mesh.clone()));
         tasks.spawn(broadcast::run_repair_timer(mesh.clone()));
         let acceptor = mesh.clone();
-        tasks.spawn(run_listener(listener, "peer", move |socket, _| acceptor.clone().accept_peer(socket)));
+        tasks.spawn(run_listener(listener, "peer", max_handshakes, move |socket, _| {
+            acceptor.clone().accept_peer(socket)
+        }));
         Ok(Self { mesh, local_address, tasks: Arc::new(Mutex::new(tasks)) })
     }
 
