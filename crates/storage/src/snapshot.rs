@@ -42,6 +42,13 @@ pub struct SnapshotStore {
     begun_count: Arc<Mutex<u64>>,
 }
 
+impl crate::LogReader {
+    /// Returns the newest snapshot of a final block whose footer is intact.
+    pub fn open_latest_snapshot(&self) -> Result<Option<Snapshot>> {
+        SnapshotStore::new(self.log.clone(), usize::MAX).open_latest(self.get_final_height())
+    }
+}
+
 impl SnapshotStore {
     pub(crate) fn new(log: Arc<Log>, kept_count: usize) -> Self {
         let directory = log.directory.join(SNAPSHOT_DIRECTORY);

@@ -11,6 +11,7 @@ pub mod block;
 pub mod certificate;
 mod codec;
 pub mod encoded_block;
+pub mod entry_currency;
 pub mod entry_tree;
 pub mod envelope;
 pub mod error;
@@ -40,6 +41,7 @@ pub use block::{
 };
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
 pub use encoded_block::{EncodedBlock, EnvelopeEntries};
+pub use entry_currency::{CurrencySource, MissingAccount};
 pub use entry_tree::{Entry, EntryTree};
 pub use envelope::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS};
 pub use error::{DecodeError, VerifyError};
