@@ -105,7 +105,7 @@ def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_clus
         ("transfers", "debit,credit,amount,linked\n1,2,5,1\n", "no row follows"),
         ("transfers", "id,debit,credit,amount\n01a2f2a0-0000-7000-8000-000000000000,1,2,5\n", "assigns its own"),
         ("transfers", "debit,credit,amount,reference\n1,2,5,Müller\n", "printable ASCII"),
-        ("transfers", 'debit,credit,amount,reference\n1,2,5,"A\n1,3,5,B\n1,4,5,"C"\n1,5,5,D\n', "line 2: text follows"),
+        ("transfers", 'debit,credit,amount,note\n1,2,5,"A\n1,3,5,B\n1,4,5,"C"\n1,5,5,D\n', "line 2: text follows"),
         ("transfers", "debit,credit,amount,reference\n1,3,2,750,\n", "line 2: the row has 5 fields"),
         ("transfers", "debit,credit,amount\n1,2,5\n1,3,27", "may be truncated"),
         ("transfers", "debit,credit,amount,linked\n1,2,5,", "may be truncated"),
@@ -116,7 +116,7 @@ def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_clus
         ("accounts", "id,currency\n50,KSH\n", "--allow-currency KSH"),
         ("accounts", "id,currency,balance\n50,KES,100\n", "fund it with a transfer"),
     ]:
-        assert expected in import_contents(cluster, kind, text.encode())
+        assert expected in import_contents(cluster, kind, text.encode(), "--ignore-column=note")
     assert "--allow-currency KSH" in cluster.run_failing_command("open-account", 50, "--currency=KSH")
     assert cluster.run_json("export", "transfers", "--output=log.csv")["row_count"] == 0
     cluster.run_command("open-account", 50, "--currency=KSH", "--allow-currency=KSH")

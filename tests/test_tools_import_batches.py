@@ -101,6 +101,8 @@ def test_identical_file_is_paid_again_only_under_a_new_name(payroll, tmp_path):
     result = payroll.cluster.try_command("import", "transfers", payroll.path)
     assert result.returncode == 0 and "nothing was sent" in result.stdout and "--batch" in result.stderr
 
+    result = payroll.cluster.try_command("import", "transfers", payroll.path, "--batch=Feb", "--dry-run")
+    assert "pays them again" in result.stderr
     assert payroll.run_import("--batch=Feb")["sent_count"] == 3
     assert (tmp_path / "salary.csv.results.1.csv").read_text() == first_results != payroll.results.read_text()
     assert payroll.run_import("--batch= feb")["sent_count"] == 0

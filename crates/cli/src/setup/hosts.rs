@@ -25,7 +25,6 @@ pub fn read_hosts_file(
     let mut ports = PortAllocator { base_port, next_ports: BTreeMap::new() };
     let (mut nodes, mut gateway, mut lines_by_name) = (Vec::new(), None, BTreeMap::new());
     while let Some(row) = reader.read_row()? {
-        row.check_terminated(&[stake_column])?;
         let (name, host) = (row.get_text(name_column)?, parse_host(&row, host_column)?);
         if let Some(line) = lines_by_name.insert(name.to_ascii_lowercase(), row.get_line()) {
             return Err(row.make_error(name_column, format!("repeats the name on line {line}")));
@@ -88,6 +87,9 @@ fn parse_port(row: &Row, column: Column) -> Result<Option<u16>> {
 
 /// A stake cannot change after the genesis, so a verifier's empty value is an error and not the default.
 fn parse_stake(row: &Row, column: Column, role: Role) -> Result<u64> {
+    if role == Role::Verifier {
+        row.check_terminated(&[column])?;
+    }
     match row.parse_optional_u64(column)? {
         Some(stake) => Ok(stake),
         None if role != Role::Verifier => Ok(0),

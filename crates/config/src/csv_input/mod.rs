@@ -139,9 +139,10 @@ impl CsvReader {
         let unknown_list = unknown_names.join(",");
         ensure!(
             unknown_names.is_empty(),
-            "{}: the header has unknown columns {unknown_list:?}; the known columns are {}. \
+            "{}: line {}: the header has unknown columns {unknown_list:?}; the known columns are {}. \
              Rename or remove them, or pass --ignore-column {unknown_list:?} if they have no effect",
             self.source_name,
+            self.records.line,
             names.join(","),
         );
         Ok(columns)

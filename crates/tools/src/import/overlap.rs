@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_types::ResultCode;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::NEW_BATCH_ADVICE;
@@ -12,9 +13,11 @@ use super::input::InputRow;
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
 use super::record::{BatchRecord, BatchStore};
 use crate::cutoff::format_time;
+use crate::output::create_progress_bar;
 
 /// The most lookups that an import without a name spends on earlier imports.
 const MAX_LOOKUP_COUNT: usize = 20_000_000;
+const MAX_CONCURRENT_LEASES: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long after its id window a lease may stay open before the log counts as stalled.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,7 +35,15 @@ pub async fn check_other_batches(
     let mut indexes: Vec<_> = (start_index.max(first_index.unwrap_or(0))..record.lease_count).collect();
     indexes.retain(|index| record.leases.iter().all(|lease| lease.index != *index));
     match (&batch.name, first_index) {
-        (BatchName::Named(_), None) => return Ok(()),
+        (BatchName::Named(name), None) => {
+            if let Some(index) = record.same_content_index {
+                let time = describe_time(store.load_lease(index).await?);
+                tracing::warn!(
+                    "the same rows were imported at {time}; the new batch {name:?} pays them again"
+                );
+            }
+            return Ok(());
+        }
         (BatchName::Unnamed, None) => {
             if let Some(index) = record.same_content_index {
                 bail!(
@@ -51,10 +62,19 @@ pub async fn check_other_batches(
         }
         _ => indexes = store.filter_by_name(&indexes, &BatchName::Unnamed).await?,
     }
-    for index in indexes.into_iter().rev().filter(|_| !rows.is_empty()) {
-        check_lease(store, store.load_lease(index).await?, rows).await?;
+    if rows.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let progress_bar = create_progress_bar(indexes.len() as u64, "earlier imports");
+    let check_index = async |index| {
+        check_lease(store, store.load_lease(index).await?, rows).await.inspect(|()| progress_bar.inc(1))
+    };
+    // The newest first, since a copy usually repeats a recent import.
+    stream::iter(indexes.into_iter().rev())
+        .map(check_index)
+        .buffered(MAX_CONCURRENT_LEASES)
+        .try_collect()
+        .await
 }
 
 pub fn describe_time(lease: Lease) -> String {
