@@ -67,6 +67,7 @@ def check_events(record: Record, claims: Claims, report: Report) -> None:
         else:
             claims.add_submission(event)
     read_order.check_order(report)
+    claims.check_differing_groups()
 
 
 def check_liveness(record: Record, claims: Claims, options: CheckOptions, report: Report) -> None:

@@ -3,6 +3,7 @@
 import math
 from array import array
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 from harness.check_chain import Chain, get_end_position
 from harness.formats import Json, decode_absent_ids
@@ -11,10 +12,15 @@ from harness.receipts import OUTCOMES, ReceiptSummary
 from harness.report import Report
 
 Content = tuple[str, str, str, bool]
+Group = tuple[tuple[str, Content], ...]
 
 
 def get_content(transfer: Json) -> Content:
     return transfer["debit"], transfer["credit"], transfer["amount"], transfer["linked"]
+
+
+def get_location(result: Json) -> Json:
+    return {name: result[name] for name in ("id", "position", "height")}
 
 
 class Claims:
@@ -34,6 +40,10 @@ class Claims:
         self.other_submissions: defaultdict[str, set[Content]] = defaultdict(set)
         # By id: the server and the status code of a request that was answered with a 4xx, and so submitted nothing.
         self.refusals: dict[str, tuple[str, int]] = {}
+        # By id: the linked groups in which it was sent to a gateway.
+        self.sent_groups: defaultdict[str, set[Group]] = defaultdict(set)
+        # The groups that a gateway said differ from the logged ones, and that gateway.
+        self.differing_groups: dict[Group, str] = {}
         self.receipt_times_ms: set[int] = set()
         self.status_counts: Counter[str] = Counter()
 
@@ -66,14 +76,45 @@ class Claims:
         for transfer, result in zip(transfers, results or pending_results, strict=False):
             self.status_counts[f"gateway_{result['status']}"] += 1
             self.add_result(event["server"], transfer, result)
+        group_ends = [index + 1 for index, transfer in enumerate(transfers) if not transfer["linked"]]
+        for start, end in pairwise([0, *group_ends]):
+            self.add_group(event["server"], transfers[start:end], (results or pending_results)[start:end])
+
+    def add_group(self, source: str, transfers: list[Json], results: list[Json]) -> None:
+        group = tuple((transfer["id"], get_content(transfer)) for transfer in transfers)
+        for transfer in transfers:
+            self.sent_groups[transfer["id"]].add(group)
+        if any(result.get("group_differs") for result in results):
+            self.differing_groups[group] = source
+        self.add_unknown(source, results)
+        statuses = {result["status"] for result in results}
+        invites_new_id = statuses & {"rejected", "expired"}
+        self.report.expect_true("linked_groups", not invites_new_id or invites_new_id == statuses, source, results)
+
+    def check_differing_groups(self) -> None:
+        """Call it after the last submission."""
+        for group, source in self.differing_groups.items():
+            has_other_group = any(len(self.sent_groups[transfer_id]) > 1 for transfer_id, _ in group)
+            self.report.expect_true("linked_groups", has_other_group, source, "reported a difference for", group)
+
+    def add_unknown(self, source: str, results: list[Json]) -> None:
+        """`results` are those of one group, which share the status of a member that is older than the genesis."""
+        if any(result.get("reason") == "before_genesis" for result in results):
+            genesis_time_ms = self.chain.headers[0].timestamp_us // 1000
+            old_ids = [item["id"] for item in results if int(item["id"].replace("-", "")[:12], 16) < genesis_time_ms]
+            self.report.expect_true("expired", bool(old_ids), source, "reported as older than the genesis:", results)
+            if len(results) == 1:
+                self.add_absence(results[0]["id"], math.inf, source)
 
     def add_result(self, source: str, transfer: Json, result: Json) -> None:
         self.other_submissions[transfer["id"]].add(get_content(transfer))
         if result["status"] in OUTCOMES:
             self.add_entry_claim("acknowledged", source, transfer | {"reason": None} | result)
+        elif result["status"] == "conflict" and result.get("group_differs"):
+            if "position" in result:
+                self.add_entry_claim("conflict", source, transfer | get_location(result))
         elif result["status"] == "conflict":
-            fields = {name: result[name] for name in ("id", "position", "height")}
-            self.add_entry_claim("conflict", source, fields)
+            self.add_entry_claim("conflict", source, get_location(result))
             self.conflicts[int(result["position"])].append(get_content(transfer))
         elif result["status"] == "expired":
             self.add_absence(transfer["id"], math.inf, source)
@@ -100,6 +141,8 @@ class Claims:
             for result in reply["results"]:
                 if result["status"] in OUTCOMES:
                     self.add_read_entry("lookups", server, height, result)
+                elif result["status"] == "unknown":
+                    self.add_unknown(server, [result])
                 elif result["id"] not in reply.get("unavailable", ()):
                     self.add_absence(result["id"], math.inf if result["status"] == "expired" else height, server)
             if reply.get("absence"):

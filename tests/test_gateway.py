@@ -58,13 +58,7 @@ def test_repeated_id_returns_the_first_outcome_or_a_conflict(cluster):
     assert cluster.fetch_json("/v1/accounts/4")["balance"] == "1000010"
 
 
-def test_only_the_gateway_reports_expired(cluster):
-    old_transfer = make_transfer(5, 6, 1, id=generate_id(offset_seconds=-3600))
-    assert list_statuses(cluster.submit_transfers(old_transfer)) == ["expired"]
-    assert cluster.fetch_json(f"/v1/transfers/{old_transfer['id']}")["status"] == "expired"
-    node_result = cluster.fetch_json(f"/v1/transfers/{old_transfer['id']}", server="verifier-0")
-    assert node_result["status"] == "pending"
-    assert node_result["absence"]
+def test_unsent_and_future_ids_are_pending(cluster):
     assert cluster.fetch_json(f"/v1/transfers/{generate_id()}")["status"] == "pending"
     assert list_statuses(cluster.submit_transfers(make_transfer(5, 6, 1, id=generate_id(3600)))) == ["pending"]
 
@@ -110,3 +104,10 @@ def test_history_lists_the_entries_of_an_account(cluster):
     results = cluster.submit_transfers(make_transfer(11, 12, 1), make_transfer(12, 11, 2))
     history = cluster.fetch_json("/v1/accounts/11/history")["entries"]
     assert [entry["position"] for entry in history] == [result["position"] for result in results]
+
+
+def test_id_from_just_before_the_genesis_commits_within_its_window(start_local_cluster):
+    transfer = make_transfer(1, 2, 5, id=generate_id(offset_seconds=-1))
+    cluster = start_local_cluster("--accounts=10", "--id-window-after=600s")
+    assert cluster.fetch_json(f"/v1/transfers/{transfer['id']}")["status"] == "pending"
+    assert list_statuses(cluster.submit_transfers(transfer)) == ["committed"]

@@ -15,6 +15,7 @@ from harness.checker import CheckOptions, check_record
 from harness.formats import HEADER
 from harness.processes import flip_bit
 from harness.record import EventLog, Record, read_events
+from harness.workload import generate_id
 
 MUTATIONS = []
 
@@ -141,6 +142,18 @@ def log_a_transfer_that_nobody_sent(record):
 @breaks_check("expired")
 def expire_a_logged_id(record):
     append_submission(record, get_log_entry(record, **SINGLE_COMMITTED), {"status": "expired"})
+
+
+@breaks_check("expired")
+def date_a_new_id_before_the_genesis(record):
+    entry = get_log_entry(record, **SINGLE_COMMITTED) | {"id": generate_id()}
+    append_submission(record, entry, {"status": "unknown", "reason": "before_genesis"})
+
+
+@breaks_check("linked_groups")
+def report_a_difference_for_the_only_group(record):
+    entry = get_log_entry(record, **SINGLE_COMMITTED) | {"id": generate_id()}
+    append_submission(record, entry, {"status": "conflict", "group_differs": True})
 
 
 @breaks_check("conflict")

@@ -113,6 +113,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
         receipts: vec![BlockReceipt::new(&LOG.0[3], vec![0, 1], prove_finality(3))],
         absence: Some(AbsenceStatement::sign(&CLUSTER.genesis, 0, &CLUSTER.node_keys[0], ids.clone())),
         unavailable: ids.clone(),
+        pruned: ids.clone(),
     };
     let answers = [
         Answer::Status(Box::default()),

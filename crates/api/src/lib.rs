@@ -22,8 +22,7 @@ mod web;
 
 pub use async_trait::async_trait;
 pub use problem::Problem;
-pub use reply_budget::attach_permit;
+pub use reply_budget::{attach_permit, render_submitted_reply};
 pub use router::{ApiState, create_extended_router, create_router};
-pub use routes::render_large_reply;
 pub use server::{BindError, HttpListener, serve};
 pub use service::{BlockPage, IdState, LookupReply, QueryService};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use attestlog_types::health::HealthProblem;
+use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
 use attestlog_types::{AbsenceStatement, Block, BlockReceipt, TransferId};
 use tokio::sync::Semaphore;
@@ -92,6 +93,7 @@ pub enum IdState {
     },
     /// A blocking set of verifiers signed the id's absence.
     Expired,
+    Unknown(UnknownReason),
     Pending,
     /// The service lacks the part of the history that could hold the id.
     Unavailable,
@@ -99,6 +101,7 @@ pub enum IdState {
 
 fn collect_id_states(ids: &[TransferId], answer: &LookupAnswer) -> Vec<IdState> {
     let mut states: HashMap<_, _> = answer.unavailable.iter().map(|id| (*id, IdState::Unavailable)).collect();
+    states.extend(answer.pruned.iter().map(|id| (*id, IdState::Unknown(UnknownReason::HistoryPruned))));
     for receipt in answer.receipts.iter().cloned().map(Arc::new) {
         for (index, entry) in receipt.entries.iter().enumerate() {
             if entry.result.is_outcome() {

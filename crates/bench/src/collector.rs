@@ -51,7 +51,7 @@ impl Collector {
         let is_measured = scheduled_us >= measurement.warmup_us;
         let counts = &mut measurement.counts;
         match status {
-            Status::Pending => counts.unresolved_count += 1,
+            Status::Pending | Status::Unknown => counts.unresolved_count += 1,
             _ if !is_measured => {}
             Status::Committed => counts.committed_count += 1,
             Status::Rejected => counts.rejected_count += 1,

@@ -59,7 +59,7 @@ impl<W: Write> HistoryWriter<W> {
         write!(self.output, "{},{},{},", ticket.row, ticket.id, ticket.scheduled_us)?;
         match result.status {
             Status::Pending => writeln!(self.output, ",{status},,,"),
-            Status::Expired => writeln!(self.output, "{finished_us},{status},,,"),
+            Status::Expired | Status::Unknown => writeln!(self.output, "{finished_us},{status},,,"),
             _ => {
                 writeln!(self.output, "{finished_us},{status},{reason},{},{}", result.position, result.height)
             }

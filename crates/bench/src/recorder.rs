@@ -19,6 +19,7 @@ pub(crate) enum Status {
     Rejected,
     Conflict,
     Expired,
+    Unknown,
     Pending,
 }
 
@@ -29,6 +30,7 @@ impl Status {
             Self::Rejected => "rejected",
             Self::Conflict => "conflict",
             Self::Expired => "expired",
+            Self::Unknown => "unknown",
             Self::Pending => "pending",
         }
     }

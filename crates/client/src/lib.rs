@@ -29,11 +29,14 @@ mod finality_verifier;
 mod freshness;
 mod outcome;
 mod reader;
+mod stored_operations;
 mod submitter;
 
+pub use attestlog_types::receipt::UnknownReason;
 pub use clock::{generate_id, get_unix_time_us};
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
 pub use freshness::{FreshnessRounds, RoundTransport};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, Reader, VerifiedManifest};
+pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};

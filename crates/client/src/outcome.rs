@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{LoggedEntry, Refusal};
 use attestlog_types::{BlockReceipt, Entry, Header, Operation, RangeReceipt, ResultCode};
 
@@ -39,6 +40,18 @@ impl Receipt {
         (&self.block_receipt, self.index)
     }
 
+    /// Returns the entry before this one in the linked group that it was logged in. It need not be an outcome.
+    pub fn get_linked_predecessor(&self) -> Option<Self> {
+        let index = self.block_receipt.find_linked_predecessor(self.index)?;
+        Some(Self::new(self.block_receipt.clone(), index))
+    }
+
+    /// Returns the entry after this one in the linked group that it was logged in. It need not be an outcome.
+    pub fn get_linked_successor(&self) -> Option<Self> {
+        let index = self.block_receipt.find_linked_successor(self.index)?;
+        Some(Self::new(self.block_receipt.clone(), index))
+    }
+
     pub fn to_logged_entry(&self) -> LoggedEntry {
         let Header { height, timestamp_us, .. } = *self.get_header();
         LoggedEntry { position: self.get_position(), height, timestamp_us, entry: *self.get_entry() }
@@ -68,8 +81,13 @@ pub enum Outcome {
     },
     /// The id belongs to an earlier entry with other content. This operation changed nothing.
     Conflict(Receipt),
+    /// An id of this operation's linked group was logged in a group with other members, so this call changed
+    /// nothing. The logged group may have paid the operation under another id. Holds this id's own outcome, if known.
+    GroupConflict(Option<Receipt>),
     /// The id has no outcome in the log, and never can.
     Expired,
+    /// The log cannot tell whether the operation, or its linked group, has moved money. A new id may pay twice.
+    Unknown(UnknownReason),
     /// The operation may still take effect. Submit the same id again, or look it up.
     Pending(PendingCause),
 }
@@ -85,15 +103,20 @@ impl Outcome {
         }
     }
 
-    /// Returns `committed`, `rejected`, `conflict`, `expired` or `pending`.
+    /// Returns `committed`, `rejected`, `conflict`, `expired`, `unknown` or `pending`.
     pub fn get_status(&self) -> &'static str {
         match self {
             Self::Committed(_) => "committed",
             Self::Rejected { .. } => "rejected",
-            Self::Conflict(_) => "conflict",
+            Self::Conflict(_) | Self::GroupConflict(_) => "conflict",
             Self::Expired => "expired",
+            Self::Unknown(_) => "unknown",
             Self::Pending(_) => "pending",
         }
+    }
+
+    pub fn is_conflict(&self) -> bool {
+        matches!(self, Self::Conflict(_) | Self::GroupConflict(_))
     }
 
     pub fn get_receipt(&self) -> Option<&Receipt> {
@@ -101,7 +124,8 @@ impl Outcome {
             Self::Committed(receipt) | Self::Rejected { receipt, .. } | Self::Conflict(receipt) => {
                 Some(receipt)
             }
-            Self::Expired | Self::Pending(_) => None,
+            Self::GroupConflict(receipt) => receipt.as_ref(),
+            Self::Expired | Self::Unknown(_) | Self::Pending(_) => None,
         }
     }
 }
@@ -131,6 +155,8 @@ pub enum LookupResult {
     Found(Receipt),
     /// Verifiers with a third of the stake signed that the id has no outcome and never can.
     Expired,
+    /// The id can no longer enter the log, which cannot tell whether it has moved money.
+    Unknown(UnknownReason),
     /// Verifiers with a third of the stake say that the id has no outcome yet.
     Pending,
     /// Too few of the verifiers that hold the id's part of the log answered. The id may have an outcome.

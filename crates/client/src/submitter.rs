@@ -3,6 +3,7 @@
 mod connection;
 mod engine;
 mod forwarders;
+mod groups;
 mod partition;
 mod recovery;
 mod router;
@@ -215,7 +216,7 @@ impl Submitter {
 }
 
 /// Refuses what could not be signed, so that it never shares an envelope with another submission.
-fn check_operations(operations: &[Operation]) -> Result<(), SubmitError> {
+pub(crate) fn check_operations(operations: &[Operation]) -> Result<(), SubmitError> {
     if let Some(last) = operations.last().filter(|last| last.linked) {
         return Err(SubmitError::Invalid(format!("operation {} is linked but is the last", last.id)));
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
-use attestlog_client::{LookupResult, Reader};
+use attestlog_client::{LookupResult, Reader, UnknownReason};
 use attestlog_types::TransferId;
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
@@ -164,22 +164,14 @@ fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAn
         match result {
             LookupResult::Found(receipt) => answer.receipts.push(receipt.to_portable().into()),
             LookupResult::Unconfirmed => answer.unavailable.push(*id),
-            LookupResult::Expired | LookupResult::Pending => {}
+            LookupResult::Unknown(UnknownReason::HistoryPruned) => {
+                answer.unavailable.push(*id);
+                answer.pruned.push(*id);
+            }
+            LookupResult::Expired | LookupResult::Unknown(_) | LookupResult::Pending => {}
         }
     }
     answer
-}
-
-fn convert_lookup_result(result: LookupResult) -> IdState {
-    match result {
-        LookupResult::Found(receipt) => {
-            let (block_receipt, index) = receipt.get_block_receipt();
-            IdState::Logged { receipt: block_receipt.clone(), index }
-        }
-        LookupResult::Expired => IdState::Expired,
-        LookupResult::Pending => IdState::Pending,
-        LookupResult::Unconfirmed => IdState::Unavailable,
-    }
 }
 
 #[async_trait]
@@ -239,10 +231,6 @@ impl QueryService for VerifiedReads {
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
         self.admit_read(min_height).await?;
         let (height, results) = self.read_id_results(ids).await?;
-        Ok(LookupReply {
-            height,
-            states: results.into_iter().map(convert_lookup_result).collect(),
-            absence: None,
-        })
+        Ok(LookupReply { height, states: results.into_iter().map(IdState::from).collect(), absence: None })
     }
 }

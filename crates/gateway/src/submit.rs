@@ -5,16 +5,15 @@ use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SubmitAccess};
 use attestlog_api::extract::{JsonBody, QueryParameters};
-use attestlog_api::json::{ResultBuilder, TransferResult, TransferStatus};
-use attestlog_api::{ApiState, Problem, render_large_reply};
+use attestlog_api::json::SubmitResults;
+use attestlog_api::{ApiState, Problem, render_submitted_reply};
 use attestlog_client::{Outcome, PendingCause, SubmitError, Submitter};
-use attestlog_types::{Operation, TransferId};
-use axum::Json;
+use attestlog_types::Operation;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use axum::response::Response;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -59,12 +58,6 @@ struct SubmitParameters {
     receipts: Option<bool>,
 }
 
-#[derive(Serialize, ToSchema)]
-struct SubmitResults {
-    /// In the request's order.
-    results: Vec<TransferResult>,
-}
-
 /// Signs and submits transfers, and waits up to 10 s for their verified outcomes. Safe to repeat.
 #[utoipa::path(post, path = "/v1/transfers", params(SubmitParameters), request_body = TransferRequest,
     responses((status = OK, description = "One result for each transfer", body = SubmitResults)))]
@@ -76,8 +69,7 @@ async fn submit_transfers(
 ) -> Result<Response, Problem> {
     let with_receipts = parameters.receipts.unwrap_or(false);
     let operations = request.into_operations()?;
-    let ids = list_ids(&operations);
-    state.run_submission(ids, with_receipts, state.submitter.submit(operations)).await
+    state.run_submission(operations.clone(), with_receipts, state.submitter.submit(operations)).await
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
@@ -91,7 +83,7 @@ async fn submit_envelope(
 ) -> Result<Response, Problem> {
     let with_receipts = parameters.receipts.unwrap_or(true);
     let envelope = request.into_envelope()?;
-    let ids = list_ids(envelope.get_operations());
+    let operations = envelope.get_operations().to_vec();
     let submission = async {
         let signer = envelope.get_signer();
         let outcomes = state.submitter.submit_envelope(envelope).await?;
@@ -101,60 +93,27 @@ async fn submit_envelope(
         }
         Ok(outcomes)
     };
-    state.run_submission(ids, with_receipts, submission).await
-}
-
-fn list_ids(operations: &[Operation]) -> Vec<TransferId> {
-    operations.iter().map(|operation| operation.id).collect()
+    state.run_submission(operations, with_receipts, submission).await
 }
 
 impl SharedState {
-    /// `submission` sends nothing until it is awaited.
+    /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
     async fn run_submission(
         &self,
-        ids: Vec<TransferId>,
+        operations: Vec<Operation>,
         with_receipts: bool,
         submission: impl Future<Output = Result<Vec<Outcome>, SubmitError>>,
     ) -> Result<Response, Problem> {
-        check_receipt_count(with_receipts, ids.len())?;
+        check_receipt_count(with_receipts, operations.len())?;
         let start_time = Instant::now();
         let outcomes = submission.await.map_err(convert_submit_error)?;
         self.metrics.record_submission(&outcomes, start_time.elapsed());
-        let receipt_count = outcomes.iter().filter(|outcome| needs_receipt(outcome, with_receipts)).count();
-        let build_results = move || describe_outcomes(&ids, &outcomes, with_receipts);
-        if receipt_count > MAX_INLINE_RECEIPTS {
-            return render_large_reply(build_results).await;
-        }
-        Ok(Json(build_results()).into_response())
+        let is_large = SubmitResults::count_receipts(&outcomes, with_receipts) > MAX_INLINE_RECEIPTS;
+        Ok(render_submitted_reply(is_large, move || {
+            SubmitResults::new(&operations, &outcomes, with_receipts)
+        })
+        .await)
     }
-}
-
-fn needs_receipt(outcome: &Outcome, with_receipts: bool) -> bool {
-    with_receipts || matches!(outcome, Outcome::Conflict(_))
-}
-
-fn describe_outcomes(ids: &[TransferId], outcomes: &[Outcome], with_receipts: bool) -> SubmitResults {
-    let mut builder = ResultBuilder::default();
-    let results = ids.iter().zip(outcomes).map(|(&id, outcome)| match outcome {
-        Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } | Outcome::Conflict(receipt) => {
-            let (block_receipt, index) = receipt.get_block_receipt();
-            let result =
-                builder.describe_outcome(block_receipt, index, needs_receipt(outcome, with_receipts));
-            match outcome {
-                // The first entry's own status and reason remain in `entry`.
-                Outcome::Conflict(_) => {
-                    TransferResult { status: TransferStatus::Conflict, reason: None, ..result }
-                }
-                _ => result,
-            }
-        }
-        Outcome::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
-        Outcome::Pending(cause) => TransferResult {
-            detail: Some(cause.to_string()),
-            ..TransferResult::without_outcome(id, TransferStatus::Pending)
-        },
-    });
-    SubmitResults { results: results.collect() }
 }
 
 fn convert_submit_error(error: SubmitError) -> Problem {

@@ -40,7 +40,13 @@ impl Replica {
                 }
                 Ok(None) => {}
                 // The log has a gap or damage where the id could be.
-                Err(_) => answer.unavailable.push(id),
+                Err(error) => {
+                    let pruned_height = self.chain.get_reader().get_pruned_height();
+                    if matches!(error, StorageError::NotHeld { height } if height <= pruned_height) {
+                        answer.pruned.push(id);
+                    }
+                    answer.unavailable.push(id);
+                }
             }
         }
         found.retain(|(position, _)| *position < head.get_end_position());
@@ -79,9 +85,9 @@ impl Replica {
         while let Some(&(_, id)) = found.first() {
             let answered_count = match self.read_receipt(found) {
                 Ok(Some(receipt)) => {
-                    let entry_count = receipt.entries.len();
+                    let end_position = receipt.finality.header.get_end_position();
                     answer.receipts.push(receipt);
-                    entry_count
+                    found.partition_point(|(position, _)| *position < end_position)
                 }
                 Ok(None) | Err(_) => {
                     answer.unavailable.push(id);
@@ -101,6 +107,7 @@ impl Replica {
         let indexes = positions
             .take_while(|position| *position < header.get_end_position())
             .map(|position| (position - header.first_position) as u32);
-        Ok(Some(receipt_index.create_receipt(indexes.collect(), self.chain.read_finality_proof(height)?)))
+        let indexes = BlockReceipt::add_adjacent_indexes(indexes, header.entry_count);
+        Ok(Some(receipt_index.create_receipt(indexes, self.chain.read_finality_proof(height)?)))
     }
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use attestlog_api::json::{Hex, LogEntry, Time, TransferResult, TransferStatus};
-use attestlog_client::{LookupResult, Outcome, Receipt, generate_id};
+use attestlog_api::IdState;
+use attestlog_api::json::{Hex, LogEntry, ResultBuilder, SubmitResults, Time, TransferResult};
+use attestlog_client::{Outcome, generate_id};
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_types::{
     Account, AccountKind, Currency, Header, Operation, OperationKind, Permissions, PublicKey, SignerIndex,
@@ -237,49 +238,36 @@ impl OperationArguments {
                 submission.await
             }
         };
-        let outcome = outcomes?.pop().context("the client returned no outcome")?;
-        let mut report = serde_json::to_value(describe_outcome(id, &outcome, self.output))?;
+        let mut outcomes = outcomes?;
+        let result = SubmitResults::new(&[operation], &outcomes, true).results.pop();
+        let (outcome, result) = outcomes.pop().zip(result).context("the client returned no outcome")?;
+        let mut report = serde_json::to_value(prepare_report(result, self.output))?;
+        // An error from here on must not read as a refusal.
+        let describe_failure = || format!("id {id} is {}; {retry_advice}", outcome.get_status());
         if operation.kind == OperationKind::AddSigner && outcome.get_receipt().is_some() {
             // Envelopes name their signer by this index.
-            let signer = reader.find_signer(operation.get_signer_settings().0).await?;
+            let signer =
+                reader.find_signer(operation.get_signer_settings().0).await.with_context(describe_failure)?;
             report["signer_index"] = signer.map(|(index, _)| index).into();
         }
-        self.output.print_report(&report)?;
+        self.output.print_report(&report).with_context(describe_failure)?;
         match outcome {
             Outcome::Committed(_) => Ok(()),
             Outcome::Rejected { reason, .. } => bail!("rejected: {}", reason.get_name()),
             Outcome::Conflict(_) => bail!("id {id} belongs to an earlier operation with other content"),
+            Outcome::GroupConflict(_) => bail!("id {id} was rejected as a member of a linked group"),
+            Outcome::Unknown(reason) => {
+                bail!("id {id} may have taken effect, so a new id may act twice: {reason}")
+            }
             Outcome::Expired => bail!("id {id} has expired without an outcome; use a new id"),
             Outcome::Pending(cause) => bail!("the outcome is not known yet ({cause}); {retry_advice}"),
         }
     }
 }
 
-fn describe_outcome(id: TransferId, outcome: &Outcome, output: OutputArguments) -> TransferResult {
-    match outcome {
-        Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => describe_receipt(receipt, output),
-        Outcome::Conflict(receipt) => TransferResult {
-            status: TransferStatus::Conflict,
-            reason: None,
-            ..describe_receipt(receipt, output)
-        },
-        Outcome::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
-        Outcome::Pending(_) => TransferResult::without_outcome(id, TransferStatus::Pending),
-    }
-}
-
-fn describe_receipt(receipt: &Receipt, output: OutputArguments) -> TransferResult {
-    let logged = receipt.to_logged_entry();
-    TransferResult {
-        entry: Some(Box::new(logged.into())),
-        receipt: output.is_json().then(|| Hex::encode_value(&receipt.to_portable())),
-        ..TransferResult::from_outcome(
-            logged.entry.operation.id,
-            logged.entry.result,
-            logged.position,
-            logged.height,
-        )
-    }
+/// Returns `result` as the report of a command. A receipt is too long for the text form.
+fn prepare_report(result: TransferResult, output: OutputArguments) -> TransferResult {
+    TransferResult { receipt: result.receipt.filter(|_| output.is_json()), ..result }
 }
 
 /// Returns the fields of `GET /v1/accounts/{id}`, and the time of the height.
@@ -313,15 +301,13 @@ impl ReadArguments {
 }
 
 async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
-    let result = match arguments.create_current_reader().await?.lookup_id(id).await? {
-        LookupResult::Found(receipt) => describe_receipt(&receipt, arguments.output),
-        LookupResult::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
-        LookupResult::Pending => TransferResult::without_outcome(id, TransferStatus::Pending),
-        LookupResult::Unconfirmed => {
-            bail!("too few verifiers that hold the log at the time of id {id} answered")
-        }
-    };
-    arguments.output.print_report(&result)
+    let state = IdState::from(arguments.create_current_reader().await?.lookup_id(id).await?);
+    ensure!(
+        !matches!(state, IdState::Unavailable),
+        "too few verifiers that hold the log at the time of id {id} answered"
+    );
+    let result = ResultBuilder::default().describe_state(id, &state, true);
+    arguments.output.print_report(&prepare_report(result, arguments.output))
 }
 
 async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {

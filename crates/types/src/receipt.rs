@@ -84,6 +84,37 @@ impl BlockReceipt {
         self.finality.header.first_position.saturating_add(self.indexes[index].into())
     }
 
+    /// Returns the ascending block `indexes` together with the index before and after each. Those entries show
+    /// which linked group an entry was logged in.
+    pub fn add_adjacent_indexes(indexes: impl IntoIterator<Item = u32>, entry_count: u32) -> Vec<u32> {
+        let mut extended: Vec<u32> = Vec::new();
+        for index in indexes {
+            let first_index = index.saturating_sub(1).max(extended.last().map_or(0, |last| last + 1));
+            extended.extend(first_index..entry_count.min(index + 2));
+        }
+        extended
+    }
+
+    /// Returns whether the receipt holds the entries that decide which operations `entries[index]` is linked to.
+    pub fn proves_links(&self, index: usize) -> bool {
+        (self.indexes[index] == 0 || (index > 0 && self.is_followed_by_next(index - 1)))
+            && (!self.entries[index].operation.linked || self.is_followed_by_next(index))
+    }
+
+    /// Returns the index in `entries` of the member before `entries[index]` in its linked group.
+    pub fn find_linked_predecessor(&self, index: usize) -> Option<usize> {
+        index.checked_sub(1).filter(|previous| self.find_linked_successor(*previous).is_some())
+    }
+
+    /// Returns the index in `entries` of the member after `entries[index]` in its linked group.
+    pub fn find_linked_successor(&self, index: usize) -> Option<usize> {
+        (self.entries[index].operation.linked && self.is_followed_by_next(index)).then_some(index + 1)
+    }
+
+    fn is_followed_by_next(&self, index: usize) -> bool {
+        self.indexes.get(index + 1).is_some_and(|next| next.checked_sub(1) == Some(self.indexes[index]))
+    }
+
     /// Checks the entries against the header, but not the header's finality.
     pub fn check_inclusion(&self) -> Result<(), VerifyError> {
         check_inclusion(&self.finality.header, collect_ranges(&self.indexes), &self.entries, &self.proof)
@@ -137,8 +168,35 @@ fn check_inclusion(
     Err(VerifyError::InvalidProof { height: header.height, root: "entries_root" })
 }
 
+/// Why the log cannot tell whether an id has moved money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnknownReason {
+    #[error(
+        "retention has removed the blocks that could hold this id or a linked one; check an archive or export"
+    )]
+    HistoryPruned,
+    #[error(
+        "this id or a linked one is older than the genesis and not in this log; check the earlier system"
+    )]
+    BeforeGenesis,
+}
+
+impl UnknownReason {
+    /// Returns `BeforeGenesis` if absence from the log of `genesis` does not show that `id` is unpaid.
+    pub fn for_absent_id(genesis: &Genesis, id: &TransferId) -> Option<Self> {
+        (id.get_time_ms() < genesis.timestamp_us / 1000).then_some(Self::BeforeGenesis)
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::HistoryPruned => "history_pruned",
+            Self::BeforeGenesis => "before_genesis",
+        }
+    }
+}
+
 /// One verifier's statement that its final log is past the windows of `ids` and holds no outcome for them.
-/// Statements from a blocking set make an id `expired`.
+/// Statements from a blocking set make an id `expired`, unless it is older than the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AbsenceStatement {
     pub verifier: NodeIndex,

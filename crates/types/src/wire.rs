@@ -218,12 +218,14 @@ pub enum Answer {
 /// An id in none of the fields has no outcome yet, as far as this node knows.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct LookupAnswer {
-    /// One for each block. They hold the outcomes of the requested ids, and no other entries.
+    /// One for each block. They hold the outcomes of the requested ids, and the entries adjacent to those.
     pub receipts: Vec<BlockReceipt>,
     /// From verifiers only.
     pub absence: Option<AbsenceStatement>,
     /// Ids whose part of the history this node lacks.
     pub unavailable: Vec<TransferId>,
+    /// Those of `unavailable` whose part retention has removed, so that this node will never hold it again.
+    pub pruned: Vec<TransferId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,10 +2,12 @@
 
 mod decimal;
 mod entry;
+mod outcome;
 mod result;
 mod text;
 
 pub use decimal::Decimal;
 pub use entry::LogEntry;
-pub use result::{ResultBuilder, TransferResult, TransferStatus};
+pub use outcome::SubmitResults;
+pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 pub use text::{Hex, Time};

@@ -1,12 +1,14 @@
 //! What is known about one id.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use attestlog_types::receipt::UnknownReason;
 use attestlog_types::{BlockReceipt, ReceiptSplitter, ResultCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{Hex, LogEntry};
+use crate::IdState;
 
 /// Every status but `pending` is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -17,6 +19,7 @@ pub enum TransferStatus {
     Expired,
     Pending,
     Conflict,
+    Unknown,
 }
 
 /// The state of one id.
@@ -25,10 +28,13 @@ pub struct TransferResult {
     #[schema(value_type = String, format = "uuid")]
     pub id: TransferId,
     pub status: TransferStatus,
-    /// Why the status is `rejected`.
+    /// Why the status is `rejected`; for `unknown`, `history_pruned` or `before_genesis`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<&'static str>,
-    /// A diagnosis of `pending`, for logs. It proves nothing.
+    /// Present and true if the request's linked group is not the one in the log.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub group_differs: bool,
+    /// An explanation for logs and people. It proves nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detail: Option<String>,
     /// The log position of the id's outcome.
@@ -52,12 +58,18 @@ impl TransferResult {
             id,
             status,
             reason: None,
+            group_differs: false,
             detail: None,
             position: None,
             height: None,
             entry: None,
             receipt: None,
         }
+    }
+
+    pub fn new_unknown(id: TransferId, reason: UnknownReason) -> Self {
+        let result = Self::without_outcome(id, TransferStatus::Unknown);
+        Self { reason: Some(reason.get_name()), detail: Some(reason.to_string()), ..result }
     }
 
     /// Describes the outcome `result` of `id`.
@@ -70,14 +82,42 @@ impl TransferResult {
     }
 }
 
+/// A log entry that is adjacent to a requested one, in the same linked group.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct LinkedEntry {
+    entry: LogEntry,
+    /// The canonical encoding, in hex, of a `RangeReceipt` for this entry alone.
+    #[schema(value_type = String)]
+    receipt: Hex,
+}
+
 /// Builds the results of one reply, hashing each block receipt once however many results it proves.
 #[derive(Default)]
 pub struct ResultBuilder<'a> {
     /// By the address of the receipt.
     splitters: HashMap<*const BlockReceipt, Option<ReceiptSplitter<'a>>>,
+    /// By position: the group neighbors of the outcomes that were described with receipts.
+    neighbors: BTreeMap<u64, (&'a BlockReceipt, usize)>,
 }
 
 impl<'a> ResultBuilder<'a> {
+    /// `IdState::Unavailable` is `pending`, which the caller must qualify.
+    pub fn describe_state(
+        &mut self,
+        id: TransferId,
+        state: &'a IdState,
+        with_receipt: bool,
+    ) -> TransferResult {
+        match state {
+            IdState::Logged { receipt, index } => self.describe_outcome(receipt, *index, with_receipt),
+            IdState::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
+            IdState::Unknown(reason) => TransferResult::new_unknown(id, *reason),
+            IdState::Pending | IdState::Unavailable => {
+                TransferResult::without_outcome(id, TransferStatus::Pending)
+            }
+        }
+    }
+
     /// Describes the outcome `receipt.entries[index]`. Panics unless that entry exists and is an outcome.
     pub fn describe_outcome(
         &mut self,
@@ -90,11 +130,42 @@ impl<'a> ResultBuilder<'a> {
         let mut result =
             TransferResult::from_outcome(entry.operation.id, entry.result, position, header.height);
         if with_receipt {
-            let splitter = self.splitters.entry(receipt).or_insert_with(|| receipt.create_splitter());
-            let single_receipt = splitter.as_ref().and_then(|splitter| splitter.extract_entry(index));
-            result.receipt = single_receipt.as_ref().map(Hex::encode_value);
-            result.entry = Some(Box::new(LogEntry::new(header, receipt.indexes[index] as usize, entry)));
+            let proven = self.prove_entry(receipt, index);
+            (result.entry, result.receipt) =
+                proven.map(|proven| (Box::new(proven.entry), proven.receipt)).unzip();
+            let neighbors = [receipt.find_linked_predecessor(index), receipt.find_linked_successor(index)];
+            let neighbors = neighbors.into_iter().flatten();
+            self.neighbors.extend(neighbors.map(|index| (receipt.get_position(index), (receipt, index))));
         }
         result
+    }
+
+    /// Returns the group neighbors of the outcomes described with receipts, except those with `requested_ids`.
+    pub fn describe_linked_entries(
+        mut self,
+        requested_ids: impl Iterator<Item = TransferId>,
+    ) -> Vec<LinkedEntry> {
+        let neighbors = std::mem::take(&mut self.neighbors);
+        if neighbors.is_empty() {
+            return Vec::new();
+        }
+        let requested_ids: HashSet<_> = requested_ids.collect();
+        neighbors
+            .into_values()
+            .filter(|(receipt, index)| !requested_ids.contains(&receipt.entries[*index].operation.id))
+            .filter_map(|(receipt, index)| self.prove_entry(receipt, index))
+            .collect()
+    }
+
+    fn prove_entry(&mut self, receipt: &'a BlockReceipt, index: usize) -> Option<LinkedEntry> {
+        let splitter = self.splitters.entry(receipt).or_insert_with(|| receipt.create_splitter()).as_ref()?;
+        Some(LinkedEntry {
+            receipt: Hex::encode_value(&splitter.extract_entry(index)?),
+            entry: LogEntry::new(
+                &receipt.finality.header,
+                receipt.indexes[index] as usize,
+                receipt.entries[index],
+            ),
+        })
     }
 }

@@ -1,7 +1,8 @@
 //! The outcomes of ids.
 
-use attestlog_types::TransferId;
+use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::MAX_LOOKUP_IDS;
+use attestlog_types::{AbsenceStatement, Genesis, TransferId};
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
@@ -12,7 +13,7 @@ use super::freshness::resolve_min_height;
 use super::{ReadParameters, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
-use crate::json::{Hex, ResultBuilder, TransferResult, TransferStatus};
+use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult};
 use crate::{ApiState, IdState, LookupReply, Problem};
 
 #[derive(Serialize, ToSchema)]
@@ -28,7 +29,7 @@ pub(super) struct TransferLookup {
     absence: Option<Hex>,
 }
 
-/// The outcome of an id, with its receipt. An id without one is `pending`; only the gateway reports `expired`.
+/// The outcome of an id, with its receipt. An id without one is `pending` or `unknown`; only the gateway reports `expired`.
 #[utoipa::path(get, path = "/v1/transfers/{id}",
     params(("id" = String, Path, format = "uuid"), ReadParameters),
     responses((status = OK, description = "The id's state", body = TransferLookup)))]
@@ -40,8 +41,10 @@ pub(super) async fn get_transfer(
 ) -> Result<Json<TransferLookup>, Problem> {
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
-    let LookupResults { height, mut results, absence, unavailable } = LookupResults::new(&[id], reply, true);
-    let mut result = results.pop().filter(|_| unavailable.is_empty()).ok_or_else(|| {
+    let is_available = !matches!(reply.states[..], [IdState::Unavailable]);
+    let LookupResults { height, mut results, absence, .. } =
+        LookupResults::new(state.get_genesis(), &[id], reply, true);
+    let mut result = results.pop().filter(|_| is_available).ok_or_else(|| {
         Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
     })?;
     result.height.get_or_insert(height);
@@ -65,27 +68,42 @@ struct LookupResults {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     absence: Option<Hex>,
-    /// `pending` ids whose part of the log this server could not search. They may have outcomes.
+    /// With `receipts=true`: entries that the log links to those of `results`, and that were not requested.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    linked_entries: Vec<LinkedEntry>,
+    /// `pending` and `history_pruned` ids whose part of the log this server could not search. They may have outcomes.
     #[schema(value_type = Vec<String>)]
     unavailable: Vec<TransferId>,
 }
 
 impl LookupResults {
-    fn new(ids: &[TransferId], reply: LookupReply, with_receipts: bool) -> Self {
-        let mut builder = ResultBuilder::default();
+    fn new(genesis: &Genesis, ids: &[TransferId], mut reply: LookupReply, with_receipts: bool) -> Self {
         let mut unavailable = Vec::new();
-        let results = ids.iter().zip(&reply.states).map(|(&id, state)| match state {
-            IdState::Logged { receipt, index } => builder.describe_outcome(receipt, *index, with_receipts),
-            IdState::Expired => TransferResult::without_outcome(id, TransferStatus::Expired),
-            IdState::Pending => TransferResult::without_outcome(id, TransferStatus::Pending),
-            IdState::Unavailable => {
-                unavailable.push(id);
-                TransferResult::without_outcome(id, TransferStatus::Pending)
+        for (id, state) in ids.iter().zip(&mut reply.states) {
+            match state {
+                IdState::Unavailable | IdState::Unknown(UnknownReason::HistoryPruned) => {
+                    unavailable.push(*id)
+                }
+                IdState::Pending if is_window_closed(genesis, id, reply.absence.as_ref()) => {
+                    *state =
+                        UnknownReason::for_absent_id(genesis, id).map_or(IdState::Pending, IdState::Unknown);
+                }
+                _ => {}
             }
-        });
+        }
+        let mut builder = ResultBuilder::default();
+        let results = ids.iter().zip(&reply.states);
+        let results = results.map(|(id, state)| builder.describe_state(*id, state, with_receipts)).collect();
+        let linked_entries = builder.describe_linked_entries(ids.iter().copied());
         let absence = reply.absence.as_ref().map(Hex::encode_value);
-        Self { height: reply.height, results: results.collect(), absence, unavailable }
+        Self { height: reply.height, results, absence, linked_entries, unavailable }
     }
+}
+
+/// Returns whether a node that found no outcome for `id` knows that no later block can hold one.
+fn is_window_closed(genesis: &Genesis, id: &TransferId, absence: Option<&AbsenceStatement>) -> bool {
+    *genesis.get_id_window_us(id).end() < genesis.timestamp_us
+        || absence.is_some_and(|statement| statement.ids.contains(id))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -113,5 +131,5 @@ pub(super) async fn look_up_transfers(
     check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let reply = state.get_service().look_up_ids(min_height, &ids).await?;
-    render_large_reply(move || LookupResults::new(&ids, reply, receipts)).await
+    render_large_reply(move || LookupResults::new(state.get_genesis(), &ids, reply, receipts)).await
 }

@@ -134,7 +134,12 @@ impl MockService {
             .partition(|id| **id == make_id(UNAVAILABLE_POSITION));
         let absence = (!absent.is_empty())
             .then(|| AbsenceStatement::sign(&self.cluster.genesis, 0, &self.cluster.node_keys[0], absent));
-        LookupAnswer { receipts: receipts.map(Into::into).collect(), absence, unavailable }
+        LookupAnswer {
+            receipts: receipts.map(Into::into).collect(),
+            absence,
+            unavailable,
+            pruned: Vec::new(),
+        }
     }
 
     fn list_history(&self, times_us: std::ops::Range<u64>, from_position: u64, limit: u32) -> Answer {

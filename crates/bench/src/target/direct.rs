@@ -85,8 +85,9 @@ fn convert_outcome(outcome: &Outcome) -> TransferResult {
     let (status, reason) = match outcome {
         Outcome::Committed(_) => (Status::Committed, None),
         Outcome::Rejected { reason, .. } => (Status::Rejected, Some(*reason)),
-        Outcome::Conflict(_) => (Status::Conflict, None),
+        Outcome::Conflict(_) | Outcome::GroupConflict(_) => (Status::Conflict, None),
         Outcome::Expired => (Status::Expired, None),
+        Outcome::Unknown(_) => (Status::Unknown, None),
         Outcome::Pending(_) => (Status::Pending, None),
     };
     let (position, height) =

@@ -31,15 +31,18 @@ fn lookup_has_one_receipt_for_each_block_and_skips_duplicate_entries() {
         .filter(|logged| logged.entry.result.is_outcome() && ids.contains(&logged.entry.operation.id));
     let expected: Vec<_> = outcomes.map(|logged| (logged.position, logged.entry)).collect();
 
-    let reply = cluster.nodes[1].replica.answer_query(&Query::Lookup { ids }, 0).unwrap();
+    let reply = cluster.nodes[1].replica.answer_query(&Query::Lookup { ids: ids.clone() }, 0).unwrap();
     let Answer::Lookup(answer) = reply.answer else { panic!("a lookup was answered with {reply:?}") };
     let mut actual = Vec::new();
     for receipt in &answer.receipts {
         receipt.check_inclusion().unwrap();
         receipt.finality.verify(&cluster.keys.genesis).unwrap();
-        actual.extend(
-            receipt.entries.iter().enumerate().map(|(index, entry)| (receipt.get_position(index), *entry)),
-        );
+        for (index, entry) in receipt.entries.iter().enumerate() {
+            if entry.result.is_outcome() && ids.contains(&entry.operation.id) {
+                assert!(receipt.proves_links(index), "position {}", receipt.get_position(index));
+                actual.push((receipt.get_position(index), *entry));
+            }
+        }
     }
     assert_eq!(actual, expected);
     assert_eq!(answer.receipts.len(), cluster.blocks.len());

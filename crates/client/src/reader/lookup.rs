@@ -10,7 +10,7 @@ use futures_util::stream::{self, StreamExt};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, make_mismatch_error};
-use crate::{LookupResult, NodeError, ReadError, Receipt};
+use crate::{LookupResult, NodeError, ReadError, Receipt, UnknownReason};
 
 /// Up to this many ids go to any node, in one query.
 pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
@@ -39,6 +39,16 @@ struct Evidence {
     pending_stake: u64,
     /// Whether any node, with or without stake, searched its log and found no outcome.
     is_reported_absent: bool,
+    /// The stake that says that retention has removed the id's part of the log.
+    pruned_stake: u64,
+    /// Whether any node, with or without stake, says so.
+    is_reported_pruned: bool,
+}
+
+/// The replies to one query.
+struct Survey {
+    evidence: HashMap<TransferId, Evidence>,
+    answered_nodes: HashSet<NodeIndex>,
 }
 
 impl Reader {
@@ -52,9 +62,11 @@ impl Reader {
         let is_open = |index: &usize| !matches!(results[*index], LookupResult::Found(_));
         let open_indexes: Vec<_> = (0..ids.len()).filter(is_open).collect();
         for indexes in open_indexes.chunks(MAX_LOOKUP_IDS) {
-            let evidence = self.collect_evidence(indexes.iter().map(|index| ids[*index])).await?;
+            let survey = self.collect_evidence(indexes.iter().map(|index| ids[*index])).await?;
+            let is_exhaustive = self.is_exhaustive(&survey.answered_nodes);
             for &index in indexes {
-                results[index] = self.evaluate_evidence(&evidence[&ids[index]]);
+                results[index] =
+                    self.evaluate_evidence(&ids[index], &survey.evidence[&ids[index]], is_exhaustive);
             }
         }
         Ok(results)
@@ -125,28 +137,43 @@ impl Reader {
         Ok(())
     }
 
-    fn evaluate_evidence(&self, evidence: &Evidence) -> LookupResult {
-        let Evidence { receipt, absent_stake, pending_stake, is_reported_absent } = evidence;
-        match receipt {
+    /// Returns whether the nodes that may still hold old blocks have answered: every observer, and a quorum. A
+    /// lookup that is not conclusive asks all nodes.
+    fn is_exhaustive(&self, answered_nodes: &HashSet<NodeIndex>) -> bool {
+        let genesis = self.get_genesis();
+        let stake = answered_nodes.iter().map(|node| genesis.get_stake(*node)).sum();
+        self.pinned_node.is_some()
+            || (genesis.is_quorum(stake)
+                && genesis.get_observers().all(|node| answered_nodes.contains(&node)))
+    }
+
+    fn evaluate_evidence(&self, id: &TransferId, evidence: &Evidence, is_exhaustive: bool) -> LookupResult {
+        let genesis = self.get_genesis();
+        let is_pruned = evidence.is_reported_pruned && self.is_confirmed(evidence.pruned_stake);
+        match &evidence.receipt {
             Some(receipt) => LookupResult::Found(receipt.clone()),
-            None if self.get_genesis().is_blocking(*absent_stake) => LookupResult::Expired,
-            None if *is_reported_absent && self.is_confirmed(absent_stake + pending_stake) => {
+            None if genesis.is_blocking(evidence.absent_stake) => {
+                UnknownReason::for_absent_id(genesis, id).map_or(LookupResult::Expired, LookupResult::Unknown)
+            }
+            None if is_pruned && is_exhaustive => LookupResult::Unknown(UnknownReason::HistoryPruned),
+            None if evidence.is_reported_absent
+                && self.is_confirmed(evidence.absent_stake + evidence.pending_stake) =>
+            {
                 LookupResult::Pending
             }
             None => LookupResult::Unconfirmed,
         }
     }
 
-    async fn collect_evidence(
-        &self,
-        ids: impl Iterator<Item = TransferId>,
-    ) -> Result<HashMap<TransferId, Evidence>, ReadError> {
+    async fn collect_evidence(&self, ids: impl Iterator<Item = TransferId>) -> Result<Survey, ReadError> {
+        let mut answered_nodes = HashSet::new();
         let mut evidence: HashMap<_, _> = ids.map(|id| (id, Evidence::default())).collect();
         let query = Query::Lookup { ids: evidence.keys().copied().collect() };
         let genesis = self.get_genesis();
         let judge = |node, reply: QueryReply| {
             let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
             self.add_evidence(node, answer, &mut evidence)?;
+            answered_nodes.insert(node);
             // Even `pending` needs a blocking set, or one node could hide an outcome.
             let is_complete = evidence.values().all(|evidence| {
                 evidence.receipt.is_some()
@@ -156,7 +183,7 @@ impl Reader {
         };
         match self.query_nodes(self.get_min_height(), query, None, judge).await {
             // One unconfirmed id does not fail the others.
-            Ok(()) | Err(ReadError::Unconfirmed) => Ok(evidence),
+            Ok(()) | Err(ReadError::Unconfirmed) => Ok(Survey { evidence, answered_nodes }),
             Err(error) => Err(error),
         }
     }
@@ -181,6 +208,7 @@ impl Reader {
             absent_ids.extend(statement.ids);
         }
         let unavailable_ids: HashSet<_> = answer.unavailable.into_iter().collect();
+        let pruned_ids: HashSet<_> = answer.pruned.into_iter().collect();
         let stake = self.get_genesis().get_stake(node);
         for (id, evidence) in evidence {
             evidence.is_reported_absent |= !unavailable_ids.contains(id);
@@ -188,6 +216,9 @@ impl Reader {
                 evidence.absent_stake += stake;
             } else if !unavailable_ids.contains(id) {
                 evidence.pending_stake += stake;
+            } else if pruned_ids.contains(id) {
+                evidence.pruned_stake += stake;
+                evidence.is_reported_pruned = true;
             }
         }
         Ok(())
@@ -241,10 +272,13 @@ impl Reader {
     }
 }
 
-/// Returns the entries of the verified `receipts` that are outcomes, with their ids.
+/// Returns the outcomes in the verified `receipts`, with their ids. One without its adjacent entries is left out,
+/// or a faulty node could hide that a linked group differs.
 fn iter_outcomes(receipts: Vec<BlockReceipt>) -> impl Iterator<Item = (TransferId, Receipt)> {
     let receipts = receipts.into_iter().map(Arc::new).flat_map(|receipt| {
-        (0..receipt.entries.len()).map(move |index| Receipt::new(receipt.clone(), index))
+        let indexes: Vec<_> =
+            (0..receipt.entries.len()).filter(|index| receipt.proves_links(*index)).collect();
+        indexes.into_iter().map(move |index| Receipt::new(receipt.clone(), index))
     });
     let outcomes = receipts.filter(|receipt| receipt.get_entry().result.is_outcome());
     outcomes.map(|receipt| (receipt.get_entry().operation.id, receipt))

@@ -203,6 +203,9 @@ impl Recovery {
                     submission.resolve_operation(index, outcome);
                 }
                 LookupResult::Expired => submission.resolve_operation(index, Outcome::Expired),
+                LookupResult::Unknown(reason) => {
+                    submission.resolve_operation(index, Outcome::Unknown(reason))
+                }
                 LookupResult::Pending if is_revoked => {
                     submission.resolve_operation(index, Outcome::Pending(PendingCause::RevokedSigner))
                 }

@@ -8,6 +8,7 @@ use attestlog_types::{Envelope, Operation};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use super::groups::GroupCollector;
 use crate::{Outcome, PendingCause};
 
 /// Returns the index ranges of the linked groups. An unlinked operation is a group of one.
@@ -51,6 +52,7 @@ pub(super) struct Submission {
     pub cause: PendingCause,
     is_resolved: Vec<bool>,
     unresolved_count: usize,
+    groups: GroupCollector,
     on_outcome: Box<dyn FnMut(usize, Outcome) + Send>,
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -64,10 +66,11 @@ impl Submission {
     ) -> Self {
         let unresolved_count = content.get_operations().len();
         let (is_resolved, cause) = (vec![false; unresolved_count], PendingCause::NoSequencer);
-        Self { content, deadline, cause, is_resolved, unresolved_count, on_outcome, permit: Some(permit) }
+        let (groups, permit) = (GroupCollector::default(), Some(permit));
+        Self { content, deadline, cause, is_resolved, unresolved_count, groups, on_outcome, permit }
     }
 
-    /// Reports `outcome`, unless the operation at `index` has one already.
+    /// Reports `outcome` with those of its linked group, unless the operation at `index` has one already.
     pub fn resolve_operation(&mut self, index: usize, outcome: Outcome) {
         if std::mem::replace(&mut self.is_resolved[index], true) {
             return;
@@ -75,7 +78,7 @@ impl Submission {
         self.unresolved_count -= 1;
         // A caller that has all its outcomes must find the capacity free again.
         self.permit.take_if(|_| self.unresolved_count == 0);
-        (self.on_outcome)(index, outcome);
+        self.groups.add_outcome(self.content.get_operations(), index, outcome, &mut self.on_outcome);
     }
 
     pub fn iter_unresolved(&self, range: Range<usize>) -> impl Iterator<Item = (usize, &Operation)> {

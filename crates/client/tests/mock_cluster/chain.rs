@@ -10,8 +10,8 @@ use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
 };
 use attestlog_types::{
-    AbsenceStatement, AccountMultiproof, Block, Entry, Envelope, FinalityProof, NodeIndex, RangeReceipt,
-    TransferId,
+    AbsenceStatement, AccountMultiproof, Block, BlockReceipt, Entry, Envelope, FinalityProof, NodeIndex,
+    RangeReceipt, TransferId,
 };
 
 const BLOCKS_PER_REPLY: usize = 2;
@@ -101,6 +101,12 @@ impl Chain {
         RangeReceipt::new(block, index..index + 1, *self.prove_finality(block.get_height()))
     }
 
+    fn prove_with_links(&self, position: u64) -> BlockReceipt {
+        let RangeReceipt { finality, first_index, .. } = self.prove_entry(position);
+        let indexes = BlockReceipt::add_adjacent_indexes([first_index], finality.header.entry_count);
+        BlockReceipt::new(&self.blocks[finality.header.height as usize - 1], indexes, finality)
+    }
+
     pub fn sign_absence(&self, node: NodeIndex, ids: Vec<TransferId>) -> AbsenceStatement {
         AbsenceStatement::sign(&self.keys.genesis, node, &self.keys.node_keys[usize::from(node)], ids)
     }
@@ -182,7 +188,7 @@ impl Chain {
     fn lookup_ids(&self, node: NodeIndex, ids: &[TransferId]) -> LookupAnswer {
         let genesis = &self.keys.genesis;
         let receipts =
-            ids.iter().filter_map(|id| Some(self.prove_entry(self.ledger.find_id(*id)?).into())).collect();
+            ids.iter().filter_map(|id| Some(self.prove_with_links(self.ledger.find_id(*id)?))).collect();
         let is_expired = |id: &TransferId| {
             self.ledger.find_id(*id).is_none()
                 && self.ledger.get_tip().timestamp_us > *genesis.get_id_window_us(id).end()
@@ -190,6 +196,6 @@ impl Chain {
         let expired_ids: Vec<_> = ids.iter().copied().filter(is_expired).collect();
         let absence = (genesis.is_verifier(node) && !expired_ids.is_empty())
             .then(|| self.sign_absence(node, expired_ids));
-        LookupAnswer { receipts, absence, unavailable: Vec::new() }
+        LookupAnswer { receipts, absence, ..LookupAnswer::default() }
     }
 }

@@ -221,10 +221,12 @@ pub fn link(operation: Operation) -> Operation {
     Operation { linked: true, ..operation }
 }
 
-/// Returns each status, or for a rejection its reason.
+/// Returns each status, or its reason if it has one.
 pub fn describe_outcomes(outcomes: &[Outcome]) -> Vec<&'static str> {
     let describe_outcome = |outcome: &Outcome| match outcome {
         Outcome::Rejected { reason, .. } => reason.get_name(),
+        Outcome::Unknown(reason) => reason.get_name(),
+        Outcome::GroupConflict(_) => "group_conflict",
         other => other.get_status(),
     };
     outcomes.iter().map(describe_outcome).collect()

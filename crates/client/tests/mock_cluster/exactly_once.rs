@@ -70,7 +70,7 @@ async fn repeated_id_gets_its_first_outcome_or_a_conflict() {
     assert_eq!(positions, [0, 1, 0, 0, 0]);
 
     let outcomes = submitter.submit(vec![link(create_transfer(1)), paid]).await.unwrap();
-    assert_eq!(describe_outcomes(&outcomes), ["linked_failed", "committed"]);
+    assert_eq!(describe_outcomes(&outcomes), ["group_conflict", "group_conflict"]);
     assert_eq!(cluster.count_commits(paid.id), 1);
 }
 

@@ -6,6 +6,8 @@ mod cluster;
 mod exactly_once;
 mod failover;
 mod fresh_reads;
+mod linked_groups;
 mod reads;
 mod restored_log;
 mod retries;
+mod unknown_ids;

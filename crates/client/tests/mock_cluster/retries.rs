@@ -35,7 +35,7 @@ async fn logged_groups_are_removed_and_a_partly_logged_group_stays_whole() {
     let outcomes = cluster.start_submitter().await.submit(operations).await.unwrap();
     assert_eq!(
         describe_outcomes(&outcomes),
-        ["committed", "committed", "linked_failed", "committed", "zero_amount"]
+        ["committed", "committed", "group_conflict", "group_conflict", "zero_amount"]
     );
     let positions: Vec<_> =
         outcomes.iter().map(|outcome| outcome.get_receipt().unwrap().get_position()).collect();

@@ -104,8 +104,10 @@ impl Checker {
         let state = self.chain.get_final_state(height).ok_or("the height is not final")?;
         for id in ids.iter().filter(|id| !answer.unavailable.contains(id)) {
             let position = answer.receipts.iter().find_map(|receipt| {
-                let index = receipt.entries.iter().position(|entry| entry.operation.id == *id)?;
-                Some(receipt.get_position(index))
+                let mut entries = receipt.entries.iter();
+                let index =
+                    entries.position(|entry| entry.operation.id == *id && entry.result.is_outcome())?;
+                receipt.proves_links(index).then(|| receipt.get_position(index))
             });
             let expected = state.outcomes.get(id).copied();
             require(position == expected, || {

@@ -1,0 +1,102 @@
+//! The JSON form of the verifying client's answers, for the gateway and the command line.
+
+use attestlog_client::{LookupResult, Outcome, Receipt};
+use attestlog_types::Operation;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
+use crate::IdState;
+
+const GROUP_CONFLICT_DETAIL: &str = "an id of this linked group was logged in a group with other members, so \
+    this request changed nothing; the logged group may have paid it, so check `entry` and `linked_entries` \
+    before using a new id";
+const GROUP_SUFFIX_DETAIL: &str = "it committed earlier, in a linked group that also had members before it";
+
+#[derive(Serialize, ToSchema)]
+pub struct SubmitResults {
+    /// In the request's order.
+    pub results: Vec<TransferResult>,
+    /// Entries that the log links to those of `results`, and whose ids the request does not name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub linked_entries: Vec<LinkedEntry>,
+}
+
+impl SubmitResults {
+    /// `outcomes` are those of `operations`. A conflict has its receipt even without `with_receipts`.
+    pub fn new(operations: &[Operation], outcomes: &[Outcome], with_receipts: bool) -> Self {
+        let mut builder = ResultBuilder::default();
+        let mut results = Vec::with_capacity(outcomes.len());
+        let mut outcomes = outcomes.iter();
+        for group in operations.split_inclusive(|operation| !operation.linked) {
+            let mut is_suffix = false;
+            for (index, (operation, outcome)) in group.iter().zip(&mut outcomes).enumerate() {
+                is_suffix |= index == 0 && follows_linked_entry(outcome);
+                let with_receipt = with_receipts || outcome.is_conflict();
+                let mut result = describe_outcome(&mut builder, operation, outcome, with_receipt);
+                if is_suffix && result.status == TransferStatus::Committed {
+                    (result.group_differs, result.detail) = (true, Some(GROUP_SUFFIX_DETAIL.into()));
+                }
+                results.push(result);
+            }
+        }
+        let linked_entries = builder.describe_linked_entries(operations.iter().map(|operation| operation.id));
+        Self { results, linked_entries }
+    }
+
+    /// Returns about how many receipts [`Self::new`] encodes, which is most of its work.
+    pub fn count_receipts(outcomes: &[Outcome], with_receipts: bool) -> usize {
+        outcomes.iter().filter(|outcome| with_receipts || outcome.is_conflict()).count()
+    }
+}
+
+fn follows_linked_entry(outcome: &Outcome) -> bool {
+    outcome.get_receipt().is_some_and(|receipt| receipt.get_linked_predecessor().is_some())
+}
+
+fn describe_outcome<'a>(
+    builder: &mut ResultBuilder<'a>,
+    operation: &Operation,
+    outcome: &'a Outcome,
+    with_receipt: bool,
+) -> TransferResult {
+    let mut describe_receipt = |receipt: &'a Receipt| {
+        let (block_receipt, index) = receipt.get_block_receipt();
+        builder.describe_outcome(block_receipt, index, with_receipt)
+    };
+    let describe_status = |status| TransferResult::without_outcome(operation.id, status);
+    // The entry's own status and reason remain in `entry`.
+    let mark_conflict = |result| TransferResult { status: TransferStatus::Conflict, reason: None, ..result };
+    match outcome {
+        Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => describe_receipt(receipt),
+        Outcome::Conflict(receipt) => mark_conflict(describe_receipt(receipt)),
+        Outcome::GroupConflict(receipt) => TransferResult {
+            group_differs: true,
+            detail: Some(GROUP_CONFLICT_DETAIL.into()),
+            ..receipt
+                .as_ref()
+                .map(describe_receipt)
+                .map_or(describe_status(TransferStatus::Conflict), mark_conflict)
+        },
+        Outcome::Expired => describe_status(TransferStatus::Expired),
+        Outcome::Unknown(reason) => TransferResult::new_unknown(operation.id, *reason),
+        Outcome::Pending(cause) => {
+            TransferResult { detail: Some(cause.to_string()), ..describe_status(TransferStatus::Pending) }
+        }
+    }
+}
+
+impl From<LookupResult> for IdState {
+    fn from(result: LookupResult) -> Self {
+        match result {
+            LookupResult::Found(receipt) => {
+                let (block_receipt, index) = receipt.get_block_receipt();
+                Self::Logged { receipt: block_receipt.clone(), index }
+            }
+            LookupResult::Expired => Self::Expired,
+            LookupResult::Unknown(reason) => Self::Unknown(reason),
+            LookupResult::Pending => Self::Pending,
+            LookupResult::Unconfirmed => Self::Unavailable,
+        }
+    }
+}

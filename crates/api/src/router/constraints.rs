@@ -1,0 +1,45 @@
+//! Narrows the generated OpenAPI description, so that generated clients are exact and send only valid values.
+//! The rules go by type and name, so they also cover routes that are added later.
+
+use serde_json::{Map, Value, json};
+
+use crate::json::MAX_SAFE_INTEGER;
+
+const UUID_V7_PATTERN: &str =
+    "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$";
+/// RFC 3339 also allows more than 9 fractional digits, and the last hours of the year 9999. The parser does not.
+const TIME_PATTERN: &str = "^[0-8][0-9]{3}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}(\\.[0-9]{1,9})?\
+    (Z|[+-][0-9]{2}:[0-9]{2})$";
+
+pub(super) fn add_constraints(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(add_constraints),
+        Value::Object(object) => {
+            constrain_parameter(object);
+            constrain_schema(object);
+            object.values_mut().for_each(add_constraints);
+        }
+        _ => {}
+    }
+}
+
+fn constrain_parameter(parameter: &mut Map<String, Value>) {
+    let name = parameter.get("name").and_then(Value::as_str).map(str::to_owned);
+    let Some(schema) = parameter.get_mut("schema").filter(|schema| schema["format"] == "int64") else { return };
+    match name.as_deref() {
+        Some("id") => *schema = json!({"$ref": "#/components/schemas/Decimal"}),
+        Some("limit") => schema["minimum"] = 1.into(),
+        _ => {}
+    }
+}
+
+fn constrain_schema(schema: &mut Map<String, Value>) {
+    let (keyword, constraint) = match schema.get("format").and_then(Value::as_str) {
+        // Heights, positions, views and durations. At 25,000 entries/s a position gets there in 11,000 years.
+        Some("int64") => ("maximum", MAX_SAFE_INTEGER.into()),
+        Some("uuid") => ("pattern", UUID_V7_PATTERN.into()),
+        Some("date-time") => ("pattern", TIME_PATTERN.into()),
+        _ => return,
+    };
+    schema.entry(keyword).or_insert(constraint);
+}

@@ -1,0 +1,96 @@
+//! Makes the outcomes of a linked group consistent. The ledger compares ids one by one, so a group that
+//! differs from the logged one gets a mix such as `committed, linked_failed`, which invites a second payment.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::Operation;
+
+use crate::{Outcome, Receipt};
+
+/// Holds the outcomes of each linked group until every member has one.
+#[derive(Default)]
+pub(super) struct GroupCollector {
+    /// By the index of the group's first member.
+    groups: BTreeMap<usize, OpenGroup>,
+}
+
+struct OpenGroup {
+    outcomes: Vec<Option<Outcome>>,
+    missing_count: usize,
+}
+
+impl GroupCollector {
+    /// Adds the outcome of `operations[index]`, at most once for each index. If that completes its group,
+    /// calls `report` with the index and final outcome of each member.
+    pub fn add_outcome(
+        &mut self,
+        operations: &[Operation],
+        index: usize,
+        mut outcome: Outcome,
+        mut report: impl FnMut(usize, Outcome),
+    ) {
+        if !operations[index].linked && (index == 0 || !operations[index - 1].linked) {
+            reconcile_group(&operations[index..=index], std::slice::from_mut(&mut outcome));
+            return report(index, outcome);
+        }
+        let start = self.open_group(operations, index);
+        let group = self.groups.get_mut(&start).expect("the group is open");
+        group.outcomes[index - start] = Some(outcome);
+        group.missing_count -= 1;
+        if group.missing_count == 0 {
+            let mut outcomes: Vec<_> = group.outcomes.drain(..).flatten().collect();
+            self.groups.remove(&start);
+            reconcile_group(&operations[start..start + outcomes.len()], &mut outcomes);
+            (start..).zip(outcomes).for_each(|(index, outcome)| report(index, outcome));
+        }
+    }
+
+    /// Returns the key of the group that holds `index`.
+    fn open_group(&mut self, operations: &[Operation], index: usize) -> usize {
+        if let Some((&start, group)) = self.groups.range(..=index).next_back()
+            && index < start + group.outcomes.len()
+        {
+            return start;
+        }
+        let is_linked = |operation: &&Operation| operation.linked;
+        let start = index - operations[..index].iter().rev().take_while(is_linked).count();
+        let member_count = operations[start..].iter().take_while(is_linked).count() + 1;
+        self.groups
+            .insert(start, OpenGroup { outcomes: vec![None; member_count], missing_count: member_count });
+        start
+    }
+}
+
+/// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
+fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
+    let has_other_members = outcomes.iter().enumerate().any(|(index, outcome)| {
+        matches!(outcome, Outcome::Conflict(_))
+            || outcome.get_receipt().is_some_and(|receipt| has_other_neighbor(group, index, receipt))
+    });
+    // The end of a committed group stays committed: all of it took effect, at once and in this order.
+    let is_rejected_suffix = matches!(&outcomes[0],
+        Outcome::Rejected { receipt, .. } if receipt.get_linked_predecessor().is_some());
+    if has_other_members || is_rejected_suffix {
+        for outcome in outcomes.iter_mut().filter(|outcome| !matches!(outcome, Outcome::Conflict(_))) {
+            *outcome = Outcome::GroupConflict(outcome.get_receipt().cloned());
+        }
+        return;
+    }
+    let pending = outcomes.iter().find(|outcome| matches!(outcome, Outcome::Pending(_)));
+    let undecided =
+        pending.or_else(|| outcomes.iter().find(|outcome| matches!(outcome, Outcome::Unknown(_))));
+    if let Some(undecided) = undecided.cloned() {
+        for outcome in outcomes.iter_mut().filter(|outcome| !matches!(outcome, Outcome::Committed(_))) {
+            *outcome = undecided.clone();
+        }
+    }
+}
+
+/// Returns whether the log has another operation than `group` before or after the member at `index`.
+fn has_other_neighbor(group: &[Operation], index: usize, receipt: &Receipt) -> bool {
+    let differs = |neighbor: Option<Receipt>, expected: &Operation| {
+        neighbor.is_none_or(|neighbor| neighbor.get_entry().operation != *expected)
+    };
+    (index > 0 && differs(receipt.get_linked_predecessor(), &group[index - 1]))
+        || group.get(index + 1).is_some_and(|next| differs(receipt.get_linked_successor(), next))
+}
