@@ -37,7 +37,15 @@ class PostgresServer:
     def crash_server(self):
         self.run_program("pg_ctl", "stop", "--mode=immediate")
 
-    def run_query(self, statement):
+    def run_query(self, statement, url=None):
         """Returns the rows as CSV lines."""
-        command = [find_program("psql"), "--no-psqlrc", "--csv", "--tuples-only", "--command", statement, self.url]
+        command = [
+            find_program("psql"),
+            "--no-psqlrc",
+            "--csv",
+            "--tuples-only",
+            "--command",
+            statement,
+            url or self.url,
+        ]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()

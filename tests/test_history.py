@@ -17,7 +17,9 @@ def read_history(cluster, account, *options):
 
 
 def read_log(cluster):
-    return [json.loads(line) for line in cluster.run_command("feed", "--once").splitlines()]
+    """A history has no `currency`, since it is of one account."""
+    entries = map(json.loads, cluster.run_command("feed", "--once").splitlines())
+    return [{name: value for name, value in entry.items() if name != "currency"} for entry in entries]
 
 
 def select_entries(log, account):

@@ -37,9 +37,11 @@ def test_duckdb_gets_the_same_values_and_totals_from_parquet(start_local_cluster
         assert json.loads(metadata) == summary
         return summary["totals"], duckdb.sql(f"FROM '{path}' SELECT {selection}").fetchall()
 
-    totals, rows = export_and_query("transfers", "status, reason, count(*), sum(amount) GROUP BY ALL ORDER BY ALL")
-    assert rows == [("committed", None, 3, MAX_U64 + 5 + 2**63), ("rejected", "overflow", 1, 2**63)]
-    assert [(totals[f"{row[0]}_count"], int(totals[f"{row[0]}_amount"])) for row in rows] == [row[2:] for row in rows]
+    totals, rows = export_and_query("transfers", "currency, status, count(*), sum(amount) GROUP BY ALL ORDER BY ALL")
+    assert rows == [("KES", "committed", 1, MAX_U64), ("UGX", "committed", 2, 5 + 2**63), ("UGX", "rejected", 1, 2**63)]
+    for currency, status, count, amount in rows:
+        assert (totals[currency][f"{status}_count"], totals[currency][f"{status}_amount"]) == (count, str(amount))
+    assert export_and_query("transfers", "reason WHERE status = 'rejected'")[1] == [("overflow",)]
 
     _, rows = export_and_query("balances", "id, balance")
     assert rows == [(MAX_U64, -MAX_U64), (2**63, MAX_U64), (7, 2**63 - 6), (8, MAX_U64), (9, 2**63 - 40)]

@@ -6,7 +6,7 @@ import signal
 
 from harness.cluster import wait_until
 
-COLUMNS = "position,height,id,debit,credit,amount,status,reason,kind,code,reference,signer"
+COLUMNS = "position,height,id,debit,credit,amount,status,reason,kind,code,reference,signer,currency"
 
 
 def start_load(cluster):
@@ -109,7 +109,7 @@ def test_sink_refuses_a_table_that_is_not_its_own(start_local_cluster, postgres_
     cluster.run_command("transfer", "--debit=1", "--credit=2", "--amount=3")
     for table, statement, expected in [
         ("foreign_cluster", "UPDATE foreign_cluster_cursor SET cluster_id = 'ab'", "belongs to the cluster ab"),
-        ("forked", "UPDATE forked_cursor SET height = 1, chain_head = repeat('0', 64)", "another chain"),
+        ("forked", "UPDATE forked_cursor SET height = 1, chain_head = repeat('0', 64)", "no longer contains"),
         ("truncated", "TRUNCATE truncated", "something else has changed it"),
         ("unrelated", "DROP TABLE unrelated_cursor", "only one of the tables"),
     ]:

@@ -1,13 +1,14 @@
 //! The source of the data behind the HTTP reads.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use attestlog_types::health::HealthProblem;
 use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
-use attestlog_types::{AbsenceStatement, Block, BlockReceipt, TransferId};
+use attestlog_types::{AbsenceStatement, Block, BlockReceipt, Currency, CurrencySource, Genesis, TransferId};
 use tokio::sync::Semaphore;
 
 /// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
@@ -59,6 +60,37 @@ pub trait QueryService: Send + Sync + 'static {
         let blocks: Result<_, _> = run_blocking(decode_blocks).await?;
         let blocks = blocks.map_err(|error| QueryError::Unavailable(error.to_string()))?;
         Ok(BlockPage { height: reply.height, blocks })
+    }
+
+    /// Resolves `sources`, which are of blocks up to `min_height`. A service for which each account costs a
+    /// round trip overrides this.
+    async fn read_currencies(
+        &self,
+        genesis: &Genesis,
+        min_height: u64,
+        sources: &[CurrencySource],
+    ) -> Result<Vec<Option<Currency>>, QueryError> {
+        let mut currencies = HashMap::new();
+        for &source in sources {
+            let Entry::Vacant(vacancy) = currencies.entry(source) else { continue };
+            let (mut currency, mut slot) = (None, None);
+            if let Some(id) = source.get_account() {
+                // Only a proof shows the slot.
+                let query =
+                    Query::Account { id, with_proof: matches!(source, CurrencySource::GenesisAccount(_)) };
+                let reply = self.run_query(min_height, query).await?;
+                let Answer::Account { account, proof } = reply.answer else {
+                    return Err(make_mismatch_error());
+                };
+                (currency, slot) =
+                    (account.map(|account| account.currency), proof.map(|proof| proof.account.slot));
+                // A node answers inline, so a long page would otherwise hold this worker.
+                tokio::task::coop::consume_budget().await;
+            }
+            let currency = source.resolve(currency, || slot.is_some_and(|slot| slot < genesis.account_count));
+            vacancy.insert(currency.map_err(|error| QueryError::Unavailable(error.to_string()))?);
+        }
+        Ok(sources.iter().map(|source| currencies[source]).collect())
     }
 
     /// Runs `Query::Lookup`. One node cannot prove expiry, so only an override returns `IdState::Expired`.

@@ -1,12 +1,13 @@
 //! What the readers and submitters of one process share.
 
 use std::cmp;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use attestlog_network::{ClientConnection, FrameReader, connect_client};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, ServerMessage};
-use attestlog_types::{FinalityProof, Genesis, Header, NodeIndex};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -15,6 +16,8 @@ use crate::{LogChange, NodeError};
 
 pub(crate) struct Cluster {
     pub genesis: Arc<Genesis>,
+    /// Currencies never change, so no entry becomes stale.
+    pub currencies: parking_lot::Mutex<HashMap<CurrencySource, Option<Currency>>>,
     /// Client-port addresses, by node index.
     addresses: RwLock<Vec<String>>,
     token: String,
@@ -31,6 +34,7 @@ impl Cluster {
     pub fn new(genesis: Arc<Genesis>, addresses: Vec<String>, token: String) -> Self {
         let addresses = RwLock::new(addresses);
         Self {
+            currencies: Default::default(),
             genesis,
             addresses,
             token,

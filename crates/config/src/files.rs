@@ -1,75 +1,23 @@
 //! Durable writes and permission checks for configuration and secret files.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+mod atomic_file;
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_types::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
+
+pub use atomic_file::AtomicFile;
 
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
-const SECRET_MODE: u32 = 0o600;
+pub const PRIVATE_MODE: u32 = 0o600;
 /// The kernel's limit on a chain of symbolic links.
 const MAX_SYMLINK_COUNT: usize = 40;
-
-/// A file that appears at its path, complete and durable, only on [`Self::commit`]. If it replaces a file, it
-/// takes over that file's owner, mode and access control list, and symbolic links to that file stay.
-pub struct AtomicFile {
-    path: PathBuf,
-    file: NamedTempFile,
-    may_replace: bool,
-}
-
-impl AtomicFile {
-    /// Creates missing parent directories.
-    pub fn create(path: &Path) -> Result<Self> {
-        Self::create_with_mode(path, PUBLIC_MODE, true)
-    }
-
-    /// Like [`Self::create`], but a new file has mode 0600.
-    pub fn create_private(path: &Path) -> Result<Self> {
-        Self::create_with_mode(path, SECRET_MODE, true)
-    }
-
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes).with_context(|| describe_write_error(&self.path))
-    }
-
-    /// Writes what was appended to the disk, which leaves less for `commit` to write at once.
-    pub fn sync_data(&self) -> Result<()> {
-        self.file.as_file().sync_data().with_context(|| describe_write_error(&self.path))
-    }
-
-    pub fn commit(self) -> Result<()> {
-        let Self { path, file, may_replace } = self;
-        let sync_and_rename = || -> io::Result<()> {
-            file.as_file().sync_all()?;
-            if may_replace { file.persist(&path) } else { file.persist_noclobber(&path) }?;
-            File::open(get_parent(&path))?.sync_all()
-        };
-        sync_and_rename().with_context(|| describe_write_error(&path))
-    }
-
-    fn create_with_mode(path: &Path, new_file_mode: u32, may_replace: bool) -> Result<Self> {
-        let target = follow_symlinks(path)?;
-        let (parent, previous) = (get_parent(&target), target.metadata().ok().filter(|_| may_replace));
-        // Nobody else may open the file before it has the rights of the one that it replaces.
-        let permissions =
-            Permissions::from_mode(if previous.is_some() { SECRET_MODE } else { new_file_mode });
-        let create_file = || -> Result<_> {
-            fs::create_dir_all(parent)?;
-            let file = tempfile::Builder::new().permissions(permissions).tempfile_in(parent)?;
-            previous.map(|previous| copy_access_rights(&target, &previous, file.as_file())).transpose()?;
-            Ok(file)
-        };
-        let file = create_file().with_context(|| describe_write_error(path))?;
-        Ok(Self { path: target, file, may_replace })
-    }
-}
 
 /// Replaces `path` atomically and durably.
 pub fn write_file(path: &Path, contents: &str) -> Result<()> {
@@ -80,7 +28,7 @@ pub fn write_file(path: &Path, contents: &str) -> Result<()> {
 
 /// Creates `path` with mode 0600. Fails if it exists, because a secret cannot be recomputed.
 pub fn write_secret(path: &Path, secret: &str) -> Result<()> {
-    let mut file = AtomicFile::create_with_mode(path, SECRET_MODE, false)?;
+    let mut file = AtomicFile::create_with_mode(path, PRIVATE_MODE, false)?;
     file.append(format!("{secret}\n").as_bytes())?;
     file.commit()
 }
@@ -159,31 +107,11 @@ pub(crate) fn lock_directory(path: &Path) -> Result<File> {
     locked_file.with_context(|| format!("cannot lock the directory {}", path.display()))
 }
 
-/// Gives `file` the access rights of the file at `path`, so that whoever could read that can read `file`.
-fn copy_access_rights(path: &Path, previous: &fs::Metadata, file: &File) -> Result<()> {
-    ensure!(previous.is_file(), "it exists and is not a regular file");
-    let (user, group, current) = (previous.uid(), previous.gid(), file.metadata()?);
-    if (current.uid(), current.gid()) != (user, group) {
-        fchown(file, Some(user), Some(group)).with_context(|| {
-            format!("cannot keep its owner {user}:{group}; run the command as that user or as root")
-        })?;
-    }
-    #[cfg(target_os = "linux")]
-    {
-        const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
-        let mut acl = vec![0; 64 << 10];
-        if let Ok(length) = rustix::fs::getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
-            rustix::fs::fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], rustix::fs::XattrFlags::empty())
-                .context("cannot keep its access control list")?;
-        }
-    }
-    Ok(file.set_permissions(previous.permissions())?)
+/// Makes the creation, renaming or removal of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
 }
 
-fn get_parent(path: &Path) -> &Path {
+pub fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-fn describe_write_error(path: &Path) -> String {
-    format!("cannot write {}", path.display())
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader, UnknownReason};
-use attestlog_types::TransferId;
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
     Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryError, QueryReply,
 };
+use attestlog_types::{Currency, CurrencySource, Genesis, TransferId};
 
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
@@ -99,13 +99,28 @@ impl VerifiedReads {
             Query::CommitHeight => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }
-            Query::Accounts { .. } | Query::StateManifest { .. } | Query::StateChunk { .. } => {
+            Query::Accounts { ids, .. } => return self.relay_account_proof(ids).await,
+            Query::StateManifest { .. } | Query::StateChunk { .. } => {
                 return Err(QueryError::Invalid(
-                    "the gateway does not serve batches of accounts or whole states; ask a node".into(),
+                    "the gateway does not serve whole states; ask a node".into(),
                 ));
             }
         };
         Ok(QueryReply { height: reader.get_floor_height(), answer })
+    }
+
+    /// For a tool that verifies the proof itself, such as `export --url`.
+    async fn relay_account_proof(&self, ids: Vec<u64>) -> Result<QueryReply, QueryError> {
+        let reply = self.reader.query_any_node(Query::Accounts { ids, certificate: None }).await?;
+        let is_valid = matches!(&reply.answer, Answer::Accounts { proof, finality: Some(finality) }
+            if finality.header.height == reply.height
+                && finality.verify(self.reader.get_genesis()).is_ok()
+                && proof.clone().is_none_or(|proof| proof.check_inclusion(&finality.header).is_ok()));
+        if !is_valid {
+            return Err(QueryError::Unavailable("a node answered with an invalid proof of accounts".into()));
+        }
+        self.reader.raise_floor_height(reply.height);
+        Ok(reply)
     }
 
     /// Returns the read height and the results.
@@ -226,6 +241,16 @@ impl QueryService for VerifiedReads {
         let batch = self.reader.read_blocks(from_height, max_bytes, wait).await?;
         let blocks = batch.map(|batch| batch.blocks).unwrap_or_default();
         Ok(BlockPage { height: self.reader.get_floor_height(), blocks })
+    }
+
+    async fn read_currencies(
+        &self,
+        _genesis: &Genesis,
+        min_height: u64,
+        sources: &[CurrencySource],
+    ) -> Result<Vec<Option<Currency>>, QueryError> {
+        self.admit_read(min_height).await?;
+        Ok(self.reader.read_currencies(sources).await?)
     }
 
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {

@@ -4,7 +4,6 @@ use std::fmt::Display;
 use std::sync::mpsc::sync_channel;
 
 use anyhow::Result;
-use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{Block, Certificate, Hash, Header, VerifyError};
 use rayon::prelude::*;
 
@@ -29,12 +28,6 @@ impl InvalidLog {
 pub struct BlockBatch {
     pub blocks: Vec<Block>,
     pub certificate_count: u64,
-}
-
-impl BlockBatch {
-    pub fn iter_entries(&self) -> impl Iterator<Item = LoggedEntry> + '_ {
-        self.blocks.iter().flat_map(Block::iter_logged_entries)
-    }
 }
 
 /// Passes the blocks after `start`, up to and including `end`, to `consume` in order.

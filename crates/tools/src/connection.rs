@@ -57,3 +57,8 @@ pub fn create_runtime() -> Result<Runtime> {
         .build()
         .context("cannot start the async runtime")
 }
+
+/// An empty environment variable counts as unset, as in curl and libpq.
+pub fn get_variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}

@@ -1,17 +1,17 @@
 //! The columns of a log entry in exports and in the sink. They equal the fields of `GET /v1/log`.
 
-use attestlog_types::Entry;
 use attestlog_types::wire::LoggedEntry;
+use attestlog_types::{Currency, Entry};
 
 use crate::table::{Column, ColumnType, Value};
 
-pub const ENTRY_COLUMNS: [Column; 14] = [
+pub const ENTRY_COLUMNS: [Column; 15] = [
     ("position", ColumnType::Unsigned),
     ("height", ColumnType::Unsigned),
     ("id", ColumnType::Text),
     ("debit", ColumnType::Unsigned),
     ("credit", ColumnType::Unsigned),
-    ("amount", ColumnType::Unsigned),
+    ("amount", ColumnType::Decimal),
     ("status", ColumnType::Label),
     ("reason", ColumnType::Label),
     ("kind", ColumnType::Label),
@@ -20,9 +20,13 @@ pub const ENTRY_COLUMNS: [Column; 14] = [
     ("code", ColumnType::Unsigned),
     ("reference", ColumnType::Label),
     ("signer", ColumnType::Unsigned),
+    ("currency", ColumnType::Label),
 ];
 
-pub fn build_entry_row(logged: &LoggedEntry) -> [Value<'_>; ENTRY_COLUMNS.len()] {
+pub fn build_entry_row<'a>(
+    logged: &'a LoggedEntry,
+    currency: &'a Option<Currency>,
+) -> [Value<'a>; ENTRY_COLUMNS.len()] {
     let Entry { operation, signer, result } = &logged.entry;
     [
         Value::Unsigned(logged.position),
@@ -30,7 +34,7 @@ pub fn build_entry_row(logged: &LoggedEntry) -> [Value<'_>; ENTRY_COLUMNS.len()]
         Value::Id(operation.id),
         Value::Unsigned(operation.debit),
         Value::Unsigned(operation.credit),
-        Value::Unsigned(operation.amount),
+        Value::Decimal(operation.amount.into()),
         Value::from_label(result.get_status()),
         result.get_reason().map_or(Value::Null, Value::from_label),
         Value::from_label(operation.kind.get_name()),
@@ -39,5 +43,6 @@ pub fn build_entry_row(logged: &LoggedEntry) -> [Value<'_>; ENTRY_COLUMNS.len()]
         Value::Unsigned(operation.code.into()),
         Value::Hex(&operation.reference),
         Value::Unsigned((*signer).into()),
+        Value::from_currency(currency),
     ]
 }

@@ -1,12 +1,13 @@
-//! Follows the final log for the feed and the sink, and waits out outages.
+//! Follows the final log for the feed and the sink. It waits out outages, and stops if the log no longer
+//! extends what was delivered.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use attestlog_client::{BlockStream, NodeError, ReadError, Reader};
-use attestlog_types::Block;
-use attestlog_types::wire::QueryError;
+use attestlog_client::{BlockCursor, BlockStream, NodeError, ReadError, Reader};
+use attestlog_types::wire::{BlockSelector, LoggedEntry, QueryError};
+use attestlog_types::{Block, Currency, CurrencySource, Genesis, Header};
 use clap::Args;
 
 use crate::connection::ClusterArguments;
@@ -24,7 +25,7 @@ pub struct FollowArguments {
 
 impl FollowArguments {
     /// Repeats `read` while the cluster is unavailable.
-    pub async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, ReadError>) -> Result<T> {
+    async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, ReadError>) -> Result<T> {
         loop {
             match read().await {
                 Err(error) if !self.once && !is_permanent(&error) => {
@@ -40,25 +41,76 @@ impl FollowArguments {
 fn is_permanent(error: &ReadError) -> bool {
     matches!(
         error,
-        ReadError::Node {
-            error: NodeError::ConnectionRejected(_) | NodeError::Query(QueryError::Forbidden),
-            ..
-        }
+        ReadError::LogChanged(_)
+            | ReadError::Node {
+                error: NodeError::ConnectionRejected(_) | NodeError::Query(QueryError::Forbidden),
+                ..
+            }
     )
 }
 
-/// Verified blocks in order, with no gap and no repeat.
+/// Consecutive blocks, and the currency of each of their entries.
+pub struct RowBatch {
+    pub blocks: Vec<Arc<Block>>,
+    currencies: Vec<Option<Currency>>,
+}
+
+impl RowBatch {
+    pub fn iter_rows(&self) -> impl Iterator<Item = (LoggedEntry, &Option<Currency>)> {
+        self.blocks.iter().flat_map(|block| block.iter_logged_entries()).zip(&self.currencies)
+    }
+}
+
+/// Verified blocks in order, each of which extends the one before.
 pub struct Follower<'a> {
     arguments: &'a FollowArguments,
+    reader: Reader,
     stream: BlockStream,
+    /// Where `--once` stops: the first head that was read.
     last_height: u64,
 }
 
 impl<'a> Follower<'a> {
-    /// `head_height` is where `--once` stops.
-    pub fn new(arguments: &'a FollowArguments, reader: &Reader, first_height: u64, head_height: u64) -> Self {
-        let last_height = if arguments.once { head_height } else { u64::MAX };
-        Self { arguments, stream: reader.stream_blocks(first_height), last_height }
+    pub fn new(arguments: &'a FollowArguments) -> Result<Self> {
+        let reader = arguments.cluster.create_reader()?;
+        Ok(Self { arguments, stream: reader.stream_blocks(1), reader, last_height: u64::MAX })
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        self.reader.get_genesis()
+    }
+
+    pub async fn read_head(&mut self) -> Result<Header> {
+        let head = self.arguments.retry_read(async || self.reader.read_latest_finality().await).await?.header;
+        if self.arguments.once {
+            self.last_height = self.last_height.min(head.height);
+        }
+        Ok(head)
+    }
+
+    /// Continues after `cursor`, and returns the head. Fails unless the log contains that block.
+    pub async fn resume_after(&mut self, cursor: BlockCursor) -> Result<Header> {
+        let head = self.read_head().await?;
+        self.arguments.retry_read(async || self.reader.check_cursor(cursor).await).await?;
+        self.stream = self.reader.resume_blocks(cursor);
+        Ok(head)
+    }
+
+    /// Continues at the first block that can hold `position`, and returns the block before it.
+    pub async fn seek_position(&mut self, head: &Header, position: u64) -> Result<BlockCursor> {
+        let end_position = head.get_end_position();
+        if position > end_position {
+            tracing::warn!("position {position} is past the end of the log, {end_position}; waiting for it");
+        }
+        let mut parent = BlockCursor::from_header(head);
+        if position < end_position {
+            let selector = BlockSelector::Position(position);
+            let header =
+                self.arguments.retry_read(async || self.reader.read_finality(selector).await).await?.header;
+            parent = BlockCursor { height: header.height - 1, hash: header.parent_hash };
+        }
+        self.stream = self.reader.resume_blocks(parent);
+        Ok(parent)
     }
 
     /// Returns the next blocks, or `None` at the end of `--once`. Cancel safe.
@@ -69,5 +121,14 @@ impl<'a> Follower<'a> {
         let mut blocks = self.arguments.retry_read(async || self.stream.read_batch().await).await?.blocks;
         blocks.retain(|block| block.get_height() <= self.last_height);
         Ok(Some(blocks))
+    }
+
+    pub async fn read_currencies(&self, sources: &[CurrencySource]) -> Result<Vec<Option<Currency>>> {
+        self.arguments.retry_read(async || self.reader.read_currencies(sources).await).await
+    }
+
+    pub async fn add_currencies(&self, blocks: Vec<Arc<Block>>) -> Result<RowBatch> {
+        let sources: Vec<_> = blocks.iter().flat_map(|block| block.iter_currency_sources()).collect();
+        Ok(RowBatch { currencies: self.read_currencies(&sources).await?, blocks })
     }
 }

@@ -14,7 +14,6 @@ mod feed;
 mod follow;
 mod import;
 mod output;
-mod private_file;
 mod sink;
 mod source;
 mod state;

@@ -6,6 +6,12 @@ use anyhow::{Context, Result, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::connection::get_variable;
+
+pub fn has_custom_roots() -> bool {
+    get_variable("SSL_CERT_FILE").or(get_variable("SSL_CERT_DIR")).is_some()
+}
+
 /// Returns every certificate in the PEM file `path`. Without a path, returns the system's authorities,
 /// which `SSL_CERT_FILE` and `SSL_CERT_DIR` override.
 pub fn load_certificates(path: Option<&Path>) -> Result<Vec<CertificateDer<'static>>> {

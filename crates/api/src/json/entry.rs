@@ -1,7 +1,7 @@
 //! A log entry with the columns of the export.
 
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{Entry, Header, TransferId};
+use attestlog_types::{Currency, Entry, Header, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -34,9 +34,20 @@ pub struct LogEntry {
     /// Null unless `status` is `rejected`.
     #[schema(required)]
     reason: Option<&'static str>,
+    /// Only in `/v1/log`: the currency of the `debit` account. Null for operations on signers, and for an entry
+    /// that moved nothing and whose account may not have existed yet.
+    // The feed relies on it being the last field.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    currency: Option<Option<Currency>>,
 }
 
 impl LogEntry {
+    /// An entry has no currency by default, because its receipt proves none.
+    pub fn with_currency(self, currency: Option<Currency>) -> Self {
+        Self { currency: Some(currency), ..self }
+    }
+
     /// `index` is the index of `entry` in the block with `header`.
     pub(crate) fn new(header: &Header, index: usize, entry: Entry) -> Self {
         let position = header.first_position + index as u64;
@@ -62,6 +73,7 @@ impl From<LoggedEntry> for LogEntry {
             signer,
             status: result.get_status(),
             reason: result.get_reason(),
+            currency: None,
         }
     }
 }

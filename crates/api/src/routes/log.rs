@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS, QueryError};
-use attestlog_types::{Block, Header, Operation};
+use attestlog_types::{Block, Currency, CurrencySource, Header, Operation};
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,10 @@ pub(super) async fn get_log(
     let wait = Duration::from_millis(parameters.wait_ms.min(MAX_WAIT_MS.into()));
     reader.wait_for_first_entry(&state, Instant::now() + wait).await?;
     reader.fill_page(&state).await?;
-    render_large_reply(move || reader.into_page()).await
+    let sources = reader.list_currency_sources();
+    let currencies =
+        state.get_service().read_currencies(state.get_genesis(), reader.read_height, &sources).await?;
+    render_large_reply(move || reader.into_page(currencies)).await
 }
 
 /// Collects the blocks that hold `positions`.
@@ -132,7 +135,15 @@ impl PageReader {
         end_position.map_or(self.positions.start, |position| position.min(self.positions.end))
     }
 
-    fn into_page(self) -> LogPage {
+    fn list_currency_sources(&self) -> Vec<CurrencySource> {
+        let iter_indexes = |block: &Block| find_overlap(block.get_header(), &self.positions);
+        self.blocks
+            .iter()
+            .flat_map(|block| iter_indexes(block).map(|index| block.get_currency_source(index)))
+            .collect()
+    }
+
+    fn into_page(self, currencies: Vec<Option<Currency>>) -> LogPage {
         let next = self.get_next_position();
         let mut entries = Vec::with_capacity((next - self.positions.start) as usize);
         for block in &self.blocks {
@@ -140,6 +151,11 @@ impl PageReader {
             let to_log_entry = |(index, entry)| LogEntry::new(block.get_header(), index, entry);
             entries.extend(indexes.clone().zip(block.iter_entry_range(indexes)).map(to_log_entry));
         }
+        let entries = entries
+            .into_iter()
+            .zip(currencies)
+            .map(|(entry, currency)| entry.with_currency(currency))
+            .collect();
         LogPage { height: self.read_height, entries, next }
     }
 }

@@ -168,7 +168,7 @@ impl MockService {
             })),
             Query::Account { id, .. } => {
                 let issuer = Account::new(id, Currency::TEST, AccountKind::Issuer, -Account::MAX_BALANCE);
-                Answer::Account { account: (id == ISSUER_ID).then_some(issuer), proof: None }
+                Answer::Account { account: [1, ISSUER_ID].contains(&id).then_some(issuer), proof: None }
             }
             Query::Lookup { ids } => Answer::Lookup(self.look_up(&ids)),
             Query::Finality(selector) => {

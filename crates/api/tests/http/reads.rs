@@ -138,7 +138,7 @@ async fn log_pages_have_no_gap_for_any_start_and_limit() {
     let expected = json!({"position": 2, "height": 2, "timestamp": "2027-01-01T00:00:02.000000Z",
         "id": make_id(2), "kind": "transfer", "debit": "1", "credit": "18446744073709551615", "amount": "2",
         "code": 0, "reference": "0".repeat(32), "linked": false, "signer": 0, "status": "rejected",
-        "reason": "insufficient_funds"});
+        "reason": "insufficient_funds", "currency": "XTS"});
     assert_eq!(service.get("/v1/log?from=2").await.json["entries"][0], expected);
     assert_eq!(service.get(&format!("/v1/log?from={}", u64::MAX)).await.json["next"], u64::MAX);
 }

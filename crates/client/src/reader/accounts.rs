@@ -1,5 +1,7 @@
 //! Balance reads. Concurrent ones share a query, and so its packets, wake-ups and finality proof.
 
+mod currencies;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;

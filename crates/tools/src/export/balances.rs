@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
+use attestlog_config::files::get_parent;
 use attestlog_types::{Account, Currency, Header};
 use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
 use crate::import::is_import_marker;
 use crate::output::create_progress_bar;
-use crate::private_file::get_directory;
 use crate::source::Source;
 use crate::state::{ChunkFile, Movement, StateFile};
 use crate::table::{Column, ColumnType, Value};
@@ -55,7 +55,7 @@ struct StatementTotals {
 
 pub fn export_balances(source: &Source, header: &Header, target: &ExportTarget) -> Result<ExportSummary> {
     let mut export = Export::create(target, &BALANCE_COLUMNS)?;
-    let state = StateFile::build(source, header, get_directory(&target.path))?;
+    let state = StateFile::build(source, header, get_parent(&target.path))?;
     let mut totals = BTreeMap::<Currency, BalanceTotals>::new();
     visit_accounts(&mut export, &state, None, |export, account, _| {
         let total = totals.entry(account.currency).or_default();
@@ -81,8 +81,8 @@ pub fn export_statement(
     target: &ExportTarget,
 ) -> Result<ExportSummary> {
     let mut export = Export::create(target, &STATEMENT_COLUMNS)?;
-    let mut state = StateFile::build(source, start, get_directory(&target.path))?;
-    let movements = ChunkFile::create(get_directory(&target.path))?;
+    let mut state = StateFile::build(source, start, get_parent(&target.path))?;
+    let movements = ChunkFile::create(get_parent(&target.path))?;
     state.move_to(source, end, Some(&movements))?;
     let mut totals = BTreeMap::<Currency, StatementTotals>::new();
     visit_accounts(&mut export, &state, Some(&movements), |export, account, movement| {

@@ -1,6 +1,7 @@
 //! `attestlog export`: reproducible tables of verified data, with control totals and the chain head.
 
 mod balances;
+mod currencies;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -10,13 +11,13 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use attestlog_config::files::AtomicFile;
 use attestlog_types::{Hash, Header};
 use clap::{Args, Subcommand};
 use serde::{Serialize, Serializer};
 
 use crate::cutoff::{Cutoff, parse_time_us, resolve_cutoff};
 use crate::output::{ChainPoint, OutputArguments};
-use crate::private_file::PrivateFile;
 use crate::source::{Source, SourceArguments};
 use crate::table::{Column, TableWriter, Value};
 pub use balances::{export_balances, export_statement};
@@ -114,7 +115,7 @@ pub struct ExportSummary {
 
 /// An export in progress.
 struct Export {
-    summary_file: PrivateFile,
+    summary_file: AtomicFile,
     /// Empty selects every account.
     accounts: BTreeSet<u64>,
     table: TableWriter,
@@ -125,7 +126,7 @@ impl Export {
     fn create(target: &ExportTarget, columns: &[Column]) -> Result<Self> {
         let table = TableWriter::create(&target.path, columns)?;
         Ok(Self {
-            summary_file: PrivateFile::create(&target.path.with_added_extension("json"))?,
+            summary_file: AtomicFile::create_private(&target.path.with_added_extension("json"))?,
             accounts: target.accounts.iter().copied().collect(),
             table,
             row_count: 0,

@@ -62,6 +62,30 @@ fn statement_agrees_with_the_ledger_and_the_exported_transfers() {
 }
 
 #[test]
+fn currencies_do_not_depend_on_the_state_that_gives_them() {
+    let (cluster, directory) = (create_cluster(), TempDir::new().unwrap());
+    let (log, target) = (TestLog::generate(&cluster, BLOCK_COUNT), create_target(&directory, "log.csv"));
+    let export_rows = |served_height, end_height| {
+        let source = TestLog { served_height, ..log.clone() }.into_source(&cluster);
+        export_transfers(&source, cluster.genesis.get_header(), &log.get_header(end_height), &target)
+            .unwrap();
+        read_rows(&target)
+    };
+    let rows = export_rows(Some(BLOCK_COUNT), BLOCK_COUNT);
+    for end_height in 1..=BLOCK_COUNT {
+        for served_height in [None, Some(6)] {
+            assert!(
+                rows.starts_with(&export_rows(served_height, end_height)),
+                "{end_height} from {served_height:?}"
+            );
+        }
+    }
+    let transfers: Vec<_> = rows.iter().filter(|row| row[8] == "transfer").collect();
+    assert!(transfers.iter().all(|row| row[14] == "XTS" || (row[14].is_empty() && row[6] != "committed")));
+    assert!(transfers.iter().any(|row| row[14].is_empty()));
+}
+
+#[test]
 fn false_data_leaves_the_previous_file_in_place() {
     let (cluster, directory) = (create_cluster(), TempDir::new().unwrap());
     let mut log = TestLog { served_height: Some(BLOCK_COUNT), ..TestLog::generate(&cluster, BLOCK_COUNT) };
@@ -69,10 +93,13 @@ fn false_data_leaves_the_previous_file_in_place() {
     fs::write(&target.path, "previous").unwrap();
     log.states[BLOCK_COUNT as usize - 1].1[3].balance += 1;
     log.blocks.swap(20, 21);
-    let source = log.into_source(&cluster);
+    let source = log.clone().into_source(&cluster);
     assert!(export_balances(&source, &head, &target).unwrap_err().to_string().contains("state root"));
     let error = export_transfers(&source, cluster.genesis.get_header(), &head, &target).unwrap_err();
-    assert!(error.to_string().contains("height 21"), "{error}");
+    assert!(format!("{error:#}").contains("state root"), "{error:#}");
+    let source = TestLog { served_height: Some(1), ..log }.into_source(&cluster);
+    let error = export_transfers(&source, cluster.genesis.get_header(), &head, &target).unwrap_err();
+    assert!(format!("{error:#}").contains("height 21"), "{error:#}");
     assert_eq!(fs::read_to_string(&target.path).unwrap(), "previous");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }

@@ -1,16 +1,19 @@
 //! Exports the entries between two cut-offs.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
-use attestlog_types::{Entry, Header, OperationKind, ResultCode};
+use attestlog_types::{Currency, Entry, Header, OperationKind, ResultCode};
 use serde::Serialize;
 
+use super::currencies::CurrencyResolver;
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
 use crate::chain::scan_chain;
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
 use crate::output::create_progress_bar;
 use crate::source::Source;
 
-/// Control totals over the rows of kind `transfer`. An entry names no currency, so amounts add across them.
+/// Control totals over one currency's transfers that have an outcome.
 #[derive(Default, Serialize)]
 struct TransferTotals {
     committed_count: u64,
@@ -21,12 +24,32 @@ struct TransferTotals {
     rejected_amount: i128,
 }
 
-impl TransferTotals {
-    fn add_entry(&mut self, Entry { operation, result, .. }: &Entry) {
+/// By currency. Rejected transfers without one are only counted, since their amounts have no common unit.
+#[derive(Default, Serialize)]
+struct Totals {
+    #[serde(flatten)]
+    currencies: BTreeMap<Currency, TransferTotals>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unknown: Option<UnknownTotals>,
+}
+
+#[derive(Default, Serialize)]
+struct UnknownTotals {
+    rejected_count: u64,
+}
+
+impl Totals {
+    fn add_entry(&mut self, Entry { operation, result, .. }: &Entry, currency: Option<Currency>) {
+        if operation.kind != OperationKind::Transfer || !result.is_outcome() {
+            return;
+        }
+        let Some(currency) = currency else {
+            return self.unknown.get_or_insert_default().rejected_count += 1;
+        };
+        let totals = self.currencies.entry(currency).or_default();
         let (count, amount) = match result {
-            _ if operation.kind != OperationKind::Transfer || !result.is_outcome() => return,
-            ResultCode::Committed => (&mut self.committed_count, &mut self.committed_amount),
-            _ => (&mut self.rejected_count, &mut self.rejected_amount),
+            ResultCode::Committed => (&mut totals.committed_count, &mut totals.committed_amount),
+            _ => (&mut totals.rejected_count, &mut totals.rejected_amount),
         };
         *count += 1;
         *amount += i128::from(operation.amount);
@@ -41,15 +64,22 @@ pub fn export_transfers(
     target: &ExportTarget,
 ) -> Result<ExportSummary> {
     let mut export = Export::create(target, &ENTRY_COLUMNS)?;
-    let mut totals = TransferTotals::default();
+    let (mut totals, mut resolver) = (Totals::default(), CurrencyResolver::new(source, end));
     let progress = create_progress_bar(end.height - start.height, "blocks");
     scan_chain(source, start, end, |batch| {
-        for logged in batch.iter_entries() {
-            let mut accounts = logged.entry.operation.iter_accounts();
-            if export.accounts.is_empty() || accounts.any(|id| export.includes_account(id)) {
-                totals.add_entry(&logged.entry);
-                export.write_row(&build_entry_row(&logged))?;
+        let (mut entries, mut sources) = (Vec::new(), Vec::new());
+        for block in &batch.blocks {
+            for (index, logged) in block.iter_logged_entries().enumerate() {
+                let mut accounts = logged.entry.operation.iter_accounts();
+                if export.accounts.is_empty() || accounts.any(|id| export.includes_account(id)) {
+                    entries.push(logged);
+                    sources.push(block.get_currency_source(index));
+                }
             }
+        }
+        for (logged, currency) in entries.iter().zip(resolver.resolve_sources(&sources)?) {
+            totals.add_entry(&logged.entry, currency);
+            export.write_row(&build_entry_row(logged, &currency))?;
         }
         progress.inc(batch.blocks.len() as u64);
         Ok(())

@@ -1,34 +1,44 @@
 //! `attestlog feed`: verified log entries as JSON lines.
 
+mod cursor;
 mod lag;
+mod lines;
 mod output;
+#[cfg(test)]
+mod tests;
 
-use std::io;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_api::json::LogEntry;
-use attestlog_client::Reader;
+use attestlog_client::BlockCursor;
 use attestlog_types::Header;
-use attestlog_types::wire::BlockSelector;
 use clap::Args;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::follow::{FollowArguments, Follower};
+use cursor::get_default_cursor_path;
 use lag::LagMonitor;
-use output::FeedOutput;
+use output::FeedFile;
 
 #[derive(Args, Debug)]
 pub struct FeedArguments {
     #[command(flatten)]
     follow: FollowArguments,
-    /// The first log position, or "now".
+    /// The first log position, or "now". With --output it applies only to the first run.
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Start,
-    /// Append to this file instead of standard output. If it has entries, continue after them.
+    /// Append to this file instead of standard output. A restart continues after the last entry, also if
+    /// the file was rotated.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Where to keep the progress of --output [default: FILE.cursor].
+    #[arg(long, value_name = "FILE", requires = "output")]
+    cursor: Option<PathBuf>,
     /// Print the entry rate and lag percentiles to standard error at this interval, such as 10s.
     #[arg(long, value_name = "INTERVAL", value_parser = humantime::parse_duration)]
     report_lag: Option<Duration>,
@@ -51,63 +61,113 @@ impl FromStr for Start {
     }
 }
 
+impl Start {
+    fn get_position(self, head: &Header) -> u64 {
+        match self {
+            Self::Position(position) => position,
+            Self::Now => head.get_end_position(),
+        }
+    }
+}
+
 pub async fn run_feed(arguments: &FeedArguments) -> Result<()> {
-    match write_feed(arguments).await {
-        // The consumer has read all that it needs, as `head` does.
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe) =>
-        {
+    let lag_monitor = arguments.report_lag.map(LagMonitor::new);
+    let mut feed = Feed { arguments, follower: Follower::new(&arguments.follow)?, lag_monitor };
+    let result = match &arguments.output {
+        None => feed.write_stream(io::stdout()).await,
+        // A named pipe or a device has no end to resume from.
+        Some(path) if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) => {
+            let stream = File::options().append(true).open(path);
+            feed.write_stream(stream.with_context(|| format!("cannot open {}", path.display()))?).await
+        }
+        Some(path) => {
+            // The signals take effect between two writes, so the cursor is exact after a normal stop.
+            let (mut terminate, mut interrupt) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            tokio::select! {
+                result = feed.write_file(path) => return result,
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            ensure!(!arguments.follow.once, "a signal stopped the feed before the end of the log");
             Ok(())
         }
-        result => result,
-    }
-}
-
-async fn write_feed(arguments: &FeedArguments) -> Result<()> {
-    let follow = &arguments.follow;
-    let reader = follow.cluster.create_reader()?;
-    let mut output =
-        arguments.output.as_deref().map_or(Ok(FeedOutput::new_stdout()), FeedOutput::open_file)?;
-    let head = follow.retry_read(async || reader.read_latest_finality().await).await?.header;
-    let first_position = match (output.get_resume_position(&head)?, arguments.from) {
-        (Some(position), _) | (None, Start::Position(position)) => position,
-        (None, Start::Now) => head.get_end_position(),
     };
-    let first_height = find_first_height(follow, &reader, &head, first_position).await?;
-    let mut follower = Follower::new(follow, &reader, first_height, head.height);
-    let mut lag_monitor = arguments.report_lag.map(LagMonitor::new);
-    let mut lines = Vec::new();
-    while let Some(blocks) = follower.read_blocks().await? {
-        lines.clear();
-        let entries = blocks.iter().flat_map(|block| block.iter_logged_entries());
-        for logged in entries.filter(|logged| logged.position >= first_position) {
-            serde_json::to_writer(&mut lines, &LogEntry::from(logged))?;
-            lines.push(b'\n');
-        }
-        output.write_lines(&lines)?;
-        if let Some(monitor) = &mut lag_monitor {
-            monitor.record_blocks(&blocks)?;
-        }
-    }
-    Ok(())
+    // The consumer has read all that it needs, as `head` does.
+    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(|error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) })
 }
 
-/// Returns the first height that can hold `position`.
-async fn find_first_height(
-    follow: &FollowArguments,
-    reader: &Reader,
-    head: &Header,
-    position: u64,
-) -> Result<u64> {
-    let end_position = head.get_end_position();
-    if position > end_position {
-        tracing::warn!("position {position} is past the end of the log, {end_position}; waiting for it");
+struct Feed<'a> {
+    arguments: &'a FeedArguments,
+    follower: Follower<'a>,
+    lag_monitor: Option<LagMonitor>,
+}
+
+impl Feed<'_> {
+    async fn write_stream(&mut self, mut stream: impl Write) -> Result<()> {
+        let head = self.follower.read_head().await?;
+        let position = self.arguments.from.get_position(&head);
+        self.follower.seek_position(&head, position).await?;
+        let write_lines = |lines: &[u8], _: &Header| {
+            stream
+                .write_all(lines)
+                .and_then(|()| stream.flush())
+                .map(|()| true)
+                .context("cannot write the output")
+        };
+        self.deliver_lines(position, write_lines).await.map(drop)
     }
-    if position >= end_position {
-        return Ok(head.height + 1);
+
+    async fn write_file(&mut self, path: &Path) -> Result<()> {
+        let cursor_path = self.arguments.cursor.clone().unwrap_or_else(|| get_default_cursor_path(path));
+        let describe_error = || format!("cannot continue {} from {}", path.display(), cursor_path.display());
+        // Each iteration writes one file, until it is rotated.
+        loop {
+            let mut file = FeedFile::open(path, &cursor_path, self.follower.get_genesis().get_cluster_id())?;
+            let head = match file.get_last_block() {
+                Some(block) => self.follower.resume_after(block).await.with_context(describe_error)?,
+                None => self.follower.read_head().await?,
+            };
+            let position =
+                file.find_resume_position(&head)?.unwrap_or(self.arguments.from.get_position(&head));
+            file.start_at(position, self.follower.seek_position(&head, position).await?)?;
+            let append_lines = |lines: &[u8], last: &Header| {
+                file.append_lines(lines, last.get_end_position(), BlockCursor::from_header(last))
+            };
+            let is_finished = self.deliver_lines(position, append_lines).await?;
+            file.sync_files()?;
+            if is_finished {
+                return Ok(());
+            }
+            tracing::info!("{} was rotated; opening it again", path.display());
+        }
     }
-    let selector = BlockSelector::Position(position);
-    Ok(follow.retry_read(async || reader.read_finality(selector).await).await?.header.height)
+
+    /// Passes the lines of each batch and its last header to `deliver`. Returns `true` at the end of `--once`,
+    /// and `false` as soon as `deliver` does.
+    async fn deliver_lines(
+        &mut self,
+        first_position: u64,
+        mut deliver: impl FnMut(&[u8], &Header) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut lines = Vec::new();
+        while let Some(blocks) = self.follower.read_blocks().await? {
+            let batch = self.follower.add_currencies(blocks).await?;
+            lines.clear();
+            for (logged, currency) in
+                batch.iter_rows().filter(|(logged, _)| logged.position >= first_position)
+            {
+                serde_json::to_writer(&mut lines, &LogEntry::from(logged).with_currency(*currency))?;
+                lines.push(b'\n');
+            }
+            if !deliver(&lines, batch.blocks.last().context("a batch has no block")?.get_header())? {
+                return Ok(false);
+            }
+            if let Some(monitor) = &mut self.lag_monitor {
+                monitor.record_blocks(&batch.blocks)?;
+            }
+        }
+        Ok(true)
+    }
 }

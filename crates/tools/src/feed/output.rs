@@ -1,105 +1,220 @@
-//! The feed's destination. A file is its own cursor, so no crash can separate the two.
+//! The feed's output file. Every entry reaches it, or one of the files that rotation makes of it, once.
+//!
+//! A file that has lines continues after the last one. The cursor takes over when rotation has emptied it.
 
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use attestlog_types::Header;
-use serde::Deserialize;
+use attestlog_client::{BlockCursor, get_unix_time_us};
+use attestlog_types::{Hash, Header};
 
-/// More than two lines, each under 500 bytes.
-const TAIL_BYTES: u64 = 4096;
+use super::cursor::{Cursor, CursorFile, open_locked, read_boot_id};
+use super::lines::{find_rotated_end, parse_position, read_first_position, read_tail, truncate_at_hole};
 
-pub struct FeedOutput {
-    name: String,
-    writer: Box<dyn Write>,
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct FeedFile {
+    path: PathBuf,
+    file: File,
+    /// What the file's length is unless something else has changed it.
+    length: u64,
     /// The file's last complete line and any partial one after it. The feed produces these bytes again and
     /// skips them, which completes a torn line and exposes a file from another log.
     overlap: Vec<u8>,
+    cursor_file: CursorFile,
+    cursor: Cursor,
+    has_cursor: bool,
+    /// Syncs in the background, and returns the position and the length that it made durable.
+    sync_thread: Option<JoinHandle<io::Result<(u64, u64)>>>,
+    last_sync_time: Instant,
 }
 
-impl FeedOutput {
-    pub fn new_stdout() -> Self {
-        Self { name: "standard output".into(), writer: Box::new(io::stdout()), overlap: Vec::new() }
-    }
-
-    pub fn open_file(path: &Path) -> Result<Self> {
-        let name = path.display().to_string();
-        let mut file = (File::options().read(true).append(true).create(true).open(path))
-            .with_context(|| format!("cannot open {name}"))?;
-        file.try_lock().with_context(|| format!("cannot lock {name}; another feed may be writing it"))?;
-        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
-        let mut tail = Vec::new();
-        file.read_to_end(&mut tail)?;
-        let mut line_ends = (0..tail.len()).rev().filter(|index| tail[*index] == b'\n');
-        let overlap = tail[line_ends.nth(1).map_or(0, |index| index + 1)..].to_vec();
-        Ok(Self { name, writer: Box::new(file), overlap })
-    }
-
-    /// Returns the position from which to produce lines again, if the file has a complete line.
-    pub fn get_resume_position(&self, head: &Header) -> Result<Option<u64>> {
-        #[derive(Deserialize)]
-        struct Line {
-            position: u64,
+impl FeedFile {
+    pub fn open(path: &Path, cursor_path: &Path, cluster_id: Hash) -> Result<Self> {
+        let (cursor_file, cursor) = CursorFile::open(cursor_path)?;
+        let has_cursor = cursor.is_some();
+        let cursor = cursor.unwrap_or(Cursor { cluster_id, ..Cursor::default() });
+        ensure!(
+            cursor.cluster_id == cluster_id,
+            "{} belongs to the cluster {}, not {cluster_id}",
+            cursor_path.display(),
+            cursor.cluster_id
+        );
+        let file = open_locked(File::options().append(true), path)?;
+        if has_cursor
+            && file.metadata()?.ino() == cursor.inode
+            && read_first_position(&file).is_none_or(|first| first == cursor.first)
+        {
+            truncate_at_hole(&file, cursor.synced_bytes)?;
         }
-        let Some(length) = self.overlap.iter().position(|byte| *byte == b'\n') else { return Ok(None) };
-        let Line { position } = serde_json::from_slice(&self.overlap[..length])
-            .with_context(|| format!("the last line of {} is not a feed entry", self.name))?;
-        let end_position = head.get_end_position();
-        ensure!(
-            position < end_position,
-            "{} ends at position {position}, but this cluster's log has {end_position} entries",
-            self.name
-        );
-        Ok(Some(position))
+        let (length, overlap) = (file.metadata()?.len(), read_tail(&file)?);
+        let (sync_thread, last_sync_time) = (None, Instant::now());
+        Ok(Self {
+            path: path.to_owned(),
+            file,
+            length,
+            overlap,
+            cursor_file,
+            cursor,
+            has_cursor,
+            sync_thread,
+            last_sync_time,
+        })
     }
 
-    pub fn write_lines(&mut self, lines: &[u8]) -> Result<()> {
-        let (repeated, new) = lines.split_at(self.overlap.len().min(lines.len()));
-        ensure!(
-            self.overlap.starts_with(repeated),
-            "the end of {} does not match this cluster's log",
-            self.name
-        );
-        self.overlap.drain(..repeated.len());
-        let result = self.writer.write_all(new).and_then(|()| self.writer.flush());
-        result.with_context(|| format!("cannot write {}", self.name))
+    /// Returns the highest block that an earlier run has seen.
+    pub fn get_last_block(&self) -> Option<BlockCursor> {
+        self.has_cursor.then_some(BlockCursor { height: self.cursor.height, hash: self.cursor.hash })
+    }
+
+    /// Returns the position from which to produce lines, unless this is the first run.
+    pub fn find_resume_position(&self, head: &Header) -> Result<Option<u64>> {
+        let (name, cursor) = (self.path.display(), &self.cursor);
+        if self.overlap.contains(&b'\n') {
+            let position = parse_position(&self.overlap)
+                .with_context(|| format!("the last line of {name} is not a feed entry"))?;
+            let end_position = head.get_end_position();
+            ensure!(
+                position < end_position,
+                "{name} ends at position {position}, but this cluster's log has {end_position} entries"
+            );
+            ensure!(
+                position + 1 >= cursor.first,
+                "{name} ends at position {position}, but a later file began at {}; move it away",
+                cursor.first
+            );
+            return Ok(Some(position));
+        }
+        Ok(self.has_cursor.then(|| match self.overlap.is_empty() {
+            true => find_rotated_end(&self.path, cursor).unwrap_or_else(|| cursor.get_delivered_position()),
+            false => cursor.first,
+        }))
+    }
+
+    /// Durably records that the lines continue at `position`, after the block `parent`.
+    pub fn start_at(&mut self, position: u64, parent: BlockCursor) -> Result<()> {
+        let first = read_first_position(&self.file).unwrap_or(position);
+        let (inode, boot_id, time_us) = (self.file.metadata()?.ino(), read_boot_id(), get_unix_time_us());
+        self.cursor = Cursor { written: position, inode, first, boot_id, time_us, ..self.cursor.clone() };
+        self.cursor.pending = position;
+        if self.overlap.contains(&b'\n') {
+            (self.cursor.written, self.cursor.pending) = (position + 1, position + 1);
+        }
+        self.record_block(parent);
+        self.sync_files()
+    }
+
+    /// Appends `lines`, which are the entries up to `end_position` and the end of `last_block`. Returns
+    /// `false` if the file was rotated, in which case the caller must open it again.
+    pub fn append_lines(&mut self, lines: &[u8], end_position: u64, last_block: BlockCursor) -> Result<bool> {
+        let new_lines = self.skip_overlap(lines)?;
+        let is_current =
+            |metadata: fs::Metadata| metadata.ino() == self.cursor.inode && metadata.len() == self.length;
+        if !fs::metadata(&self.path).is_ok_and(is_current) {
+            return Ok(false);
+        }
+        if !new_lines.is_empty() {
+            (self.cursor.pending, self.cursor.time_us) = (end_position, get_unix_time_us());
+            self.write_cursor()?;
+            self.file
+                .write_all(&new_lines)
+                .with_context(|| format!("cannot write {}", self.path.display()))?;
+            self.length += new_lines.len() as u64;
+            let metadata = self.file.metadata()?;
+            if metadata.nlink() == 0 || metadata.len() < self.length {
+                // The lines that the truncation dropped must precede these.
+                if metadata.len() == new_lines.len() as u64 {
+                    self.file.set_len(0)?;
+                }
+                return Ok(false);
+            }
+            self.cursor.written = end_position;
+        }
+        self.record_block(last_block);
+        self.poll_sync()?;
+        self.write_cursor()?;
+        Ok(true)
+    }
+
+    /// Returns the part of `lines` that the file lacks.
+    fn skip_overlap<'a>(&mut self, mut lines: &'a [u8]) -> Result<std::borrow::Cow<'a, [u8]>> {
+        while let Some(line) =
+            lines.split_inclusive(|byte| *byte == b'\n').next().filter(|_| !self.overlap.is_empty())
+        {
+            lines = &lines[line.len()..];
+            let forms = [line.to_vec(), remove_currency(line)];
+            let form =
+                forms.iter().find(|form| form.starts_with(&self.overlap) || self.overlap.starts_with(form));
+            let form = form.with_context(|| {
+                format!("the end of {} does not match this cluster's log", self.path.display())
+            })?;
+            let matched_length = self.overlap.drain(..form.len().min(self.overlap.len())).len();
+            if matched_length < form.len() {
+                return Ok([&form[matched_length..], lines].concat().into());
+            }
+        }
+        Ok(lines.into())
+    }
+
+    fn record_block(&mut self, block: BlockCursor) {
+        if block.height >= self.cursor.height {
+            (self.cursor.height, self.cursor.hash) = (block.height, block.hash);
+        }
+    }
+
+    /// A file whose end has not matched the log yet may be foreign, and must not change the cursor.
+    fn write_cursor(&self) -> Result<()> {
+        if self.overlap.is_empty() { self.cursor_file.write_cursor(&self.cursor) } else { Ok(()) }
+    }
+
+    /// A sync on the feed's own thread would add its duration to the lag of the next entries.
+    fn poll_sync(&mut self) -> Result<()> {
+        if self.sync_thread.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.join_sync()?;
+        }
+        let is_due =
+            self.cursor.synced < self.cursor.written && self.last_sync_time.elapsed() >= SYNC_INTERVAL;
+        if is_due && self.sync_thread.is_none() {
+            let (files, marks) = (
+                [self.file.try_clone()?, self.cursor_file.file.try_clone()?],
+                (self.cursor.written, self.length),
+            );
+            self.sync_thread =
+                Some(thread::spawn(move || files.iter().try_for_each(File::sync_data).map(|()| marks)));
+            self.last_sync_time = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn join_sync(&mut self) -> Result<()> {
+        if let Some(thread) = self.sync_thread.take() {
+            let marks = thread.join().expect("a sync does not panic");
+            (self.cursor.synced, self.cursor.synced_bytes) =
+                marks.with_context(|| format!("cannot sync {}", self.path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Makes every line and then the cursor durable.
+    pub fn sync_files(&mut self) -> Result<()> {
+        self.join_sync()?;
+        self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
+        (self.cursor.synced, self.cursor.synced_bytes) = (self.cursor.written, self.length);
+        self.write_cursor()?;
+        self.cursor_file
+            .file
+            .sync_data()
+            .with_context(|| format!("cannot sync {}", self.cursor_file.path.display()))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use attestlog_types::testing::TestCluster;
-
-    use super::*;
-
-    const LINES: [&str; 3] = ["{\"position\":0}\n", "{\"position\":1}\n", "{\"position\":2}\n"];
-
-    fn resume_feed(path: &Path) -> Result<()> {
-        let head = Header { first_position: 3, ..*TestCluster::new(&[1], 1, 1).genesis.get_header() };
-        let mut output = FeedOutput::open_file(path)?;
-        let position = output.get_resume_position(&head)?.unwrap_or(0);
-        LINES[position as usize..].iter().try_for_each(|line| output.write_lines(line.as_bytes()))
-    }
-
-    #[test]
-    fn resumes_after_a_crash_at_any_byte() {
-        let (file, expected) = (tempfile::NamedTempFile::new().unwrap(), LINES.concat());
-        for length in 0..=expected.len() {
-            std::fs::write(&file, &expected[..length]).unwrap();
-            resume_feed(file.path()).unwrap();
-            assert_eq!(std::fs::read_to_string(&file).unwrap(), expected, "crash after {length} bytes");
-        }
-    }
-
-    #[test]
-    fn leaves_a_foreign_file_unchanged() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        for contents in ["{\"position\":1,\"other\":1}\n", "{\"position\":3}\n", "notes\n", "notes"] {
-            std::fs::write(&file, contents).unwrap();
-            assert!(resume_feed(file.path()).is_err(), "{contents}");
-            assert_eq!(std::fs::read_to_string(&file).unwrap(), contents);
-        }
-    }
+/// Returns `line` as release 0.1.0 wrote it. The currency is the last field.
+fn remove_currency(line: &[u8]) -> Vec<u8> {
+    let length = line.iter().rposition(|byte| *byte == b',').unwrap_or_default();
+    [&line[..length], b"}\n"].concat()
 }

@@ -9,11 +9,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use attestlog_config::files::PRIVATE_MODE;
 use attestlog_types::{Domain, Hash, TransferId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::private_file::PRIVATE_MODE;
 
 const CHECKSUM_DOMAIN: Domain = Domain::new("attestlog/1/import-line");
 const MAX_HEADING_BYTES: u64 = 1024;

@@ -1,32 +1,39 @@
 //! The sink's two tables: the entries, and a one-row cursor that changes in the same transaction.
 
 use std::str::FromStr;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_types::{Block, Hash, Header};
-use bytes::Bytes;
-use futures_util::SinkExt;
-use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use attestlog_client::BlockCursor;
+use attestlog_types::Header;
 
+use super::session::Session;
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
-use crate::table::{append_csv_row, format_column_names};
+use crate::follow::RowBatch;
+use crate::table::{Value, format_column_names};
 
-/// The server ends the transaction of a sink that is paused or cut off, which frees the cursor for another.
-const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10s'";
-const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// PostgreSQL has no unsigned 64-bit integer, so account ids and amounts are `numeric(20)`.
-const ENTRY_TABLE_DEFINITION: &str = "(
-    position bigint PRIMARY KEY, height bigint NOT NULL, id uuid NOT NULL,
-    debit numeric(20) NOT NULL, credit numeric(20) NOT NULL, amount numeric(20) NOT NULL,
-    status text NOT NULL, reason text, kind text NOT NULL, timestamp timestamptz NOT NULL,
-    linked boolean NOT NULL, code integer NOT NULL, reference text NOT NULL, signer integer NOT NULL)";
+/// In the order of `ENTRY_COLUMNS`. PostgreSQL has no unsigned 64-bit integer, so account ids and amounts are
+/// `numeric(20)`.
+const ENTRY_TYPES: [(&str, &str); ENTRY_COLUMNS.len()] = [
+    ("bigint", "PRIMARY KEY"),
+    ("bigint", "NOT NULL"),
+    ("uuid", "NOT NULL"),
+    ("numeric(20)", "NOT NULL"),
+    ("numeric(20)", "NOT NULL"),
+    ("numeric(20)", "NOT NULL"),
+    ("text", "NOT NULL"),
+    ("text", "NULL"),
+    ("text", "NOT NULL"),
+    ("timestamptz", "NOT NULL"),
+    ("boolean", "NOT NULL"),
+    ("integer", "NOT NULL"),
+    ("text", "NOT NULL"),
+    ("integer", "NOT NULL"),
+    ("text", "NULL"),
+];
+/// The rows from `backfill_position` to before `backfill_end` still lack their currency.
 const CURSOR_TABLE_DEFINITION: &str = "(
-    cluster_id text PRIMARY KEY, height bigint NOT NULL, chain_head text NOT NULL, end_position bigint NOT NULL)";
+    cluster_id text PRIMARY KEY, height bigint NOT NULL, chain_head text NOT NULL, end_position bigint NOT NULL,
+    backfill_position bigint NOT NULL DEFAULT 0, backfill_end bigint NOT NULL DEFAULT 0)";
 
 /// An identifier that needs no escaping and leaves room for the cursor table's suffix.
 #[derive(Clone, Debug)]
@@ -45,69 +52,90 @@ impl FromStr for TableName {
     }
 }
 
-/// The last block whose entries are all in the table.
-#[derive(Clone, Copy, Debug)]
-pub struct Cursor {
-    pub height: u64,
-    pub chain_head: Hash,
-}
-
 pub struct Database {
-    client: Client,
+    pub session: Session,
     /// Quoted identifiers.
-    entry_table: String,
-    cursor_table: String,
+    pub entry_table: String,
+    pub cursor_table: String,
 }
 
 impl Database {
-    pub async fn connect(config: &Config, TableName(name): &TableName) -> Result<Self> {
-        let mut config = config.clone();
-        config
-            .connect_timeout(NETWORK_TIMEOUT)
-            .tcp_user_timeout(NETWORK_TIMEOUT)
-            .keepalives_idle(NETWORK_TIMEOUT);
-        let (client, connection) =
-            config.connect(create_tls_connector()?).await.context("cannot connect to PostgreSQL")?;
-        // The client's next call reports a failure of the connection.
-        tokio::spawn(connection);
-        client.batch_execute(SESSION_SETTINGS).await?;
-        Ok(Self { client, entry_table: format!("\"{name}\""), cursor_table: format!("\"{name}_cursor\"") })
+    pub fn new(session: Session, TableName(name): &TableName) -> Self {
+        Self { session, entry_table: format!("\"{name}\""), cursor_table: format!("\"{name}_cursor\"") }
     }
 
-    /// Creates both tables if neither exists, and returns the cursor.
-    pub async fn open_cursor(&mut self, genesis_header: &Header) -> Result<Cursor> {
-        let Self { client, entry_table, cursor_table } = self;
-        let cluster_id = genesis_header.cluster_id.to_string();
-        let transaction = client.transaction().await?;
-        transaction.execute("SELECT pg_advisory_xact_lock(hashtext($1))", &[entry_table]).await?;
-        let statement = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL";
-        let row = transaction.query_one(statement, &[entry_table, cursor_table]).await?;
-        let (has_entries, has_cursor): (bool, bool) = (row.try_get(0)?, row.try_get(1)?);
+    /// Creates both tables if neither exists, and returns the last block whose entries are all stored.
+    pub async fn open_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
+        let Self { session, entry_table, cursor_table } = self;
+        session.begin_transaction().await?;
+        session.execute_script(&format!("SELECT pg_advisory_xact_lock(hashtext('{entry_table}'))")).await?;
+        let statement = format!(
+            "SELECT to_regclass('{entry_table}') IS NOT NULL, to_regclass('{cursor_table}') IS NOT NULL, EXISTS (
+                 SELECT FROM pg_attribute WHERE attrelid = to_regclass('{cursor_table}') AND attname = 'backfill_end')"
+        );
+        let rows = session.query_rows(&statement, &[]).await?;
+        let row = rows.first().context("the query for the tables returned no row")?;
+        let (has_entries, has_cursor, has_currency): (bool, bool, bool) =
+            (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
         ensure!(
             has_entries == has_cursor,
             "only one of the tables {entry_table} and {cursor_table} exists; choose another --table"
         );
         if !has_cursor {
-            transaction
-                .batch_execute(&format!("CREATE TABLE {entry_table} {ENTRY_TABLE_DEFINITION}"))
-                .await?;
-            transaction
-                .batch_execute(&format!("CREATE TABLE {cursor_table} {CURSOR_TABLE_DEFINITION}"))
-                .await?;
-            let statement = format!("INSERT INTO {cursor_table} VALUES ($1, 0, $2, 0)");
-            transaction
-                .execute(&statement, &[&cluster_id, &genesis_header.compute_hash().to_string()])
-                .await?;
+            self.create_tables(genesis_header).await?;
         }
+        let cursor = self.read_cursor(genesis_header).await?;
+        if has_cursor && !has_currency {
+            self.add_currency_column().await?;
+        }
+        session.execute_script("COMMIT").await?;
+        Ok(cursor)
+    }
+
+    async fn create_tables(&self, genesis_header: &Header) -> Result<()> {
+        let Self { session, entry_table, cursor_table } = self;
+        let columns = ENTRY_COLUMNS.iter().zip(ENTRY_TYPES);
+        let columns: Vec<_> = columns
+            .map(|((name, _), (sql_type, constraint))| format!("{name} {sql_type} {constraint}"))
+            .collect();
+        let statements = format!(
+            "CREATE TABLE {entry_table} ({}); CREATE TABLE {cursor_table} {CURSOR_TABLE_DEFINITION};
+             INSERT INTO {cursor_table} VALUES ('{}', 0, '{}', 0)",
+            columns.join(", "),
+            genesis_header.cluster_id,
+            genesis_header.compute_hash()
+        );
+        session.execute_script(&statements).await
+    }
+
+    /// Upgrades the tables of release 0.1.0. It rewrites no row, so it takes no time in a large table.
+    async fn add_currency_column(&self) -> Result<()> {
+        let Self { session, entry_table, cursor_table } = self;
+        let statements = format!(
+            "ALTER TABLE {cursor_table} ADD backfill_position bigint NOT NULL DEFAULT 0,
+                                        ADD backfill_end bigint NOT NULL DEFAULT 0;
+             UPDATE {cursor_table} SET backfill_end = end_position;
+             ALTER TABLE {entry_table} ADD currency text"
+        );
+        session
+            .execute_script(&statements)
+            .await
+            .with_context(|| format!("cannot add the column currency to {entry_table}"))
+    }
+
+    async fn read_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
+        let Self { session, entry_table, cursor_table } = self;
         let statement = format!(
             "SELECT cluster_id, height, chain_head, end_position,
                     (SELECT coalesce(max(position) + 1, 0) FROM {entry_table}) FROM {cursor_table}"
         );
-        let row = transaction.query_opt(&statement, &[]).await?;
-        let row = row.with_context(|| format!("the table {cursor_table} is empty"))?;
-        transaction.commit().await?;
+        let rows = session.query_rows(&statement, &[]).await?;
+        let [row] = &rows[..] else {
+            anyhow::bail!("the table {cursor_table} has {} rows, expected 1", rows.len())
+        };
         let (owner, cursor_end, table_end): (&str, i64, i64) =
             (row.try_get(0)?, row.try_get(3)?, row.try_get(4)?);
+        let cluster_id = genesis_header.cluster_id.to_string();
         ensure!(
             owner == cluster_id,
             "the table {entry_table} belongs to the cluster {owner}, not {cluster_id}"
@@ -117,70 +145,62 @@ impl Database {
             "the table {entry_table} ends at position {table_end}, but its cursor at {cursor_end}; \
              something else has changed it"
         );
-        Ok(Cursor {
+        Ok(BlockCursor {
             height: row.try_get::<_, i64>(1)?.try_into()?,
-            chain_head: row.try_get::<_, &str>(2)?.parse()?,
+            hash: row.try_get::<_, &str>(2)?.parse()?,
         })
     }
 
-    /// Stores `blocks`, which follow `cursor`, and returns the new cursor. Returns `None` and stores
-    /// nothing if another sink has moved the cursor.
-    pub async fn append_blocks(&mut self, cursor: Cursor, blocks: &[Arc<Block>]) -> Result<Option<Cursor>> {
-        let Self { client, entry_table, cursor_table } = self;
-        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(Some(cursor)) };
-        ensure!(
-            first.get_header().parent_hash == cursor.chain_head,
-            "the table {entry_table} holds another chain: it differs from the log at height {}",
-            cursor.height
-        );
-        let mut rows = Vec::new();
-        for logged in blocks.iter().flat_map(|block| block.iter_logged_entries()) {
-            append_csv_row(&build_entry_row(&logged), &mut rows);
+    /// Stores `batch` if the cursor is at its parent block, and returns whether it was. Otherwise another
+    /// sink has moved the cursor, or the database has lost a commit in a failover.
+    pub async fn append_rows(&self, batch: &RowBatch) -> Result<bool> {
+        let Self { session, entry_table, cursor_table } = self;
+        let (Some(first), Some(last)) = (batch.blocks.first(), batch.blocks.last()) else { return Ok(true) };
+        let mut arrays = ENTRY_COLUMNS.map(|_| ArrayLiteral::default());
+        for (logged, currency) in batch.iter_rows() {
+            arrays
+                .iter_mut()
+                .zip(build_entry_row(&logged, currency))
+                .for_each(|(array, value)| array.push_value(value));
         }
-        let transaction = client.transaction().await?;
-        // This compare-and-swap also locks the row, so concurrent sinks take turns.
+        let columns =
+            (1..).zip(ENTRY_TYPES).map(|(number, (sql_type, _))| format!("unnest(${number}::{sql_type}[])"));
+        // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns.
         let statement = format!(
-            "UPDATE {cursor_table} SET height = $1, chain_head = $2, end_position = $3 WHERE chain_head = $4"
+            "WITH moved AS (UPDATE {cursor_table} SET height = {}, chain_head = '{}', end_position = {}
+                            WHERE chain_head = '{}' RETURNING 1),
+                  stored AS (INSERT INTO {entry_table} ({}) SELECT {} FROM moved)
+             SELECT FROM moved",
+            last.get_height(),
+            last.get_hash(),
+            last.get_header().get_end_position(),
+            first.get_header().parent_hash,
+            format_column_names(&ENTRY_COLUMNS),
+            columns.collect::<Vec<_>>().join(", ")
         );
-        let (height, end_position) =
-            (i64::try_from(last.get_height())?, i64::try_from(last.get_header().get_end_position())?);
-        let (new_head, old_head) = (last.get_hash().to_string(), cursor.chain_head.to_string());
-        if transaction.execute(&statement, &[&height, &new_head, &end_position, &old_head]).await? != 1 {
-            return Ok(None);
-        }
-        let statement =
-            format!("COPY {entry_table} ({}) FROM STDIN (FORMAT csv)", format_column_names(&ENTRY_COLUMNS));
-        let mut copy = std::pin::pin!(transaction.copy_in(&statement).await?);
-        copy.send(Bytes::from(rows)).await?;
-        copy.finish().await?;
-        transaction.commit().await?;
-        Ok(Some(Cursor { height: last.get_height(), chain_head: last.get_hash() }))
+        Ok(!session.run_transaction(&statement, &arrays.map(ArrayLiteral::into_text)).await?.is_empty())
     }
 }
 
-/// Trusts the system's certificate authorities, or those in `SSL_CERT_FILE`.
-fn create_tls_connector() -> Result<MakeRustlsConnect> {
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let config = rustls::ClientConfig::builder_with_provider(attestlog_network::create_tls_provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok(MakeRustlsConnect::new(config))
+/// The text of a PostgreSQL array. No `Value` needs quoting.
+#[derive(Default)]
+struct ArrayLiteral(Vec<u8>);
+
+impl ArrayLiteral {
+    fn push_value(&mut self, value: Value) {
+        if !self.0.is_empty() {
+            self.0.push(b',');
+        }
+        if matches!(value, Value::Null) { Value::from_label("NULL") } else { value }.append_text(&mut self.0);
+    }
+
+    fn into_text(self) -> String {
+        format!("{{{}}}", String::from_utf8_lossy(&self.0))
+    }
 }
 
-/// Returns whether `error` is a lost connection, or a server that is restarting or short of resources.
-pub fn is_transient(error: &anyhow::Error) -> bool {
-    let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else { return false };
-    match error.code() {
-        // Connection exception, transaction rollback, insufficient resources, operator intervention.
-        Some(state) => {
-            ["08", "40", "53", "57"].iter().any(|class| state.code().starts_with(class))
-                || *state == SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
-        }
-        None => {
-            error.is_closed()
-                || std::error::Error::source(error).is_some_and(|cause| cause.is::<std::io::Error>())
-        }
-    }
+pub fn format_array<'a>(values: impl Iterator<Item = Value<'a>>) -> String {
+    let mut array = ArrayLiteral::default();
+    values.for_each(|value| array.push_value(value));
+    array.into_text()
 }

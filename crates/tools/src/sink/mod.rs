@@ -1,55 +1,65 @@
 //! `attestlog sink`: copies every log entry into a PostgreSQL table exactly once.
 
+mod backfill;
+mod connection_string;
 mod database;
+mod failure;
+mod session;
+mod settings;
+mod tls;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use attestlog_client::Reader;
+use anyhow::{Context, Result, ensure};
 use attestlog_types::Block;
 use clap::Args;
 use tokio::time::{Instant, sleep, timeout_at};
-use tokio_postgres::Config;
 
 use crate::follow::{FollowArguments, Follower, RETRY_DELAY};
-use database::{Database, TableName, is_transient};
+use backfill::backfill_currencies;
+use database::{Database, TableName};
+use failure::is_transient;
+use session::Session;
 
 /// A transaction collects blocks for this long, so that a busy log costs ten commits a second.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
-/// A transaction stops collecting blocks at this size.
-const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+/// Unless one block has more. It keeps a transaction far below its timeout, also on a slow server.
+const MAX_TRANSACTION_ENTRIES: u64 = 20_000;
 
 #[derive(Args, Debug)]
 pub struct SinkArguments {
     #[command(flatten)]
     follow: FollowArguments,
-    /// A PostgreSQL connection string, such as postgresql://user@host/database.
+    /// A PostgreSQL connection string, such as postgresql://user@host/database. PGHOST, PGSSLMODE, .pgpass
+    /// and libpq's other settings supply what it leaves out.
     #[arg(long, value_name = "URL", env = "ATTESTLOG_DATABASE", hide_env_values = true)]
-    database: String,
+    database: Option<String>,
+    /// The rest of an unquoted connection string, which the parser's own error would print.
+    #[arg(hide = true)]
+    stray_arguments: Vec<String>,
     /// The table of entries. The sink creates it, and TABLE_cursor.
     #[arg(long, default_value = "attestlog_entries")]
     table: TableName,
 }
 
 pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
-    let config: Config = arguments.database.parse().context("--database is not a connection string")?;
-    let reader = arguments.follow.cluster.create_reader()?;
-    // A first connection that fails is more often a wrong address than an outage.
-    let mut database = Some(Database::connect(&config, &arguments.table).await?);
-    let head = arguments.follow.retry_read(async || reader.read_latest_finality().await).await?.header;
+    ensure!(
+        arguments.stray_arguments.is_empty(),
+        "pass the connection string as one quoted value of --database"
+    );
+    let mut follower = Follower::new(&arguments.follow)?;
+    let mut has_connected = false;
     loop {
         let result = async {
-            let database = match database.take() {
-                Some(database) => database,
-                None => Database::connect(&config, &arguments.table).await?,
-            };
-            copy_log(database, &arguments.follow, &reader, head.height).await
+            let session = Session::connect(arguments.database.as_deref().unwrap_or_default()).await?;
+            has_connected = true;
+            copy_log(&Database::new(session, &arguments.table), &mut follower).await
         };
         match result.await {
             // The stored cursor says whether a commit whose reply was lost took effect.
-            Err(error) if is_transient(&error) && !arguments.follow.once => {
-                tracing::warn!("the database is unavailable; retrying: {error:#}");
+            Err(error) if is_transient(&error, has_connected) && !arguments.follow.once => {
+                tracing::warn!("transient database failure; retrying: {error:#}");
                 sleep(RETRY_DELAY).await;
             }
             result => return result,
@@ -57,37 +67,56 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     }
 }
 
-async fn copy_log(
-    mut database: Database,
-    follow: &FollowArguments,
-    reader: &Reader,
-    head_height: u64,
-) -> Result<()> {
+async fn copy_log(database: &Database, follower: &mut Follower<'_>) -> Result<()> {
+    let describe_error = || format!("cannot continue the table {}", database.entry_table);
     'resume: loop {
-        let mut cursor = database.open_cursor(reader.get_genesis().get_header()).await?;
-        let mut follower = Follower::new(follow, reader, cursor.height + 1, head_height);
-        while let Some(blocks) = collect_blocks(&mut follower).await? {
-            let Some(next_cursor) = database.append_blocks(cursor, &blocks).await? else {
-                tracing::debug!("another sink moved the cursor past height {}", cursor.height);
-                sleep(RETRY_DELAY).await;
-                continue 'resume;
-            };
-            cursor = next_cursor;
+        let cursor = database.open_cursor(follower.get_genesis().get_header()).await?;
+        follower.resume_after(cursor).await.with_context(describe_error)?;
+        let mut needs_backfill = true;
+        while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {
+            for blocks in split_transactions(blocks) {
+                if !database.append_rows(&follower.add_currencies(blocks).await?).await? {
+                    tracing::debug!("another sink moved the cursor past height {}", cursor.height);
+                    sleep(RETRY_DELAY).await;
+                    continue 'resume;
+                }
+            }
+            needs_backfill = needs_backfill && backfill_currencies(database, follower).await?;
         }
+        while backfill_currencies(database, follower).await? {}
         return Ok(());
     }
 }
 
-/// Returns the blocks of one transaction, or `None` at the end of `--once`.
+fn count_entries(block: &Arc<Block>) -> u64 {
+    // An empty block costs memory too.
+    u64::from(block.get_header().entry_count).max(1)
+}
+
+/// Returns the blocks of `COMMIT_INTERVAL`, or `None` at the end of `--once`.
 async fn collect_blocks(follower: &mut Follower<'_>) -> Result<Option<Vec<Arc<Block>>>> {
-    let sum_bytes = |blocks: &[Arc<Block>]| blocks.iter().map(|block| block.as_bytes().len()).sum::<usize>();
     let deadline = Instant::now() + COMMIT_INTERVAL;
     let Some(mut blocks) = follower.read_blocks().await? else { return Ok(None) };
-    while sum_bytes(&blocks) < MAX_TRANSACTION_BYTES
+    while blocks.iter().map(count_entries).sum::<u64>() < MAX_TRANSACTION_ENTRIES
         && let Ok(result) = timeout_at(deadline, follower.read_blocks()).await
         && let Some(more_blocks) = result?
     {
         blocks.extend(more_blocks);
     }
     Ok(Some(blocks))
+}
+
+fn split_transactions(blocks: Vec<Arc<Block>>) -> Vec<Vec<Arc<Block>>> {
+    let (mut transactions, mut entry_count) = (Vec::<Vec<_>>::new(), 0);
+    for block in blocks {
+        entry_count += count_entries(&block);
+        match transactions.last_mut() {
+            Some(transaction) if entry_count <= MAX_TRANSACTION_ENTRIES => transaction.push(block),
+            _ => {
+                entry_count = count_entries(&block);
+                transactions.push(vec![block]);
+            }
+        }
+    }
+    transactions
 }

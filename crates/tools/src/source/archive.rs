@@ -12,7 +12,7 @@ use attestlog_types::{FinalityProof, Genesis, Header};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
-use super::{EncodedBatch, LogAccess};
+use super::{EncodedBatch, LogAccess, OfferedState};
 use crate::chain::InvalidLog;
 
 /// A batch is cut into spans, each read by one thread. A span covers several compressed frames, so
@@ -107,6 +107,15 @@ impl LogAccess for ArchiveAccess {
             batch.certificates.extend(span.certificates);
         }
         Ok(batch)
+    }
+
+    fn open_snapshot(&self) -> Result<Option<OfferedState<'_>>> {
+        let Some(snapshot) = self.reader.open_latest_snapshot()? else { return Ok(None) };
+        Ok(Some(OfferedState {
+            finality: self.read_finality(BlockSelector::Height(snapshot.get_header().height))?,
+            manifest: snapshot.get_manifest().clone(),
+            read_chunk: Box::new(move |index| Ok(snapshot.read_chunk(index)?)),
+        }))
     }
 
     fn verify_checksums(&self, is_cancelled: &AtomicBool) -> Result<()> {

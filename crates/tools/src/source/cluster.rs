@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
-use attestlog_types::{FinalityProof, Header};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::runtime::Runtime;
 
@@ -68,6 +68,15 @@ impl LogAccess for ClusterAccess {
         let batch = self.runtime.block_on(read).with_context(describe_error)?.with_context(describe_error)?;
         let blocks = batch.blocks.iter().map(|block| block.as_bytes().clone()).collect();
         Ok(EncodedBatch::from_reply(blocks, batch.finality, parent, last_height))
+    }
+
+    fn read_currencies(
+        &self,
+        _: &Genesis,
+        _: &Header,
+        sources: &[CurrencySource],
+    ) -> Result<Option<Vec<Option<Currency>>>> {
+        Ok(Some(self.runtime.block_on(self.reader.read_currencies(sources))?))
     }
 
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {

@@ -1,13 +1,16 @@
 //! Reads one node, or the gateway, through `POST /v1/query`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_types::state::StateChunk;
 use attestlog_types::wire::{
-    Answer, BlockSelector, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
+    Answer, BlockSelector, MAX_ACCOUNT_IDS, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply,
+    encode_frame,
 };
-use attestlog_types::{FinalityProof, Header};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header};
+use foldhash::HashMap;
 use ureq::Agent;
 
 use super::http_agent::create_agent;
@@ -29,10 +32,15 @@ impl HttpAccess {
     }
 
     fn send_query(&self, query: Query) -> Result<Answer> {
+        self.send_query_at(0, query)
+    }
+
+    fn send_query_at(&self, min_height: u64, query: Query) -> Result<Answer> {
         let send_request = || {
             let request = self.agent.post(&self.query_url).header("Authorization", &self.authorization);
-            let mut response =
-                request.content_type("application/octet-stream").send(&encode_frame(&(0u64, query))[..])?;
+            let mut response = request
+                .content_type("application/octet-stream")
+                .send(&encode_frame(&(min_height, query))[..])?;
             if let Some(location) =
                 response.headers().get("Location").filter(|_| response.status().is_redirection())
             {
@@ -74,6 +82,41 @@ impl LogAccess for HttpAccess {
             }
             _ => bail!(describe_error()),
         }
+    }
+
+    /// An account's absence has no proof, so the server is believed about a `GenesisAccount` that it omits.
+    fn read_currencies(
+        &self,
+        genesis: &Genesis,
+        end: &Header,
+        sources: &[CurrencySource],
+    ) -> Result<Option<Vec<Option<Currency>>>> {
+        let mut currencies = Vec::with_capacity(sources.len());
+        for sources in sources.chunks(MAX_ACCOUNT_IDS) {
+            let ids = BTreeSet::from_iter(sources.iter().filter_map(|source| source.get_account()));
+            let query = Query::Accounts { ids: Vec::from_iter(ids), certificate: None };
+            let Answer::Accounts { proof, finality: Some(finality) } =
+                self.send_query_at(end.height, query)?
+            else {
+                bail!("{} did not answer with a proof of accounts", self.query_url);
+            };
+            finality.verify(genesis)?;
+            let mut accounts = HashMap::default();
+            if let Some(proof) = proof {
+                let (slots, proven) = (proof.slots.clone(), proof.check_inclusion(&finality.header)?);
+                accounts.extend(
+                    proven
+                        .iter_accounts()
+                        .zip(slots)
+                        .map(|(account, slot)| (account.id, (account.currency, slot))),
+                );
+            }
+            for source in sources {
+                let (currency, slot) = source.get_account().and_then(|id| accounts.get(&id).copied()).unzip();
+                currencies.push(source.resolve(currency, || slot < Some(genesis.account_count))?);
+            }
+        }
+        Ok(Some(currencies))
     }
 
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {

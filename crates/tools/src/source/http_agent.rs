@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use attestlog_network::create_tls_provider;
 use hyper_util::client::proxy::matcher::Matcher;
+use rustls::pki_types::CertificateDer;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Proxy, ProxyProtocol};
 
-use crate::trust_store::load_certificates;
+use crate::connection::get_variable;
+use crate::trust_store::{has_custom_roots, load_certificates};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -20,9 +22,7 @@ pub fn create_agent(url: &str, ca_path: Option<&Path>) -> Result<Agent> {
     let uri = parse_url(url)?;
     let mut tls_config = TlsConfig::builder().unversioned_rustls_crypto_provider(create_tls_provider());
     if uri.scheme_str() == Some("https") {
-        let bundle_path =
-            std::env::var_os("CURL_CA_BUNDLE").filter(|path| !path.is_empty()).map(PathBuf::from);
-        let certificates = load_certificates(ca_path.or(bundle_path.as_deref()))?;
+        let certificates = load_authorities(ca_path)?;
         let roots: Vec<_> =
             certificates.iter().map(|bytes| Certificate::from_der(bytes).to_owned()).collect();
         tls_config = tls_config.root_certs(RootCerts::new_with_certs(&roots));
@@ -34,6 +34,16 @@ pub fn create_agent(url: &str, ca_path: Option<&Path>) -> Result<Agent> {
         .http_status_as_error(false)
         .tls_config(tls_config.build());
     Ok(config.build().into())
+}
+
+/// `SSL_CERT_FILE` applies to every tool, so `CURL_CA_BUNDLE` replaces the system's authorities but not those.
+fn load_authorities(ca_path: Option<&Path>) -> Result<Vec<CertificateDer<'static>>> {
+    let bundle_path = get_variable("CURL_CA_BUNDLE").map(PathBuf::from).filter(|_| ca_path.is_none());
+    let mut certificates = load_certificates(ca_path.or(bundle_path.as_deref()))?;
+    if bundle_path.is_some() && has_custom_roots() {
+        certificates.extend(load_certificates(None)?);
+    }
+    Ok(certificates)
 }
 
 /// The errors do not quote `url`, which may hold a password.

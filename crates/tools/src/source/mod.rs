@@ -11,11 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::BlockSelector;
-use attestlog_types::{Certificate, FinalityProof, Genesis, Header};
+use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header};
 use bytes::Bytes;
 
 pub use arguments::SourceArguments;
@@ -54,7 +54,7 @@ pub struct OfferedState<'a> {
     pub read_chunk: Box<dyn Fn(u32) -> Result<StateChunk> + 'a>,
 }
 
-/// Unverified access to a log.
+/// Access to a log. Only `read_currencies` verifies what it returns.
 pub trait LogAccess: Send + Sync {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
@@ -63,6 +63,22 @@ pub trait LogAccess: Send + Sync {
 
     /// Returns a recent state, or `None` if the source serves no state.
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
+        Ok(None)
+    }
+
+    /// Returns a stored state, which may be old, or `None` if the source has none.
+    fn open_snapshot(&self) -> Result<Option<OfferedState<'_>>> {
+        Ok(None)
+    }
+
+    /// Resolves `sources`, which are of blocks up to `end`, with a proof of each account. Returns `None` if the
+    /// source serves no such proofs.
+    fn read_currencies(
+        &self,
+        _genesis: &Genesis,
+        _end: &Header,
+        _sources: &[CurrencySource],
+    ) -> Result<Option<Vec<Option<Currency>>>> {
         Ok(None)
     }
 
@@ -110,6 +126,29 @@ impl Source {
         if header.height != height {
             let problem = format!("{} returned the header of height {}", self.name, header.height);
             return Err(InvalidLog::new(height, problem).into());
+        }
+        Ok(header)
+    }
+
+    /// Passes each verified chunk of `offer` to `consume` in order, and returns the state's header.
+    pub fn read_state(
+        &self,
+        offer: &OfferedState,
+        mut consume: impl FnMut(StateChunk) -> Result<()>,
+    ) -> Result<Header> {
+        let (header, manifest) = (self.verify_finality(&offer.finality)?, &offer.manifest);
+        let describe_mismatch = |part: &str| {
+            format!("{part} from {} does not match the state root of height {}", self.name, header.height)
+        };
+        ensure!(manifest.matches_state_root(&header.state_root), describe_mismatch("the state manifest"));
+        // One request at a time keeps the load on the node low.
+        for index in 0..manifest.chunk_roots.len() as u32 {
+            let chunk = (offer.read_chunk)(index)?;
+            ensure!(
+                chunk.index == index && manifest.matches_chunk(&chunk),
+                describe_mismatch(&format!("state chunk {index}"))
+            );
+            consume(chunk)?;
         }
         Ok(header)
     }

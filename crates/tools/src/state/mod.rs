@@ -8,7 +8,7 @@ mod chunk_file;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root};
 use attestlog_types::{Account, Header, Signer};
 use rayon::prelude::*;
@@ -45,23 +45,10 @@ impl StateFile {
     }
 
     fn download(source: &Source, offer: OfferedState, accounts: ChunkFile<Account>) -> Result<Self> {
-        let header = source.verify_finality(&offer.finality)?;
-        let (manifest, height) = (offer.manifest, header.height);
-        ensure!(
-            manifest.matches_state_root(&header.state_root),
-            "the state manifest from {} does not match the state root of height {height}",
-            source.name
-        );
-        // One request at a time keeps the load on the node low.
-        for index in 0..manifest.chunk_roots.len() as u32 {
-            let chunk = (offer.read_chunk)(index)?;
-            ensure!(
-                chunk.index == index && manifest.matches_chunk(&chunk),
-                "state chunk {index} from {} does not match the state root of height {height}",
-                source.name
-            );
-            accounts.write_records(get_first_slot(index), &chunk.accounts)?;
-        }
+        let header = source.read_state(&offer, |chunk| {
+            accounts.write_records(get_first_slot(chunk.index), &chunk.accounts)
+        })?;
+        let manifest = offer.manifest;
         Ok(Self { header, accounts, account_count: manifest.account_count, signers: manifest.signers })
     }
 

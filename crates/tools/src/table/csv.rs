@@ -1,4 +1,4 @@
-//! CSV for files and for PostgreSQL's `COPY`. An empty field is null.
+//! CSV rows. An empty field is null.
 
 use super::{Column, Value};
 

@@ -7,19 +7,20 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use attestlog_types::TransferId;
+use attestlog_config::files::AtomicFile;
+use attestlog_types::{Currency, TransferId};
 use sha2::{Digest, Sha256};
 
-pub use self::csv::{append_csv_row, format_column_names};
+use self::csv::append_csv_row;
+pub use self::csv::format_column_names;
 use self::parquet::ParquetWriter;
 use crate::cutoff::format_time;
-use crate::private_file::PrivateFile;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ColumnType {
     /// A `u64`.
     Unsigned,
-    /// An integer of up to 38 digits, for balances and sums, which exceed 64 bits.
+    /// An integer of up to 38 digits, for money: it is signed, and sums exceed 64 bits.
     Decimal,
     Boolean,
     Time,
@@ -44,12 +45,16 @@ pub enum Value<'a> {
     Null,
 }
 
-impl Value<'_> {
+impl<'a> Value<'a> {
+    pub fn from_currency(currency: &'a Option<Currency>) -> Self {
+        currency.as_ref().map_or(Self::Null, |currency| Self::Text(&currency.0))
+    }
+
     pub fn from_label(label: &'static str) -> Self {
         Self::Text(label.as_bytes())
     }
 
-    fn append_text(&self, output: &mut Vec<u8>) {
+    pub fn append_text(&self, output: &mut Vec<u8>) {
         match *self {
             Self::Unsigned(value) => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
             Self::Decimal(value) => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
@@ -67,13 +72,13 @@ impl Value<'_> {
 
 /// A file that computes its own SHA-256.
 pub struct HashedFile {
-    file: PrivateFile,
+    file: AtomicFile,
     digest: Sha256,
 }
 
 impl HashedFile {
     fn create(path: &Path) -> Result<Self> {
-        Ok(Self { file: PrivateFile::create(path)?, digest: Sha256::new() })
+        Ok(Self { file: AtomicFile::create_private(path)?, digest: Sha256::new() })
     }
 }
 
@@ -127,7 +132,7 @@ impl TableWriter {
     }
 
     /// Like `finish`, but returns the unpublished file and its SHA-256.
-    pub fn into_file(self, summary: String) -> Result<(PrivateFile, String)> {
+    pub fn into_file(self, summary: String) -> Result<(AtomicFile, String)> {
         let HashedFile { file, digest } = match self {
             Self::Csv { output, .. } => output.into_inner().map_err(|error| error.into_error())?,
             Self::Parquet(writer) => writer.finish(summary)?,

@@ -1,0 +1,74 @@
+//! A connection that never waits without a limit, and keeps no state between transactions, so that it
+//! works through a pooler in transaction mode.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tokio::task::JoinSet;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Row};
+
+use super::failure::run_with_timeout;
+use super::settings::{Server, load_servers};
+
+/// The server ends the transaction of a sink that is paused or cut off, which frees the cursor for another,
+/// and a statement that the sink has stopped waiting for.
+const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL statement_timeout = '15s'";
+/// Above `statement_timeout`, whose error says more.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Session {
+    client: Client,
+    /// Dropping it closes the socket, also while a reply is outstanding.
+    _connection: JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+impl Session {
+    /// Connects to the first server of `connection_string` that accepts.
+    pub async fn connect(connection_string: &str) -> Result<Self> {
+        let mut result = Err(anyhow!("the connection string names no host"));
+        for (index, Server { config, tls, connect_timeout }) in
+            load_servers(connection_string)?.into_iter().enumerate()
+        {
+            if let Some(error) = result.as_ref().err().filter(|_| index > 0) {
+                tracing::warn!("trying the next host: {error:#}");
+            }
+            let connect = async { Ok(config.connect(tls).await?) };
+            result = run_with_timeout(connect_timeout, connect).await.context("cannot connect to PostgreSQL");
+            if result.is_ok() {
+                break;
+            }
+        }
+        let ((client, connection), mut task) = (result?, JoinSet::new());
+        // The client's next call reports a failure of the connection.
+        task.spawn(connection);
+        Ok(Self { client, _connection: task })
+    }
+
+    pub async fn begin_transaction(&self) -> Result<()> {
+        self.execute_script(BEGIN_STATEMENT).await
+    }
+
+    pub async fn execute_script(&self, statements: &str) -> Result<()> {
+        run_with_timeout(REPLY_TIMEOUT, async { Ok(self.client.batch_execute(statements).await?) }).await
+    }
+
+    /// Runs an unnamed statement, whose parameters are all text.
+    pub async fn query_rows(&self, statement: &str, parameters: &[String]) -> Result<Vec<Row>> {
+        let parameters: Vec<_> =
+            parameters.iter().map(|text| (text as &(dyn ToSql + Sync), Type::TEXT)).collect();
+        run_with_timeout(REPLY_TIMEOUT, async { Ok(self.client.query_typed(statement, &parameters).await?) })
+            .await
+    }
+
+    /// Runs a transaction of one statement. The server has all of its data before it locks a row, and the
+    /// commit follows without a round trip, so a sink that is cut off blocks no other. `COPY` would hold the
+    /// locks while it waits for data, and no timeout of the server ends that wait.
+    pub async fn run_transaction(&self, statement: &str, parameters: &[String]) -> Result<Vec<Row>> {
+        self.begin_transaction().await?;
+        let (rows, commit) =
+            tokio::join!(biased; self.query_rows(statement, parameters), self.execute_script("COMMIT"));
+        rows.and_then(|rows| commit.map(|()| rows))
+    }
+}
