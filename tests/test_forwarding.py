@@ -31,7 +31,9 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
     arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", *SMALL_ENVELOPES]
     assert cluster.run_json(*arguments, "--clients=8")["unresolved_count"] == 0
-    assert cluster.count_forwarded_envelopes(SEQUENCERS) == 0
+    # Of the 900 envelopes, only the hedges of late ones are forwarded.
+    hedge_count = cluster.count_forwarded_envelopes(SEQUENCERS)
+    assert hedge_count < 900 / 4
 
     processes = [
         cluster.start_command(
@@ -40,7 +42,7 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
         for first in (0, 64)
     ]
     assert [json.loads(process.communicate()[0])["unresolved_count"] for process in processes] == [0, 0]
-    assert cluster.count_forwarded_envelopes(SEQUENCERS) > 0
+    assert cluster.count_forwarded_envelopes(SEQUENCERS) - hedge_count > 1800 / 2
     assert "--first-submitter is 512" in cluster.run_failing_command(*arguments, "--first-submitter=512")
 
 

@@ -129,7 +129,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
         })
     };
     let requests = [
-        ClientRequest::Submit { request_id: 1, envelope },
+        ClientRequest::Submit { request_id: 1, may_forward: true, envelope },
         ClientRequest::Query { request_id: 2, min_height: 3, query: Query::Lookup { ids } },
     ];
     requests.iter().map(encode_value).chain(answers.map(encode_reply)).collect()

@@ -40,3 +40,9 @@ pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, Reader, VerifiedManifest};
 pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
+
+/// The submitter without I/O or clocks, for a program that supplies its own, such as the simulator.
+pub mod engine {
+    pub use crate::reader::iter_outcomes;
+    pub use crate::submitter::{Engine, Event, EventDecoder, LookupReport, LookupRequest, Now};
+}

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 pub use accounts::AccountRead;
 pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
-pub use lookup::HistoryPage;
+pub use lookup::{HistoryPage, iter_outcomes};
 pub use state::VerifiedManifest;
 
 use crate::cluster::Cluster;

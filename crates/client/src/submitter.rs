@@ -1,27 +1,32 @@
-//! Submission of operations. This file is the handle; `engine` is the task behind it.
+//! Submission of operations. This file is the handle; `task` runs the `engine` behind it.
 
 mod connection;
 mod engine;
-mod forwarders;
+mod event;
 mod groups;
 mod partition;
 mod recovery;
 mod router;
 mod signers;
 mod submission;
+mod task;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, SignerIndex, SigningKey};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::{Outcome, ReadError, Reader, SubmitError};
-use engine::Engine;
+pub use engine::{Engine, Now};
+pub use event::{Event, EventDecoder};
+pub use recovery::{LookupReport, LookupRequest};
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
+use task::{EngineTask, read_clocks};
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
@@ -104,10 +109,22 @@ impl Submitter {
         };
         let (submissions, receiver) = mpsc::unbounded_channel();
         let signers = Arc::new(SignerCache::new(reader.clone()));
-        // An outcome has its own proof, and a stale `pending` only causes another lookup.
-        let engine = Engine::new(reader.without_rounds(), signers.clone(), signer, key, config);
-        let (statistics, is_accepting) = engine.subscribe_to_state();
-        tokio::spawn(engine.run(receiver));
+        let genesis = reader.get_genesis().clone();
+        let mut forwarder_order = Vec::from_iter(0..genesis.get_sequencers().len());
+        forwarder_order.shuffle(&mut rand::rng());
+        let senders = vec![None; forwarder_order.len()];
+        let engine = Engine::new(genesis, (signer, key), config, forwarder_order, read_clocks());
+        let (statistics, (accepting_sender, is_accepting)) =
+            (engine.statistics.clone(), watch::channel(false));
+        let task = EngineTask {
+            engine,
+            // An outcome has its own proof, and a stale `pending` only causes another lookup.
+            reader: reader.without_rounds(),
+            signers: signers.clone(),
+            is_accepting: accepting_sender,
+            senders,
+        };
+        tokio::spawn(task.run(receiver));
         let shared = Shared {
             reader: reader.clone(),
             config,
@@ -197,7 +214,8 @@ impl Submitter {
         let permit = self.shared.in_flight.clone().try_acquire_many_owned(operation_count as u32);
         let permit = permit.map_err(|_| SubmitError::Overloaded { limit })?;
         if operation_count > 0 {
-            let submission = Submission::new(content, Instant::now() + timeout, Box::new(on_outcome), permit);
+            let submission =
+                Submission::new(content, Instant::now() + timeout, Box::new(on_outcome), Some(permit));
             // If the runtime has shut down, dropping the submission reports it as pending.
             let _ = self.shared.submissions.send(submission);
         }

@@ -41,6 +41,7 @@ impl ForwardingPolicy {
         let required_count =
             if self.offers_forwarding { self.min_connections.div_ceil(2) } else { self.min_connections };
         self.offers_forwarding = is_caught_up && submissions.get_client_count() >= required_count;
+        submissions.set_can_forward(is_caught_up);
         submissions.set_forwarding_offer(self.offers_forwarding);
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_api::QueryService;
 use attestlog_network::{ClientConnection, ClientListener, FrameSender};
-use attestlog_replica::{ClientId, ClientSink, PooledEnvelope};
+use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
 use attestlog_types::Envelope;
 use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, ServerMessage, encode_frame};
 use bytes::Bytes;
@@ -57,8 +57,8 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
         tokio::spawn(async move {
             while let Ok(frame) = reader.read_frame().await {
                 let refusal = match borsh::from_slice(&frame) {
-                    Ok(ClientRequest::Submit { request_id, envelope }) => session
-                        .submit_envelope(request_id, envelope)
+                    Ok(ClientRequest::Submit { request_id, may_forward, envelope }) => session
+                        .submit_envelope(request_id, may_forward, envelope)
                         .err()
                         .map(|refusal| ServerMessage::Refused { request_id, refusal }),
                     Ok(ClientRequest::Query { request_id, min_height, query }) => session
@@ -82,7 +82,7 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
 }
 
 impl Session {
-    fn submit_envelope(&self, request_id: u64, envelope: Envelope) -> Result<(), Refusal> {
+    fn submit_envelope(&self, request_id: u64, may_forward: bool, envelope: Envelope) -> Result<(), Refusal> {
         #[cfg(feature = "fault-injection")]
         if crate::faults::is_censored(&envelope) {
             return Ok(());
@@ -91,8 +91,9 @@ impl Session {
             return Err(Refusal::Forbidden);
         }
         let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
-        let admission =
-            self.shared.replica.submissions.lock().submit_envelope(self.client, request_id, pooled);
+        let submit =
+            if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
+        let admission = submit(&mut self.shared.replica.submissions.lock(), self.client, request_id, pooled);
         match admission {
             Ok(true) => self.shared.send_event(Event::PoolGrew),
             Err(Refusal::Overloaded { .. }) => drop(self.shared.metrics.refusals.inc()),

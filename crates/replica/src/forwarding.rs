@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 
-use attestlog_types::wire::{MAX_FORWARDED_OPERATIONS, Refusal};
-use attestlog_types::{DecodeError, Hash, NodeIndex};
+use attestlog_types::wire::Refusal;
+use attestlog_types::{DecodeError, Hash, MAX_ENVELOPE_BYTES, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::pool::{ClientId, PooledEnvelope};
@@ -16,8 +16,8 @@ use crate::pool::{ClientId, PooledEnvelope};
 const MAX_BATCH_LENGTH: usize = 8192;
 /// A batch takes no further envelope once it holds this many envelope bytes.
 const MAX_BATCH_ENVELOPE_BYTES: usize = 1 << 20;
-/// Bounds the work of decoding. The refusals and every length prefix fit in the second half.
-const MAX_FRAME_BYTES: usize = 2 * MAX_BATCH_ENVELOPE_BYTES;
+/// Bounds the work of decoding. The second term covers the refusals and every length prefix.
+const MAX_FRAME_BYTES: usize = MAX_BATCH_ENVELOPE_BYTES + (1 << 20) + MAX_ENVELOPE_BYTES;
 
 /// One frame from a sequencer to another.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -41,16 +41,8 @@ impl ForwardedBatch {
             .map_err(|error| DecodeError::new(format!("forwarded batch: {error}")))?;
         check_limit("envelopes", batch.envelopes.len(), MAX_BATCH_LENGTH)?;
         check_limit("refusals", batch.refusals.len(), MAX_BATCH_LENGTH)?;
-        for (_, pooled) in &batch.envelopes {
-            let operation_count = pooled.envelope.get_operations().len();
-            check_limit("operations in one envelope", operation_count, MAX_FORWARDED_OPERATIONS)?;
-        }
         Ok(batch)
     }
-}
-
-pub(crate) fn is_forwardable(pooled: &PooledEnvelope) -> bool {
-    pooled.envelope.get_operations().len() <= MAX_FORWARDED_OPERATIONS
 }
 
 /// The next batch for each other sequencer.
@@ -75,6 +67,9 @@ impl Outbox {
 
     /// A full batch drops the refusal, and the client then times out.
     pub fn push_refusal(&mut self, to: NodeIndex, hash: Hash, refusal: Refusal) {
+        // Its flags could overfill the frame. The client then resends the envelope, and a second copy is included.
+        let refusal =
+            if matches!(refusal, Refusal::PartlyLogged { .. }) { Refusal::NotSequencer } else { refusal };
         let refusals = &mut self.open_batch(to).refusals;
         if refusals.len() < MAX_BATCH_LENGTH {
             refusals.push((hash, refusal));

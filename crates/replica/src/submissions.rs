@@ -8,7 +8,7 @@ use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
 use bytes::Bytes;
 
-use crate::forwarding::{ForwardedBatch, Outbox, is_forwardable};
+use crate::forwarding::{ForwardedBatch, Outbox};
 use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
@@ -60,6 +60,8 @@ pub struct BatchAdmission {
 
 pub struct Submissions {
     is_accepting: bool,
+    /// This node is close enough to the head to send timely receipts.
+    can_forward: bool,
     offers_forwarding: bool,
     /// Another sequencer that is believed to accept.
     forwarding_target: Option<NodeIndex>,
@@ -79,6 +81,7 @@ impl Submissions {
     pub fn new(pool_capacity: usize) -> Self {
         Self {
             is_accepting: false,
+            can_forward: false,
             offers_forwarding: false,
             forwarding_target: None,
             pool: EnvelopePool::new(pool_capacity),
@@ -112,19 +115,29 @@ impl Submissions {
         self.pool.get_operation_count()
     }
 
-    /// Pools or forwards an envelope, whose signature is verified when a block is built. Returns whether the
-    /// core should be told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
+    /// Pools an envelope, whose signature is verified when a block is built. Returns whether the core should be
+    /// told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
     pub fn submit_envelope(
         &mut self,
         client: ClientId,
         request_id: u64,
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
-        let request = Request { client, request_id };
-        if self.offers_forwarding && !self.is_accepting && !self.pending.contains_key(&pooled.hash) {
-            return self.forward_envelope(request, pooled).map(|()| false);
+        let waiter = Waiter::Client(Request { client, request_id });
+        self.pool_envelope(Origin { forwarder: None, client }, waiter, pooled)
+    }
+
+    /// Like `submit_envelope`, but a standby forwards the envelope to the accepting sequencer.
+    pub fn submit_or_forward_envelope(
+        &mut self,
+        client: ClientId,
+        request_id: u64,
+        pooled: PooledEnvelope,
+    ) -> Result<bool, Refusal> {
+        if self.is_accepting || self.pending.contains_key(&pooled.hash) {
+            return self.submit_envelope(client, request_id, pooled);
         }
-        self.pool_envelope(Origin { forwarder: None, client }, Waiter::Client(request), pooled)
+        self.forward_envelope(Request { client, request_id }, pooled).map(|()| false)
     }
 
     fn pool_envelope(
@@ -169,7 +182,7 @@ impl Submissions {
 
     fn forward_envelope(&mut self, request: Request, pooled: PooledEnvelope) -> Result<(), Refusal> {
         let hash = pooled.hash;
-        let is_eligible = is_forwardable(&pooled) && !self.forwarded.contains_key(&hash);
+        let is_eligible = self.can_forward && !self.forwarded.contains_key(&hash);
         let recipient = self.forwarding_target.filter(|_| is_eligible).ok_or(Refusal::NotSequencer)?;
         if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
             || !self.outbox.push_envelope(recipient, request.client, pooled)
@@ -223,6 +236,10 @@ impl Submissions {
         if std::mem::replace(&mut self.offers_forwarding, offers_forwarding) != offers_forwarding {
             self.broadcast_message(&ServerMessage::Forwarding(offers_forwarding));
         }
+    }
+
+    pub fn set_can_forward(&mut self, can_forward: bool) {
+        self.can_forward = can_forward;
     }
 
     pub fn set_forwarding_target(&mut self, target: Option<NodeIndex>) {

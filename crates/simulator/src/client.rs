@@ -150,7 +150,7 @@ impl Client {
                 if !submission.needs_lookup
                     && world.now_us < submission.created_us + id_window_us
                     && !connection.unanswered.contains(&index)
-                    && let Ok(was_empty) = submissions.submit_envelope(
+                    && let Ok(was_empty) = submissions.submit_or_forward_envelope(
                         connection.client_id,
                         index as u64,
                         submission.pooled.clone(),

@@ -12,8 +12,6 @@ use crate::{
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
 pub const MAX_REPLY_BYTES: usize = 32 << 20;
-/// A standby forwards no larger envelope: it is a batch already, so the extra hop would save no packets.
-pub const MAX_FORWARDED_OPERATIONS: usize = 32;
 pub const MAX_LOOKUP_IDS: usize = 1024;
 /// Proving this many holds the ledger's lock for about a millisecond.
 pub const MAX_ACCOUNT_IDS: usize = 256;
@@ -48,8 +46,17 @@ impl Scopes {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ClientRequest {
-    Submit { request_id: u64, envelope: Envelope },
-    Query { request_id: u64, min_height: u64, query: Query },
+    /// With `may_forward`, a standby forwards the envelope to the accepting sequencer, and answers it itself.
+    Submit {
+        request_id: u64,
+        may_forward: bool,
+        envelope: Envelope,
+    },
+    Query {
+        request_id: u64,
+        min_height: u64,
+        query: Query,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -73,8 +80,8 @@ pub enum ServerMessage {
         request_id: u64,
         reply: Result<Box<QueryReply>, QueryError>,
     },
-    /// Whether this sequencer, while it is not accepting, forwards envelopes of up to `MAX_FORWARDED_OPERATIONS`
-    /// to the one that is, and answers them itself. False until it is first sent.
+    /// Whether this sequencer has so many clients that small envelopes should go through a standby, which spares
+    /// the leader their packets. False until it is first sent.
     Forwarding(bool),
 }
 

@@ -274,7 +274,7 @@ impl Reader {
 
 /// Returns the outcomes in the verified `receipts`, with their ids. One without its adjacent entries is left out,
 /// or a faulty node could hide that a linked group differs.
-fn iter_outcomes(receipts: Vec<BlockReceipt>) -> impl Iterator<Item = (TransferId, Receipt)> {
+pub fn iter_outcomes(receipts: Vec<BlockReceipt>) -> impl Iterator<Item = (TransferId, Receipt)> {
     let receipts = receipts.into_iter().map(Arc::new).flat_map(|receipt| {
         let indexes: Vec<_> =
             (0..receipt.entries.len()).filter(|index| receipt.proves_links(*index)).collect();

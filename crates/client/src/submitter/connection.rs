@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_network::{ClientConnection, FrameReader, FrameSender};
+use attestlog_types::NodeIndex;
 use attestlog_types::wire::{
-    Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, Refusal, ServerMessage, encode_frame,
+    Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
-use attestlog_types::{FinalityProof, Hash, NodeIndex, ResultCode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::router::RequestId;
+use super::event::{Event, EventDecoder};
 use crate::NodeError;
 use crate::cluster::{Cluster, create_header_query, read_message};
 
@@ -20,23 +20,11 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// Short, because a restarted sequencer can lead soon after it listens.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
-/// A receipt whose block is verified to be final, but whose entries are not checked yet.
-pub(super) struct ReceiptClaim {
-    pub request_id: RequestId,
-    pub finality: Arc<FinalityProof>,
-    pub first_index: u32,
-    pub results: Vec<ResultCode>,
-    pub proof: Vec<Hash>,
-}
-
-pub(super) enum Event {
+pub(super) enum ConnectionEvent {
     Connected(FrameSender),
     /// Also sent when connecting fails.
     Disconnected(NodeError),
-    Accepting(bool),
-    Forwarding(bool),
-    Receipt(ReceiptClaim),
-    Refused(RequestId, Refusal),
+    Message(Event),
 }
 
 /// The latest events of each kind that arrived before the connection was checked.
@@ -51,7 +39,7 @@ pub(super) struct SequencerConnection {
     pub node: NodeIndex,
     /// The index among the sequencers, which tags each event.
     pub index: usize,
-    pub events: mpsc::Sender<(usize, Event)>,
+    pub events: mpsc::Sender<(usize, ConnectionEvent)>,
 }
 
 impl SequencerConnection {
@@ -68,7 +56,7 @@ impl SequencerConnection {
                 }
                 Err(error) => error,
             };
-            self.send_event(Event::Disconnected(error)).await;
+            self.send_event(ConnectionEvent::Disconnected(error)).await;
             if start_time.elapsed() > MAX_RECONNECT_DELAY {
                 delay = MIN_RECONNECT_DELAY;
             }
@@ -80,9 +68,9 @@ impl SequencerConnection {
     async fn serve_connection(&self, connection: &mut ClientConnection) -> Result<Infallible, NodeError> {
         let mut announcements = Announcements::default();
         self.check_log(connection, &mut announcements).await?;
-        self.send_event(Event::Connected(connection.sender.clone())).await;
+        self.send_event(ConnectionEvent::Connected(connection.sender.clone())).await;
         for event in [announcements.accepting, announcements.forwarding].into_iter().flatten() {
-            self.send_event(event).await;
+            self.send_event(ConnectionEvent::Message(event)).await;
         }
         self.forward_messages(&mut connection.reader).await
     }
@@ -117,29 +105,18 @@ impl SequencerConnection {
 
     /// Certificates are verified here, so that a flood of false ones delays no other connection.
     async fn forward_messages(&self, reader: &mut FrameReader) -> Result<Infallible, NodeError> {
-        let mut current_finality = None;
+        let mut decoder = EventDecoder::default();
         loop {
-            let event = match read_message(reader).await? {
-                ServerMessage::Accepting(is_accepting) => Event::Accepting(is_accepting),
-                ServerMessage::Forwarding(offers_forwarding) => Event::Forwarding(offers_forwarding),
-                ServerMessage::Finality(mut proof) => {
-                    self.cluster.verify_finality(&mut proof)?;
-                    current_finality = Some(Arc::from(proof));
-                    continue;
-                }
-                ServerMessage::Receipt { request_id, first_index, results, proof } => {
-                    let missing = || NodeError::InvalidReply("a receipt precedes its finality proof".into());
-                    let finality = current_finality.clone().ok_or_else(missing)?;
-                    Event::Receipt(ReceiptClaim { request_id, finality, first_index, results, proof })
-                }
-                ServerMessage::Refused { request_id, refusal } => Event::Refused(request_id, refusal),
-                ServerMessage::Reply { .. } => continue,
-            };
-            self.send_event(event).await;
+            let message = read_message(reader).await?;
+            if let Some(event) =
+                decoder.decode_message(message, |proof| self.cluster.verify_finality(proof))?
+            {
+                self.send_event(ConnectionEvent::Message(event)).await;
+            }
         }
     }
 
-    async fn send_event(&self, event: Event) {
+    async fn send_event(&self, event: ConnectionEvent) {
         // The receiver is dropped only together with this task.
         let _ = self.events.send((self.index, event)).await;
     }

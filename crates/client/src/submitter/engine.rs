@@ -1,32 +1,26 @@
-//! The submitter's task: batches operations, sends envelopes and checks receipts.
+//! Batches operations, sends envelopes and checks receipts, without I/O or clocks.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_network::FrameSender;
 use attestlog_types::wire::{ClientRequest, Refusal, encode_frame};
 use attestlog_types::{
-    BlockReceipt, Entry, Envelope, MAX_ENVELOPE_OPERATIONS, Operation, RangeReceipt, SignerIndex, SigningKey,
+    BlockReceipt, Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, Operation, SignerIndex, SigningKey,
 };
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use super::connection::{Event, ReceiptClaim, SequencerConnection};
+use super::event::{Event, ReceiptClaim};
 use super::partition::partition_envelope;
-use super::recovery::{Lookup, Recovery, Timing, classify_timing};
-use super::router::{Release, RequestId, Router};
-use super::signers::SignerCache;
+use super::recovery::{Lookup, LookupReport, LookupRequest, Recovery, Timing, classify_timing};
+use super::router::{Path, RefusalKind, RequestId, Router};
 use super::submission::{Content, Part, Submission, SubmissionTable, push_part};
 use super::{SubmitterConfig, SubmitterStatistics};
-use crate::{NodeError, Outcome, PendingCause, Reader, Receipt, get_unix_time_us};
+use crate::{NodeError, Outcome, PendingCause, Receipt};
 
-/// The most submissions or events handled between two sends.
-const INPUT_BATCH_SIZE: usize = 256;
-const IDLE_WAKEUP_INTERVAL: Duration = Duration::from_secs(3600);
 /// Every node verifies every envelope's signature, so a slow cluster gets fewer and larger envelopes: a batch
 /// waits for this fraction of the last receipt's latency. See `journal/local-cluster.md`.
 const LATENCY_PER_LINGER: u32 = 8;
@@ -37,6 +31,14 @@ const MAX_LINGER_FACTOR: u32 = 8;
 const MAX_REPLACEMENT_COUNT: RequestId = 4;
 /// Envelopes are sent in the order of their request ids. The gaps let an envelope's replacement keep its rank.
 const REQUEST_ID_STEP: RequestId = MAX_REPLACEMENT_COUNT + 1;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Drives every timer.
+    pub instant: Instant,
+    /// Microseconds since the Unix epoch, to compare with ids.
+    pub wall_us: u64,
+}
 
 /// The operations of the next envelope.
 struct Batch {
@@ -60,12 +62,16 @@ struct RoutedEnvelope {
 }
 
 impl RoutedEnvelope {
-    fn new(envelope: Envelope, parts: Vec<Part>, remaining_replacement_count: RequestId) -> Self {
-        let (logged_parts, route_time) = (Vec::new(), Instant::now());
+    fn new(
+        envelope: Envelope,
+        parts: Vec<Part>,
+        remaining_replacement_count: RequestId,
+        route_time: Instant,
+    ) -> Self {
         Self {
             envelope,
             parts,
-            logged_parts,
+            logged_parts: Vec::new(),
             remaining_replacement_count,
             route_time,
             was_sent: false,
@@ -74,11 +80,14 @@ impl RoutedEnvelope {
     }
 }
 
-pub(super) struct Engine {
-    reader: Reader,
+/// The caller passes the time with `set_time` before each batch of calls, and ends the batch with `run_due_work`
+/// and `pop_lookup_request`. Sequencers are named by their index among the sequencers.
+pub struct Engine {
+    genesis: Arc<Genesis>,
     signer: SignerIndex,
     key: SigningKey,
     config: SubmitterConfig,
+    now: Now,
     submissions: SubmissionTable,
     batch: Option<Batch>,
     last_seal_time: Option<Instant>,
@@ -86,129 +95,122 @@ pub(super) struct Engine {
     envelopes: BTreeMap<RequestId, RoutedEnvelope>,
     next_request_id: RequestId,
     router: Router,
-    /// By sequencer index, while connected.
-    senders: Vec<Option<FrameSender>>,
     recovery: Recovery,
-    statistics: Arc<Mutex<SubmitterStatistics>>,
-    is_accepting: watch::Sender<bool>,
+    pub(super) statistics: Arc<Mutex<SubmitterStatistics>>,
 }
 
 impl Engine {
+    /// `forwarder_order` lists every sequencer index, the preferred forwarder first.
     pub fn new(
-        reader: Reader,
-        signers: Arc<SignerCache>,
-        signer: SignerIndex,
-        key: SigningKey,
+        genesis: Arc<Genesis>,
+        (signer, key): (SignerIndex, SigningKey),
         config: SubmitterConfig,
+        forwarder_order: Vec<usize>,
+        now: Now,
     ) -> Self {
-        let sequencer_count = reader.get_genesis().get_sequencers().len();
         Self {
-            recovery: Recovery::new(reader.clone(), signers),
-            reader,
+            recovery: Recovery::new(genesis.clone()),
+            genesis,
             signer,
             key,
             config,
+            now,
             submissions: SubmissionTable::default(),
             batch: None,
             last_seal_time: None,
             linger: config.linger,
             envelopes: BTreeMap::new(),
             next_request_id: 0,
-            router: Router::new(sequencer_count),
-            senders: vec![None; sequencer_count],
+            router: Router::new(forwarder_order),
             statistics: Arc::default(),
-            is_accepting: watch::Sender::new(false),
         }
     }
 
-    pub fn subscribe_to_state(&self) -> (Arc<Mutex<SubmitterStatistics>>, watch::Receiver<bool>) {
-        (self.statistics.clone(), self.is_accepting.subscribe())
+    pub fn set_time(&mut self, now: Now) {
+        self.now = now;
     }
 
-    /// Runs until `submissions` is closed.
-    pub async fn run(mut self, mut submissions: mpsc::UnboundedReceiver<Submission>) {
-        let (event_sender, mut events) = mpsc::channel(INPUT_BATCH_SIZE);
-        let mut connections = JoinSet::new();
-        for (index, node) in self.reader.get_genesis().get_sequencers().enumerate() {
-            let cluster = self.reader.get_cluster().clone();
-            connections
-                .spawn(SequencerConnection { cluster, node, index, events: event_sender.clone() }.run());
-        }
-        let (mut new_submissions, mut new_events) = (Vec::new(), Vec::new());
-        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
-        loop {
-            tokio::select! {
-                count = submissions.recv_many(&mut new_submissions, INPUT_BATCH_SIZE) => {
-                    if count == 0 {
-                        return self.senders.iter().flatten().for_each(FrameSender::close);
-                    }
-                    for submission in new_submissions.drain(..) {
-                        let part = self.submissions.insert(submission);
-                        self.admit_part(part);
-                    }
-                }
-                _ = events.recv_many(&mut new_events, INPUT_BATCH_SIZE) => {
-                    new_events.drain(..).for_each(|(index, event)| self.handle_event(index, event));
-                }
-                Some(batch) = self.recovery.wait_for_batch() => {
-                    for request_id in self.recovery.apply_batch(batch, &mut self.submissions) {
-                        self.remove_envelope(request_id, None);
-                    }
-                }
-                () = &mut timer => {}
-            }
-            let deadline = self.run_due_work(Instant::now());
-            // A timer that fires too early costs less than resetting it for every receipt.
-            if deadline < timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(deadline);
-            }
-        }
+    /// Like `Submitter::submit_with_callback`, without its checks and its limit on operations in flight.
+    pub fn submit_operations(
+        &mut self,
+        operations: Vec<Operation>,
+        on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
+    ) {
+        let (content, deadline) =
+            (Content::Unsigned(operations.into()), self.now.instant + self.config.timeout);
+        self.add_submission(Submission::new(content, deadline, Box::new(on_outcome), None));
     }
 
+    pub(super) fn add_submission(&mut self, submission: Submission) {
+        let part = self.submissions.insert(submission);
+        self.admit_part(part);
+    }
+
+    pub fn has_accepting_sequencer(&self) -> bool {
+        self.router.has_accepting_sequencer()
+    }
+
+    /// Calls `send(sequencer index, frame)`, which returns false if the connection cannot take the frame now.
     /// Returns when it must run again.
-    fn run_due_work(&mut self, now: Instant) -> Instant {
+    pub fn run_due_work(&mut self, send: impl FnMut(usize, Bytes) -> bool) -> Option<Instant> {
+        let now = self.now.instant;
         if self.submissions.remove_timed_out(now) {
             self.remove_abandoned_envelopes();
         }
         while let Some(part) = self.recovery.pop_due_resend(now) {
             self.admit_part(part);
         }
-        if self.batch.as_ref().is_some_and(|batch| batch.seal_time <= Instant::now()) {
+        if self.batch.as_ref().is_some_and(|batch| batch.seal_time <= now) {
             self.seal_batch();
         }
-        self.send_envelopes(now);
-        let lookup_count = self.recovery.start_lookups(&self.submissions);
-        self.statistics.lock().lookup_count += lookup_count as u64;
+        self.send_envelopes(send);
         let deadlines = [
             self.batch.as_ref().map(|batch| batch.seal_time),
             self.submissions.get_next_deadline(),
             self.router.get_next_deadline(),
             self.recovery.get_next_deadline(),
         ];
-        deadlines.into_iter().flatten().min().unwrap_or(now + IDLE_WAKEUP_INTERVAL)
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Each request must be answered with `handle_lookup_report`.
+    pub fn pop_lookup_request(&mut self) -> Option<LookupRequest> {
+        let request = self.recovery.pop_request(&self.submissions)?;
+        self.statistics.lock().lookup_count += request.ids.len() as u64;
+        Some(request)
+    }
+
+    pub fn handle_lookup_report(&mut self, report: LookupReport) {
+        for request_id in self.recovery.apply_report(report, &mut self.submissions, self.now) {
+            self.remove_envelope(request_id);
+        }
     }
 
     /// Sends the groups of `part` that can enter a block now, and hands the others to the slow path.
     fn admit_part(&mut self, part: Part) {
         let Some(submission) = self.submissions.get_unresolved(&part) else { return };
         let content = submission.content.clone();
-        let now_us = get_unix_time_us();
         for range in content.split_units(part.range.clone()) {
             let operations = &content.get_operations()[range.clone()];
             let unit = Part { range, ..part };
-            match (classify_timing(self.reader.get_genesis(), now_us, operations.iter()), &content) {
+            match (classify_timing(&self.genesis, self.now.wall_us, operations.iter()), &content) {
                 (Timing::Current, Content::Unsigned(_)) => self.add_to_batch(unit, operations),
-                (Timing::Current, Content::Signed(envelope)) => {
-                    self.route_new_envelope(RoutedEnvelope::new(envelope.clone(), vec![unit], 0))
-                }
+                (Timing::Current, Content::Signed(envelope)) => self.route_new_envelope(RoutedEnvelope::new(
+                    envelope.clone(),
+                    vec![unit],
+                    0,
+                    self.now.instant,
+                )),
                 (Timing::Past, _) => {
                     self.submissions
                         .set_cause(std::slice::from_ref(&unit), &PendingCause::LookupInconclusive);
                     self.recovery.queue_lookup(Lookup::from_part(unit));
                 }
-                (Timing::Future(delay), _) => {
-                    self.recovery.hold_future_part(unit, delay, &mut self.submissions)
-                }
+                (Timing::Future(delay), _) => self.recovery.hold_future_part(
+                    unit,
+                    self.now.instant.checked_add(delay),
+                    &mut self.submissions,
+                ),
             }
         }
     }
@@ -219,7 +221,7 @@ impl Engine {
             self.seal_batch();
         }
         let batch = self.batch.get_or_insert_with(|| {
-            let (now, linger) = (Instant::now(), self.linger);
+            let (now, linger) = (self.now.instant, self.linger);
             let is_idle = self.last_seal_time.is_none_or(|time| now >= time + linger);
             Batch {
                 operations: Vec::new(),
@@ -237,12 +239,17 @@ impl Engine {
     fn seal_batch(&mut self) {
         let Some(Batch { operations, parts, .. }) = self.batch.take() else { return };
         let envelope = self.sign_envelope(operations);
-        self.last_seal_time = Some(Instant::now());
-        self.route_new_envelope(RoutedEnvelope::new(envelope, parts, MAX_REPLACEMENT_COUNT));
+        self.last_seal_time = Some(self.now.instant);
+        self.route_new_envelope(RoutedEnvelope::new(
+            envelope,
+            parts,
+            MAX_REPLACEMENT_COUNT,
+            self.now.instant,
+        ));
     }
 
     fn sign_envelope(&self, operations: Vec<Operation>) -> Envelope {
-        Envelope::sign(self.reader.get_genesis(), self.signer, &self.key, operations)
+        Envelope::sign(&self.genesis, self.signer, &self.key, operations)
             .expect("a batch holds whole groups of checked operations, within the envelope limit")
     }
 
@@ -276,24 +283,22 @@ impl Engine {
         let mut logged_parts = mem::take(&mut routed.logged_parts);
         logged_parts.append(&mut partition.logged_parts);
         let remaining_count = routed.remaining_replacement_count - 1;
-        self.remove_envelope(request_id, None);
+        self.remove_envelope(request_id);
         let replacement = RoutedEnvelope::new(
             self.sign_envelope(partition.new_operations),
             partition.new_parts,
             remaining_count,
+            self.now.instant,
         );
         self.route_envelope(request_id + 1, RoutedEnvelope { logged_parts, was_sent: true, ..replacement });
         true
     }
 
-    fn send_envelopes(&mut self, now: Instant) {
-        self.router.send_envelopes(now, |index, request_id| {
-            let (Some(sender), Some(routed)) = (&self.senders[index], self.envelopes.get_mut(&request_id))
-            else {
-                return false;
-            };
-            let request = ClientRequest::Submit { request_id, envelope: routed.envelope.clone() };
-            if sender.send(encode_frame(&request)).is_err() {
+    fn send_envelopes(&mut self, mut send: impl FnMut(usize, Bytes) -> bool) {
+        self.router.send_envelopes(self.now.instant, |index, path, request_id| {
+            let Some(routed) = self.envelopes.get_mut(&request_id) else { return false };
+            let (envelope, may_forward) = (routed.envelope.clone(), path == Path::Forwarded);
+            if !send(index, encode_frame(&ClientRequest::Submit { request_id, may_forward, envelope })) {
                 return false;
             }
             if mem::replace(&mut routed.was_sent, true) {
@@ -305,12 +310,8 @@ impl Engine {
         });
     }
 
-    fn remove_envelope(
-        &mut self,
-        request_id: RequestId,
-        receipt_sender: Option<usize>,
-    ) -> Option<RoutedEnvelope> {
-        self.router.remove_envelope(request_id, receipt_sender);
+    fn remove_envelope(&mut self, request_id: RequestId) -> Option<RoutedEnvelope> {
+        self.router.remove_envelope(request_id);
         let mut routed = self.envelopes.remove(&request_id)?;
         self.recovery.queue_lookup(Lookup::from_parts(mem::take(&mut routed.logged_parts)));
         Some(routed)
@@ -321,64 +322,57 @@ impl Engine {
         while let Some((&request_id, routed)) = self.envelopes.first_key_value()
             && self.submissions.are_resolved(&routed.parts)
         {
-            self.remove_envelope(request_id, None);
+            self.remove_envelope(request_id);
         }
     }
 
-    fn handle_event(&mut self, index: usize, event: Event) {
-        self.router.forwarders.record_activity(index);
+    /// After an error the caller closes the connection, and calls `handle_disconnect`.
+    pub fn handle_event(&mut self, index: usize, event: Event) -> Result<(), NodeError> {
         match event {
-            Event::Receipt(claim) => return self.handle_receipt(index, claim),
-            Event::Refused(request_id, refusal) => return self.handle_refusal(index, request_id, refusal),
-            Event::Connected(sender) => self.senders[index] = Some(sender),
+            Event::Receipt(claim) => self.handle_receipt(index, claim)?,
+            Event::Refused(request_id, refusal) => self.handle_refusal(index, request_id, refusal),
+            Event::Forwarding(offers_forwarding) => self.router.handle_offer(index, offers_forwarding),
             Event::Accepting(is_accepting) => {
-                self.router.handle_accepting(index, is_accepting, Instant::now())
+                self.router.handle_accepting(index, is_accepting, self.now.instant);
+                self.statistics.lock().has_accepting_sequencer = self.has_accepting_sequencer();
             }
-            Event::Forwarding(offers_forwarding) => {
-                self.router.forwarders.set_offer(index, offers_forwarding)
-            }
-            Event::Disconnected(error) => self.handle_disconnect(index, error),
         }
-        let is_accepting = self.router.has_accepting_sequencer();
-        self.statistics.lock().has_accepting_sequencer = is_accepting;
-        self.is_accepting.send_replace(is_accepting);
+        Ok(())
     }
 
-    fn handle_disconnect(&mut self, index: usize, error: NodeError) {
-        let genesis = self.reader.get_genesis();
-        let name = &genesis.nodes[usize::from(genesis.get_sequencers().start) + index].name;
+    pub fn handle_disconnect(&mut self, index: usize, error: &NodeError) {
+        let name = &self.genesis.nodes[usize::from(self.genesis.get_sequencers().start) + index].name;
         if matches!(error, NodeError::InvalidReply(_)) {
             tracing::warn!("disconnecting from {name}: {error}");
         }
-        self.statistics.lock().last_connection_error = Some(format!("{name}: {error}"));
-        if let Some(sender) = self.senders[index].take() {
-            sender.close();
-        }
         self.router.handle_disconnect(index);
+        let mut statistics = self.statistics.lock();
+        statistics.last_connection_error = Some(format!("{name}: {error}"));
+        statistics.has_accepting_sequencer = self.has_accepting_sequencer();
     }
 
     /// No refusal ends an envelope: the sequencer may lie, and another may hold a copy.
     fn handle_refusal(&mut self, index: usize, request_id: RequestId, refusal: Refusal) {
-        let release = match &refusal {
+        let kind = match &refusal {
             Refusal::PartlyLogged { is_logged }
                 if self.router.is_held(index, request_id) && self.replace_envelope(request_id, is_logged) =>
             {
                 return self.statistics.lock().refused_count += is_logged.len() as u64;
             }
             // The sequencer includes an envelope that it gets for the second time.
-            Refusal::NotSequencer | Refusal::PartlyLogged { .. } => Release::NotSequencer,
-            Refusal::Overloaded { .. } => Release::Overloaded,
-            _ => Release::Declined,
+            Refusal::NotSequencer | Refusal::PartlyLogged { .. } => RefusalKind::NotSequencer,
+            Refusal::Overloaded { .. } => RefusalKind::Overloaded,
+            _ => RefusalKind::Declined,
         };
-        let was_held = self.router.handle_release(index, request_id, release, Instant::now());
+        let was_held = self.router.handle_refusal(index, request_id, kind, self.now.instant);
         let Some(routed) = self.envelopes.get_mut(&request_id).filter(|_| was_held) else { return };
         self.statistics.lock().refused_count += routed.envelope.get_operations().len() as u64;
         let suspected_signer = (refusal == Refusal::RevokedSigner).then(|| routed.envelope.get_signer());
-        if release != Release::NotSequencer {
+        if kind != RefusalKind::NotSequencer {
             self.submissions.set_cause(&routed.parts, &PendingCause::Refused(refusal));
         }
         // Whatever the reason, its ids may have earlier outcomes, and will expire otherwise.
-        if release == Release::Declined && !mem::replace(&mut routed.is_being_looked_up, true) {
+        if kind == RefusalKind::Declined && !mem::replace(&mut routed.is_being_looked_up, true) {
             self.recovery.queue_lookup(Lookup::from_parts(mem::take(&mut routed.logged_parts)));
             self.recovery.queue_lookup(Lookup {
                 parts: routed.parts.clone(),
@@ -388,22 +382,19 @@ impl Engine {
         }
     }
 
-    fn handle_receipt(&mut self, index: usize, claim: ReceiptClaim) {
+    fn handle_receipt(&mut self, index: usize, claim: ReceiptClaim) -> Result<(), NodeError> {
         let request_id = claim.request_id;
-        let Some(routed) = self.envelopes.get(&request_id) else { return };
-        let receipt = match verify_receipt(&routed.envelope, claim) {
-            Ok(receipt) => Arc::new(receipt.into()),
-            Err(error) => return self.handle_disconnect(index, error),
-        };
-        self.router.forwarders.record_receipt(index, routed.route_time.elapsed());
-        self.linger = (routed.route_time.elapsed() / LATENCY_PER_LINGER)
+        let Some(routed) = self.envelopes.get(&request_id) else { return Ok(()) };
+        let receipt = Arc::new(claim.verify(&routed.envelope)?.into());
+        self.router.handle_receipt(index, request_id, self.now.instant);
+        self.linger = ((self.now.instant - routed.route_time) / LATENCY_PER_LINGER)
             .clamp(self.config.linger, self.config.linger.saturating_mul(MAX_LINGER_FACTOR));
         let mut first_entry_index = 0;
-        for part in self.remove_envelope(request_id, Some(index)).into_iter().flat_map(|routed| routed.parts)
-        {
+        for part in self.remove_envelope(request_id).into_iter().flat_map(|routed| routed.parts) {
             self.resolve_part(&part, &receipt, first_entry_index);
             first_entry_index += part.range.len();
         }
+        Ok(())
     }
 
     /// Reports the outcomes in `block_receipt`. Groups with a `duplicate` or `out_of_window` entry are looked up.
@@ -425,22 +416,4 @@ impl Engine {
             }
         });
     }
-}
-
-/// Builds the entries from the envelope that was sent, so a valid proof covers every field of it.
-fn verify_receipt(envelope: &Envelope, claim: ReceiptClaim) -> Result<RangeReceipt, NodeError> {
-    let ReceiptClaim { finality, first_index, results, proof, .. } = claim;
-    let (operations, signer) = (envelope.get_operations(), envelope.get_signer());
-    if results.len() != operations.len() {
-        let message = format!("a receipt has {} results for {} operations", results.len(), operations.len());
-        return Err(NodeError::InvalidReply(message));
-    }
-    let entries = operations
-        .iter()
-        .zip(results)
-        .map(|(&operation, result)| Entry { operation, signer, result })
-        .collect();
-    let range = RangeReceipt { finality: Arc::unwrap_or_clone(finality), first_index, entries, proof };
-    range.check_inclusion()?;
-    Ok(range)
 }

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::{Genesis, Operation, SignerIndex};
-use tokio::task::JoinSet;
+use attestlog_types::{Genesis, Operation, SignerIndex, TransferId};
 use tokio::time::Instant;
 
+use super::engine::Now;
 use super::router::RequestId;
-use super::signers::SignerCache;
 use super::submission::{Part, SubmissionTable};
-use crate::{LookupResult, Outcome, PendingCause, Reader, get_unix_time_us};
+use crate::{LookupResult, Outcome, PendingCause};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 /// The ids of a batch share certificates and proofs, so a backlog of lookups gets cheaper as it grows.
@@ -78,33 +77,41 @@ enum Step {
     Resend(Part),
 }
 
-pub(super) struct LookupBatch {
+/// Ids for one call of `Reader::lookup_ids`.
+pub struct LookupRequest {
+    pub ids: Vec<TransferId>,
+    /// One for each id.
+    origins: Vec<Origin>,
     lookups: Vec<Lookup>,
-    results: Vec<(Origin, LookupResult)>,
+}
+
+impl LookupRequest {
+    /// Returns the signers that a sequencer claims to be revoked.
+    pub fn list_suspected_signers(&self) -> BTreeSet<SignerIndex> {
+        self.lookups.iter().filter_map(|lookup| lookup.suspected_signer).collect()
+    }
+}
+
+pub struct LookupReport {
+    pub request: LookupRequest,
+    /// One for each id, or none if the lookup failed.
+    pub results: Vec<LookupResult>,
     /// The suspected signers that were revoked at or below the height of `results`.
-    revoked_signers: BTreeSet<SignerIndex>,
+    pub revoked_signers: BTreeSet<SignerIndex>,
 }
 
 pub(super) struct Recovery {
-    reader: Reader,
-    signers: Arc<SignerCache>,
+    genesis: Arc<Genesis>,
     queued: VecDeque<Lookup>,
-    running: JoinSet<LookupBatch>,
+    running_count: usize,
     /// The second part of the key makes it unique.
     timers: BTreeMap<(Instant, u64), Step>,
     timer_count: u64,
 }
 
 impl Recovery {
-    pub fn new(reader: Reader, signers: Arc<SignerCache>) -> Self {
-        Self {
-            reader,
-            signers,
-            queued: VecDeque::new(),
-            running: JoinSet::new(),
-            timers: BTreeMap::new(),
-            timer_count: 0,
-        }
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self { genesis, queued: VecDeque::new(), running_count: 0, timers: BTreeMap::new(), timer_count: 0 }
     }
 
     pub fn queue_lookup(&mut self, lookup: Lookup) {
@@ -113,9 +120,13 @@ impl Recovery {
         }
     }
 
-    /// Holds `part` for `delay`. If its submission times out before that, it is reported as pending now.
-    pub fn hold_future_part(&mut self, part: Part, delay: Duration, submissions: &mut SubmissionTable) {
-        let resend_time = Instant::now().checked_add(delay);
+    /// Holds `part` until `resend_time`. If its submission times out before that, it is reported as pending now.
+    pub fn hold_future_part(
+        &mut self,
+        part: Part,
+        resend_time: Option<Instant>,
+        submissions: &mut SubmissionTable,
+    ) {
         submissions.update(part.submission_id, |submission| {
             submission.cause = PendingCause::FutureId;
             match resend_time.filter(|time| *time < submission.deadline) {
@@ -142,61 +153,44 @@ impl Recovery {
         None
     }
 
-    /// Starts queued lookups, many to a query. Returns the number of ids asked for.
-    pub fn start_lookups(&mut self, submissions: &SubmissionTable) -> usize {
-        let mut id_count = 0;
-        while !self.queued.is_empty() && self.running.len() < MAX_CONCURRENT_LOOKUPS {
-            let (mut lookups, mut origins, mut ids) = (Vec::new(), Vec::new(), Vec::new());
-            while ids.len() < MAX_BATCH_IDS
-                && let Some(lookup) = self.queued.pop_front()
-            {
-                for part in &lookup.parts {
-                    let submission = submissions.get_unresolved(part).into_iter();
-                    for (index, operation) in
-                        submission.flat_map(|found| found.iter_unresolved(part.range.clone()))
-                    {
-                        origins.push(Origin {
-                            submission_id: part.submission_id,
-                            index,
-                            suspected_signer: lookup.suspected_signer,
-                        });
-                        ids.push(operation.id);
-                    }
-                }
-                lookups.push(lookup);
-            }
-            id_count += ids.len();
-            let (reader, signers) = (self.reader.clone(), self.signers.clone());
-            self.running.spawn(async move {
-                // This comes first, because it raises the floor height of the lookup to that of the revocation.
-                let mut revoked_signers = BTreeSet::new();
-                for signer in BTreeSet::from_iter(lookups.iter().filter_map(|lookup| lookup.suspected_signer))
-                {
-                    if signers.is_revoked(signer).await {
-                        revoked_signers.insert(signer);
-                    }
-                }
-                let results = reader.lookup_ids(&ids).await;
-                let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}"));
-                LookupBatch {
-                    lookups,
-                    results: origins.into_iter().zip(results.unwrap_or_default()).collect(),
-                    revoked_signers,
-                }
-            });
+    /// Takes queued lookups, many to a request.
+    pub fn pop_request(&mut self, submissions: &SubmissionTable) -> Option<LookupRequest> {
+        if self.queued.is_empty() || self.running_count == MAX_CONCURRENT_LOOKUPS {
+            return None;
         }
-        id_count
+        self.running_count += 1;
+        let mut request = LookupRequest { ids: Vec::new(), origins: Vec::new(), lookups: Vec::new() };
+        while request.ids.len() < MAX_BATCH_IDS
+            && let Some(lookup) = self.queued.pop_front()
+        {
+            for part in &lookup.parts {
+                let submission = submissions.get_unresolved(part).into_iter();
+                for (index, operation) in
+                    submission.flat_map(|found| found.iter_unresolved(part.range.clone()))
+                {
+                    let (submission_id, suspected_signer) = (part.submission_id, lookup.suspected_signer);
+                    request.origins.push(Origin { submission_id, index, suspected_signer });
+                    request.ids.push(operation.id);
+                }
+            }
+            request.lookups.push(lookup);
+        }
+        Some(request)
     }
 
-    /// Returns `None` at once if no lookup is running. Cancel safe.
-    pub async fn wait_for_batch(&mut self) -> Option<LookupBatch> {
-        self.running.join_next().await?.ok()
-    }
-
-    /// Reports what `batch` proves and schedules the rest. Returns the envelopes that are now resolved.
-    pub fn apply_batch(&mut self, batch: LookupBatch, submissions: &mut SubmissionTable) -> Vec<RequestId> {
-        for (Origin { submission_id, index, suspected_signer }, result) in batch.results {
-            let is_revoked = suspected_signer.is_some_and(|signer| batch.revoked_signers.contains(&signer));
+    /// Reports what `report` proves and schedules the rest. Returns the envelopes that are now resolved.
+    pub fn apply_report(
+        &mut self,
+        report: LookupReport,
+        submissions: &mut SubmissionTable,
+        now: Now,
+    ) -> Vec<RequestId> {
+        let LookupReport { request, results, revoked_signers } = report;
+        self.running_count -= 1;
+        for (Origin { submission_id, index, suspected_signer }, result) in
+            request.origins.into_iter().zip(results)
+        {
+            let is_revoked = suspected_signer.is_some_and(|signer| revoked_signers.contains(&signer));
             submissions.update(submission_id, |submission| match result {
                 LookupResult::Found(receipt) => {
                     let outcome = Outcome::from_receipt(&submission.content.get_operations()[index], receipt);
@@ -213,20 +207,20 @@ impl Recovery {
             });
         }
         let mut resolved_envelopes = Vec::new();
-        for mut lookup in batch.lookups {
+        for mut lookup in request.lookups {
             lookup.parts.retain(|part| submissions.get_unresolved(part).is_some());
             if lookup.parts.is_empty() {
                 resolved_envelopes.extend(lookup.request_id);
             } else {
-                self.schedule_retry(lookup, submissions);
+                self.schedule_retry(lookup, submissions, now);
             }
         }
         resolved_envelopes
     }
 
-    fn schedule_retry(&mut self, mut lookup: Lookup, submissions: &mut SubmissionTable) {
+    fn schedule_retry(&mut self, mut lookup: Lookup, submissions: &mut SubmissionTable, now: Now) {
         let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(lookup.parts[0].lookup_count));
-        let time = Instant::now() + delay.min(MAX_RETRY_DELAY);
+        let time = now.instant + delay.min(MAX_RETRY_DELAY);
         lookup.parts.iter_mut().for_each(|part| part.lookup_count += 1);
         if lookup.request_id.is_some() {
             return self.schedule_step(time, Step::LookUp(lookup));
@@ -236,7 +230,7 @@ impl Recovery {
             let submission = submissions.get_unresolved(&part).into_iter();
             let unresolved = submission.flat_map(|submission| submission.iter_unresolved(part.range.clone()));
             let operations = unresolved.map(|(_, operation)| operation);
-            let step = match classify_timing(self.reader.get_genesis(), get_unix_time_us(), operations) {
+            let step = match classify_timing(&self.genesis, now.wall_us, operations) {
                 Timing::Past => Step::LookUp(Lookup::from_part(part)),
                 Timing::Current | Timing::Future(_) => Step::Resend(part),
             };

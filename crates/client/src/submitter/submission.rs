@@ -62,11 +62,11 @@ impl Submission {
         content: Content,
         deadline: Instant,
         on_outcome: Box<dyn FnMut(usize, Outcome) + Send>,
-        permit: OwnedSemaphorePermit,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Self {
         let unresolved_count = content.get_operations().len();
         let (is_resolved, cause) = (vec![false; unresolved_count], PendingCause::NoSequencer);
-        let (groups, permit) = (GroupCollector::default(), Some(permit));
+        let groups = GroupCollector::default();
         Self { content, deadline, cause, is_resolved, unresolved_count, groups, on_outcome, permit }
     }
 

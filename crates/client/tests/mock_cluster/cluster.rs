@@ -189,7 +189,7 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
         let State { chain, nodes } = &mut *state.lock();
         let node = &mut nodes[usize::from(index)];
         let messages = match borsh::from_slice(&frame).unwrap() {
-            ClientRequest::Submit { request_id, envelope } => {
+            ClientRequest::Submit { request_id, envelope, .. } => {
                 node.submit_count += 1;
                 (node.handle_submit)(chain, request_id, envelope)
             }

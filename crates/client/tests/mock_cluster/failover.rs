@@ -92,9 +92,11 @@ async fn sequencer_that_refuses_and_includes_is_found_out() {
 #[tokio::test]
 async fn lasting_refusal_ends_as_pending_with_its_cause() {
     let cluster = MockCluster::start();
-    cluster.set_submit_handler(FIRST_SEQUENCER, |_, request_id, _| {
-        create_refusal(request_id, Refusal::RevokedSigner)
-    });
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        cluster.set_submit_handler(sequencer, |_, request_id, _| {
+            create_refusal(request_id, Refusal::RevokedSigner)
+        });
+    }
     let config = SubmitterConfig { timeout: Duration::from_secs(2), ..SubmitterConfig::default() };
     let submitter = cluster.start_submitter_with(config).await;
     let outcomes = submitter.submit(vec![create_transfer(5)]).await.unwrap();

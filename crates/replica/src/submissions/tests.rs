@@ -1,8 +1,7 @@
 use std::task::Waker;
 
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
-use attestlog_types::wire::MAX_FORWARDED_OPERATIONS;
-use attestlog_types::{Operation, TransferId};
+use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
 use parking_lot::Mutex;
 
 use super::*;
@@ -41,6 +40,7 @@ impl Fixture {
     fn new(pool_capacity: usize) -> Self {
         let (mut leader, mut standby) = (Submissions::new(pool_capacity), Submissions::new(pool_capacity));
         leader.set_accepting(true);
+        standby.set_can_forward(true);
         standby.set_forwarding_offer(true);
         standby.set_forwarding_target(Some(LEADER));
         let sink = Arc::new(RecordingSink::default());
@@ -58,7 +58,7 @@ impl Fixture {
 
     /// Submits to the standby. `request_id` is also the debit account.
     fn submit_transfer(&mut self, client: ClientId, request_id: u64) -> Result<bool, Refusal> {
-        self.standby.submit_envelope(client, request_id, self.create_envelope(request_id, 1))
+        self.standby.submit_or_forward_envelope(client, request_id, self.create_envelope(request_id, 1))
     }
 
     fn exchange_batches(&mut self) -> BatchAdmission {
@@ -125,7 +125,7 @@ fn refusals_of_the_recipient_reach_the_client_and_others_are_ignored() {
 fn envelope_is_never_forwarded_twice() {
     let mut fixture = Fixture::new(1000);
     fixture.leader.set_accepting(false);
-    fixture.leader.set_forwarding_offer(true);
+    fixture.leader.set_can_forward(true);
     fixture.leader.set_forwarding_target(Some(STANDBY));
     fixture.submit_transfer(1, 10).unwrap();
     assert_eq!(fixture.submit_transfer(2, 10), Err(Refusal::NotSequencer));
@@ -135,16 +135,27 @@ fn envelope_is_never_forwarded_twice() {
 }
 
 #[test]
-fn standby_refuses_without_an_offer_or_a_target_and_refuses_large_envelopes() {
+fn standby_forwards_only_on_request_and_while_it_is_caught_up_and_has_a_target() {
     let mut fixture = Fixture::new(1000);
-    let large = fixture.create_envelope(10, MAX_FORWARDED_OPERATIONS + 1);
-    assert_eq!(fixture.standby.submit_envelope(1, 10, large), Err(Refusal::NotSequencer));
-    for (offers_forwarding, target) in [(true, None), (false, Some(LEADER))] {
-        fixture.standby.set_forwarding_offer(offers_forwarding);
+    let direct = fixture.create_envelope(10, 1);
+    assert_eq!(fixture.standby.submit_envelope(1, 10, direct), Err(Refusal::NotSequencer));
+    for (can_forward, target) in [(true, None), (false, Some(LEADER))] {
+        fixture.standby.set_can_forward(can_forward);
         fixture.standby.set_forwarding_target(target);
         assert_eq!(fixture.submit_transfer(1, 11), Err(Refusal::NotSequencer));
     }
+}
+
+#[test]
+fn standby_forwards_the_largest_envelope_without_an_offer() {
+    let mut fixture = Fixture::new(1000);
+    fixture.standby.set_forwarding_offer(false);
     assert_eq!(fixture.take_writes(), ["Forwarding(false)"; 2]);
+    let largest = fixture.create_envelope(10, MAX_ENVELOPE_OPERATIONS);
+    assert_eq!(fixture.standby.submit_or_forward_envelope(1, 10, largest), Ok(false));
+    fixture.exchange_batches();
+    assert_eq!(fixture.finalize_pool(), [10]);
+    assert_eq!(fixture.take_writes(), ["Finality, 10 at 0"]);
 }
 
 #[test]
@@ -238,14 +249,19 @@ fn moving_envelopes_does_not_bypass_the_pool_limit() {
 
 #[test]
 fn full_batch_refuses_with_overload_and_still_decodes() {
-    for operation_count in [1, MAX_FORWARDED_OPERATIONS] {
+    for operation_count in [1, 32, MAX_ENVELOPE_OPERATIONS] {
         let mut fixture = Fixture::new(1000);
         let mut submit_envelope = |debit| {
-            fixture.standby.submit_envelope(1, debit, fixture.create_envelope(debit, operation_count))
+            fixture.standby.submit_or_forward_envelope(
+                1,
+                debit,
+                fixture.create_envelope(debit, operation_count),
+            )
         };
         let refused = (0..).find_map(|debit| submit_envelope(debit).err().map(|refusal| (debit, refusal)));
         let mut batch = take_batch(&mut fixture.standby, LEADER);
         assert_eq!(refused, Some((batch.envelopes.len() as u64, OVERLOADED)));
+        batch.envelopes.extend_from_within(..);
         batch.envelopes.extend_from_within(..);
         assert!(ForwardedBatch::decode(&encode_frame(&batch)).is_err());
     }
@@ -253,7 +269,7 @@ fn full_batch_refuses_with_overload_and_still_decodes() {
 
 #[test]
 fn malformed_batch_does_not_decode() {
-    let envelopes = vec![(1, Fixture::new(1).create_envelope(1, MAX_FORWARDED_OPERATIONS + 1))];
+    let envelopes = vec![(1, Fixture::new(1).create_envelope(1, 1)); 8193];
     let oversized = encode_frame(&ForwardedBatch { envelopes, refusals: Vec::new() });
     let empty = encode_frame(&ForwardedBatch::default());
     for frame in [&oversized[..], &empty[1..], &empty[..empty.len() - 1], &[]] {

@@ -8,7 +8,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut fixture = Self { router: Router::new(3), now: Instant::now() };
+        let mut fixture = Self { router: Router::new(vec![0, 1, 2]), now: Instant::now() };
         fixture.add_envelope(1);
         assert_eq!(fixture.advance_ms(0), [], "no sequencer accepts yet");
         fixture.set_accepting(0, true);
@@ -16,15 +16,24 @@ impl Fixture {
         fixture
     }
 
-    /// Sequencer 0 accepts, every sequencer offers forwarding, and the forwarder, 1, holds envelope 1.
-    fn with_forwarders() -> Self {
-        let mut fixture = Self { router: Router::new(3), now: Instant::now() };
-        fixture.router.forwarders = Forwarders::new(0..3);
-        (0..3).for_each(|index| fixture.router.forwarders.set_offer(index, true));
-        fixture.router.forwarders.record_receipt(1, Duration::from_millis(25));
-        fixture.set_accepting(0, true);
-        assert_eq!(fixture.send_envelope(1), [(1, 1)]);
+    /// Sequencer 0 accepts, and the standbys 1 and 2 are connected. The latency has been 20 ms, so the hedge
+    /// delay is 35 ms.
+    fn with_standbys(offers_forwarding: bool) -> Self {
+        let mut fixture = Self { router: Router::new(vec![0, 1, 2]), now: Instant::now() };
+        for index in 0..3 {
+            fixture.router.handle_offer(index, offers_forwarding);
+            fixture.set_accepting(index, index == 0);
+        }
+        for request_id in 100..108 {
+            let [(index, _)] = fixture.send_envelope(request_id)[..] else { panic!("expected one copy") };
+            fixture.receive_receipt_after_ms(20, index, request_id);
+        }
         fixture
+    }
+
+    fn receive_receipt_after_ms(&mut self, duration_ms: u64, index: usize, request_id: RequestId) {
+        self.now += Duration::from_millis(duration_ms);
+        self.router.handle_receipt(index, request_id, self.now);
     }
 
     fn send_envelope(&mut self, request_id: RequestId) -> Vec<(usize, RequestId)> {
@@ -40,14 +49,14 @@ impl Fixture {
         self.router.handle_accepting(index, is_accepting, self.now);
     }
 
-    fn release(&mut self, index: usize, request_id: RequestId, release: Release) {
-        assert!(self.router.handle_release(index, request_id, release, self.now));
+    fn refuse_envelope(&mut self, index: usize, request_id: RequestId, kind: RefusalKind) {
+        assert!(self.router.handle_refusal(index, request_id, kind, self.now));
     }
 
     fn advance_ms(&mut self, duration_ms: u64) -> Vec<(usize, RequestId)> {
         self.now += Duration::from_millis(duration_ms);
         let mut sent = Vec::new();
-        self.router.send_envelopes(self.now, |index, request_id| {
+        self.router.send_envelopes(self.now, |index, _, request_id| {
             sent.push((index, request_id));
             true
         });
@@ -60,7 +69,7 @@ fn not_sequencer_resends_at_once() {
     let mut fixture = Fixture::new();
     fixture.set_accepting(1, true);
     fixture.set_accepting(0, false);
-    fixture.release(0, 1, Release::NotSequencer);
+    fixture.refuse_envelope(0, 1, RefusalKind::NotSequencer);
     assert_eq!(fixture.advance_ms(0), [(1, 1)]);
 }
 
@@ -84,18 +93,19 @@ fn silent_sequencer_is_superseded_after_the_grace_period() {
     // Between two later terms, only the silent one accepts; the next term must not wait for it.
     fixture.set_accepting(1, false);
     fixture.add_envelope(2);
-    assert_eq!(fixture.advance_ms(0), [(0, 2)]);
+    assert_eq!(fixture.advance_ms(0), [(0, 2), (1, 2)]);
     fixture.set_accepting(2, true);
     assert_eq!(fixture.advance_ms(0), [(2, 2)]);
 }
 
 #[test]
-fn orderly_handover_resends_only_after_the_resend_interval() {
-    let mut fixture = Fixture::new();
+fn orderly_handover_resends_only_once_the_receipt_is_late() {
+    let mut fixture = Fixture::with_standbys(false);
+    assert_eq!(fixture.send_envelope(1), [(0, 1)]);
     fixture.set_accepting(1, true);
     fixture.set_accepting(0, false);
-    assert_eq!(fixture.advance_ms(999), []);
-    assert_eq!(fixture.advance_ms(1), [(1, 1)]);
+    assert_eq!(fixture.advance_ms(34), []);
+    assert_eq!(fixture.advance_ms(1), [(1, 1), (2, 1)]);
 }
 
 #[test]
@@ -112,10 +122,10 @@ fn overload_limits_sending_to_what_was_admitted() {
     let mut fixture = Fixture::new();
     (2..=3).for_each(|request_id| fixture.add_envelope(request_id));
     assert_eq!(fixture.advance_ms(0), [(0, 2), (0, 3)]);
-    fixture.release(0, 2, Release::Overloaded);
-    fixture.release(0, 3, Release::Overloaded);
+    fixture.refuse_envelope(0, 2, RefusalKind::Overloaded);
+    fixture.refuse_envelope(0, 3, RefusalKind::Overloaded);
     assert_eq!(fixture.advance_ms(500), []);
-    fixture.router.remove_envelope(1, Some(0));
+    fixture.receive_receipt_after_ms(0, 0, 1);
     assert_eq!(fixture.advance_ms(0), [(0, 2)]);
 }
 
@@ -123,7 +133,7 @@ fn overload_limits_sending_to_what_was_admitted() {
 fn sequencer_that_accepts_and_refuses_causes_exponential_backoff() {
     let mut fixture = Fixture::new();
     for backoff_ms in [2, 4, 8] {
-        fixture.release(0, 1, Release::NotSequencer);
+        fixture.refuse_envelope(0, 1, RefusalKind::NotSequencer);
         assert_eq!(fixture.advance_ms(backoff_ms - 1), []);
         assert_eq!(fixture.advance_ms(1), [(0, 1)]);
     }
@@ -132,7 +142,7 @@ fn sequencer_that_accepts_and_refuses_causes_exponential_backoff() {
 #[test]
 fn declined_envelope_delays_no_other_and_goes_to_the_next_sequencer() {
     let mut fixture = Fixture::new();
-    fixture.release(0, 1, Release::Declined);
+    fixture.refuse_envelope(0, 1, RefusalKind::Declined);
     fixture.add_envelope(2);
     assert_eq!(fixture.advance_ms(0), [(0, 2)]);
     fixture.set_accepting(1, true);
@@ -142,76 +152,127 @@ fn declined_envelope_delays_no_other_and_goes_to_the_next_sequencer() {
 #[test]
 fn refusal_from_a_sequencer_without_the_envelope_is_ignored() {
     let mut fixture = Fixture::new();
-    assert!(!fixture.router.handle_release(1, 1, Release::Overloaded, fixture.now));
-    assert!(!fixture.router.handle_release(0, 9, Release::Overloaded, fixture.now));
+    assert!(!fixture.router.handle_refusal(1, 1, RefusalKind::Overloaded, fixture.now));
+    assert!(!fixture.router.handle_refusal(0, 9, RefusalKind::Overloaded, fixture.now));
 }
 
 #[test]
 fn only_small_envelopes_go_to_a_standby_that_offers_forwarding() {
-    let mut fixture = Fixture::with_forwarders();
-    fixture.router.add_envelope(2, MAX_FORWARDED_OPERATIONS + 1, fixture.now);
+    let mut fixture = Fixture::with_standbys(true);
+    fixture.router.add_envelope(2, MAX_SMALL_ENVELOPE_OPERATIONS + 1, fixture.now);
     assert_eq!(fixture.advance_ms(0), [(0, 2)]);
     fixture.set_accepting(1, true);
     fixture.set_accepting(0, false);
     assert_eq!(fixture.send_envelope(3), [(0, 3)]);
-    [0, 2].into_iter().for_each(|index| fixture.router.forwarders.set_offer(index, false));
+    [0, 2].into_iter().for_each(|index| fixture.router.handle_offer(index, false));
     assert_eq!(fixture.send_envelope(4), [(1, 4)]);
 }
 
 #[test]
-fn silent_forwarder_is_bypassed_after_the_timeout_until_it_sends_a_message() {
-    let mut fixture = Fixture::with_forwarders();
-    assert_eq!(fixture.router.get_next_deadline(), Some(fixture.now + Duration::from_millis(250)));
-    assert_eq!(fixture.advance_ms(249), []);
-    assert_eq!(fixture.advance_ms(1), [(0, 1)]);
-    assert_eq!(fixture.send_envelope(2), [(2, 2)]);
-    assert_eq!(fixture.advance_ms(250), [(0, 2)]);
+fn leader_that_the_client_cannot_reach_gets_every_envelope_through_a_standby() {
+    let mut fixture = Fixture::with_standbys(false);
+    fixture.router.handle_disconnect(0);
+    fixture.router.add_envelope(1, 2048, fixture.now);
+    assert_eq!(fixture.advance_ms(0), [(1, 1)]);
+}
+
+#[test]
+fn silent_leader_is_bypassed_after_one_hedge_until_it_sends_a_receipt() {
+    let mut fixture = Fixture::with_standbys(false);
+    fixture.advance_ms(1);
+    assert_eq!(fixture.send_envelope(1), [(0, 1)]);
+    assert_eq!(fixture.advance_ms(35), [(1, 1)]);
+    fixture.receive_receipt_after_ms(20, 1, 1);
+    assert_eq!(fixture.send_envelope(2), [(0, 2), (1, 2)]);
+    fixture.receive_receipt_after_ms(20, 0, 2);
     assert_eq!(fixture.send_envelope(3), [(0, 3)]);
-    fixture.router.forwarders.record_activity(2);
-    assert_eq!(fixture.send_envelope(4), [(2, 4)]);
 }
 
 #[test]
-fn forwarder_that_starts_accepting_gets_a_second_copy_after_the_timeout() {
-    let mut fixture = Fixture::with_forwarders();
+fn late_envelope_reaches_every_standby_and_the_next_leader() {
+    let mut fixture = Fixture::with_standbys(false);
+    assert_eq!(fixture.send_envelope(1), [(0, 1)]);
+    assert_eq!(fixture.advance_ms(35), [(1, 1)]);
+    assert_eq!(fixture.advance_ms(35), [(2, 1)]);
     fixture.set_accepting(1, true);
-    fixture.set_accepting(0, false);
-    assert_eq!(fixture.advance_ms(250), [(1, 1)]);
+    assert_eq!(fixture.advance_ms(0), [(1, 1)]);
 }
 
 #[test]
-fn slow_receipt_raises_the_timeout_and_changes_the_forwarder() {
-    let mut fixture = Fixture::with_forwarders();
-    fixture.router.forwarders.record_receipt(1, Duration::from_millis(240));
-    fixture.router.remove_envelope(1, Some(1));
-    assert_eq!(fixture.send_envelope(2), [(2, 2)]);
-    assert_eq!(fixture.advance_ms(679), []);
-    assert_eq!(fixture.advance_ms(1), [(0, 2)]);
+fn hedges_of_a_stalled_cluster_are_bounded() {
+    let mut fixture = Fixture::with_standbys(false);
+    (0..100).for_each(|request_id| fixture.router.add_envelope(request_id, 1024, fixture.now));
+    assert_eq!(fixture.advance_ms(0).len(), 100);
+    assert_eq!(fixture.advance_ms(35).len(), MAX_HEDGED_OPERATIONS / 1024);
+}
+
+#[test]
+fn forwarders_that_drop_envelopes_are_left_although_they_send_receipts() {
+    let mut fixture = Fixture::with_standbys(true);
+    for (request_id, forwarder) in [(1, 1), (2, 1), (3, 2), (4, 2)] {
+        assert_eq!(fixture.send_envelope(request_id), [(forwarder, request_id)]);
+        assert_eq!(fixture.advance_ms(35), [(0, request_id)]);
+        fixture.receive_receipt_after_ms(20, forwarder, request_id);
+    }
+    assert_eq!(fixture.send_envelope(5), [(0, 5)]);
+}
+
+#[test]
+fn stall_of_the_whole_cluster_blames_no_forwarder() {
+    let mut fixture = Fixture::with_standbys(true);
+    (1..=4).for_each(|request_id| fixture.add_envelope(request_id));
+    fixture.advance_ms(35);
+    fixture.advance_ms(200);
+    (1..=4).for_each(|request_id| fixture.receive_receipt_after_ms(0, 0, request_id));
+    assert_eq!(fixture.send_envelope(5), [(1, 5)]);
 }
 
 #[test]
 fn refusing_or_disconnected_forwarder_is_bypassed_at_once() {
-    let mut fixture = Fixture::with_forwarders();
-    fixture.release(1, 1, Release::NotSequencer);
+    let mut fixture = Fixture::with_standbys(true);
+    assert_eq!(fixture.send_envelope(1), [(1, 1)]);
+    fixture.refuse_envelope(1, 1, RefusalKind::NotSequencer);
     assert_eq!(fixture.send_envelope(2), [(0, 1), (1, 2)]);
     fixture.router.handle_disconnect(1);
     assert_eq!(fixture.send_envelope(3), [(0, 2), (2, 3)]);
-    assert_eq!(fixture.router.forwarder_timers.len(), 1);
 }
 
 #[test]
-fn envelope_that_a_forwarder_declines_goes_directly_after_the_timeout() {
-    let mut fixture = Fixture::with_forwarders();
-    fixture.release(1, 1, Release::Declined);
-    assert_eq!(fixture.advance_ms(249), []);
+fn envelope_that_a_forwarder_declines_goes_directly_after_the_hedge_delay() {
+    let mut fixture = Fixture::with_standbys(true);
+    assert_eq!(fixture.send_envelope(1), [(1, 1)]);
+    fixture.refuse_envelope(1, 1, RefusalKind::Declined);
+    assert_eq!(fixture.advance_ms(34), []);
     assert_eq!(fixture.advance_ms(1), [(0, 1)]);
 }
 
 #[test]
-fn overload_is_retried_through_the_other_forwarders_until_the_envelope_is_overdue() {
-    let mut fixture = Fixture::with_forwarders();
-    for (forwarder, next_forwarder) in [(1, 2), (2, 1), (1, 2), (2, 1), (1, 0)] {
-        fixture.release(forwarder, 1, Release::Overloaded);
-        assert_eq!(fixture.advance_ms(200), [(next_forwarder, 1)]);
-    }
+fn overload_stays_with_the_forwarder_except_for_one_hedge() {
+    let mut fixture = Fixture::with_standbys(true);
+    (1..=3).for_each(|request_id| fixture.add_envelope(request_id));
+    assert_eq!(fixture.advance_ms(0), [(1, 1), (1, 2), (1, 3)]);
+    (1..=3).for_each(|request_id| fixture.refuse_envelope(1, request_id, RefusalKind::Overloaded));
+    assert_eq!(fixture.advance_ms(35), [(0, 1), (1, 1)]);
+}
+
+/// Sends an envelope every 50 ms. Returns how many went to forwarder 1, which takes `latency_ms`.
+fn count_uses_of_forwarder(fixture: &mut Fixture, latency_ms: u64, duration_seconds: u64) -> usize {
+    let send_envelope = |request_id| {
+        let [(index, _)] = fixture.send_envelope(request_id)[..] else { panic!("expected one copy") };
+        let latency_ms = if index == 1 { latency_ms } else { 10 };
+        fixture.receive_receipt_after_ms(latency_ms, index, request_id);
+        fixture.advance_ms(50 - latency_ms);
+        index
+    };
+    (0..duration_seconds * 20).map(send_envelope).filter(|index| *index == 1).count()
+}
+
+#[test]
+fn slow_forwarder_gets_few_trials_and_is_used_again_once_repaired() {
+    let mut fixture = Fixture::with_standbys(true);
+    assert!(count_uses_of_forwarder(&mut fixture, 10, 10) > 180);
+    assert!(count_uses_of_forwarder(&mut fixture, 30, 10) < 10);
+    assert!(count_uses_of_forwarder(&mut fixture, 30, 100) <= 3);
+    count_uses_of_forwarder(&mut fixture, 10, 64);
+    assert!(count_uses_of_forwarder(&mut fixture, 10, 10) > 180);
 }

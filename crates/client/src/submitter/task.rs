@@ -1,0 +1,119 @@
+//! Runs the engine on Tokio, with connections to the sequencers and lookups through a `Reader`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_network::FrameSender;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::connection::{ConnectionEvent, SequencerConnection};
+use super::engine::{Engine, Now};
+use super::recovery::{LookupReport, LookupRequest};
+use super::signers::SignerCache;
+use super::submission::Submission;
+use crate::{NodeError, Reader, get_unix_time_us};
+
+/// The most submissions or events handled between two sends.
+const INPUT_BATCH_SIZE: usize = 256;
+const IDLE_WAKEUP_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub(super) struct EngineTask {
+    pub engine: Engine,
+    pub reader: Reader,
+    pub signers: Arc<SignerCache>,
+    pub is_accepting: watch::Sender<bool>,
+    /// By sequencer index, while connected.
+    pub senders: Vec<Option<FrameSender>>,
+}
+
+pub(super) fn read_clocks() -> Now {
+    Now { instant: Instant::now(), wall_us: get_unix_time_us() }
+}
+
+impl EngineTask {
+    /// Runs until `submissions` is closed.
+    pub async fn run(mut self, mut submissions: mpsc::UnboundedReceiver<Submission>) {
+        let (event_sender, mut events) = mpsc::channel(INPUT_BATCH_SIZE);
+        let (mut connections, mut lookups) = (JoinSet::new(), JoinSet::new());
+        for (index, node) in self.reader.get_genesis().get_sequencers().enumerate() {
+            let cluster = self.reader.get_cluster().clone();
+            connections
+                .spawn(SequencerConnection { cluster, node, index, events: event_sender.clone() }.run());
+        }
+        let (mut new_submissions, mut new_events) = (Vec::new(), Vec::new());
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        loop {
+            tokio::select! {
+                count = submissions.recv_many(&mut new_submissions, INPUT_BATCH_SIZE) => {
+                    if count == 0 {
+                        return self.senders.iter().flatten().for_each(FrameSender::close);
+                    }
+                    self.engine.set_time(read_clocks());
+                    new_submissions.drain(..).for_each(|submission| self.engine.add_submission(submission));
+                }
+                _ = events.recv_many(&mut new_events, INPUT_BATCH_SIZE) => {
+                    self.engine.set_time(read_clocks());
+                    new_events.drain(..).for_each(|(index, event)| self.handle_event(index, event));
+                    let is_accepting = self.engine.has_accepting_sequencer();
+                    self.is_accepting.send_if_modified(|old| std::mem::replace(old, is_accepting) != is_accepting);
+                }
+                Some(Ok(report)) = lookups.join_next() => {
+                    self.engine.set_time(read_clocks());
+                    self.engine.handle_lookup_report(report);
+                }
+                () = &mut timer => {}
+            }
+            self.engine.set_time(read_clocks());
+            let senders = &self.senders;
+            let deadline = self.engine.run_due_work(|index, frame| {
+                senders[index].as_ref().is_some_and(|sender| sender.send(frame).is_ok())
+            });
+            while let Some(request) = self.engine.pop_lookup_request() {
+                lookups.spawn(run_lookup(self.reader.clone(), self.signers.clone(), request));
+            }
+            let deadline = deadline.unwrap_or_else(|| Instant::now() + IDLE_WAKEUP_INTERVAL);
+            // A timer that fires too early costs less than resetting it for every receipt.
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, index: usize, event: ConnectionEvent) {
+        let result = match event {
+            ConnectionEvent::Connected(sender) => return self.senders[index] = Some(sender),
+            ConnectionEvent::Message(event) if self.senders[index].is_some() => {
+                self.engine.handle_event(index, event)
+            }
+            // The connection was closed for an invalid receipt.
+            ConnectionEvent::Message(_) => return,
+            ConnectionEvent::Disconnected(error) => Err(error),
+        };
+        if let Err(error) = result {
+            self.close_connection(index, &error);
+        }
+    }
+
+    fn close_connection(&mut self, index: usize, error: &NodeError) {
+        if let Some(sender) = self.senders[index].take() {
+            sender.close();
+        }
+        self.engine.handle_disconnect(index, error);
+    }
+}
+
+async fn run_lookup(reader: Reader, signers: Arc<SignerCache>, request: LookupRequest) -> LookupReport {
+    // This comes first, because it raises the floor height of the lookup to that of the revocation.
+    let mut revoked_signers = BTreeSet::new();
+    for signer in request.list_suspected_signers() {
+        if signers.is_revoked(signer).await {
+            revoked_signers.insert(signer);
+        }
+    }
+    let results = reader.lookup_ids(&request.ids).await;
+    let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}")).unwrap_or_default();
+    LookupReport { request, results, revoked_signers }
+}
