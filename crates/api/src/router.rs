@@ -1,5 +1,6 @@
 //! Assembles the routes and their OpenAPI description from the same handler annotations.
 
+mod constraints;
 mod health;
 
 use std::sync::Arc;
@@ -96,7 +97,9 @@ pub fn create_extended_router(
         .merge(extra_routes)
         .split_for_parts();
     describe_tokens_and_errors(&mut description);
-    let description = Bytes::from(description.to_json().expect("the description has only string keys"));
+    let mut description = serde_json::to_value(description).expect("the description has only string keys");
+    constraints::add_constraints(&mut description);
+    let description = Bytes::from(description.to_string());
     // One synchronous layer for both jobs: axum clones and boxes every layer for each request.
     let shared = Arc::new((Arc::new(Semaphore::new(MAX_UNREAD_BYTES)), observe_status));
     let finish_response = move |response: Response| {
@@ -133,7 +136,9 @@ fn describe_tokens_and_errors(description: &mut utoipa::openapi::OpenApi) {
     description.components.get_or_insert_default().add_security_scheme(SCHEME_NAME, scheme);
     description.security = Some(vec![SecurityRequirement::new::<_, _, &str>(SCHEME_NAME, [])]);
     let error_response = ResponseBuilder::new()
-        .description("An RFC 9457 problem. 429 and 503 carry Retry-After, and the request may be repeated.")
+        .description(
+            "An RFC 9457 problem. A 4xx or 503 has submitted nothing. 429 and 503 carry Retry-After.",
+        )
         .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
         .build();
     for item in description.paths.paths.values_mut() {

@@ -13,7 +13,7 @@ const TOKEN_KEY = "attestlog-token";
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 0 });
 const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
-const sumStake = (verifiers) => verifiers.reduce((total, verifier) => total + verifier.stake, 0);
+const sumStake = (verifiers) => verifiers.reduce((total, verifier) => total + Number(verifier.stake), 0);
 
 const ratePlot = new Plot(getElement("rate-plot"), "");
 const latencyPlot = new Plot(getElement("latency-plot"), " ms");

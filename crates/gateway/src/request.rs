@@ -13,6 +13,7 @@ const MAX_REQUESTED_RECEIPTS: usize = 1024;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TransferRequest {
+    /// At most 1,024 with `receipts=true`.
     #[schema(min_items = 1, max_items = 8192)]
     transfers: Vec<Transfer>,
 }
@@ -27,7 +28,7 @@ struct Transfer {
     credit: Decimal,
     /// Minor units.
     amount: Decimal,
-    /// Ties this transfer to the next: the group succeeds or fails as one.
+    /// Ties this transfer to the next: the group succeeds or fails as one. False on the last.
     #[serde(default)]
     linked: bool,
     /// The caller's type code.
@@ -63,7 +64,7 @@ impl TransferRequest {
 #[serde(deny_unknown_fields)]
 pub(crate) struct EnvelopeRequest {
     /// The canonical signed envelope, in hex.
-    #[schema(value_type = String)]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})+$", min_length = 174, max_length = 999560)]
     envelope: Hex,
 }
 

@@ -25,7 +25,9 @@ pub(super) fn add_constraints(value: &mut Value) {
 
 fn constrain_parameter(parameter: &mut Map<String, Value>) {
     let name = parameter.get("name").and_then(Value::as_str).map(str::to_owned);
-    let Some(schema) = parameter.get_mut("schema").filter(|schema| schema["format"] == "int64") else { return };
+    let Some(schema) = parameter.get_mut("schema").filter(|schema| schema["format"] == "int64") else {
+        return;
+    };
     match name.as_deref() {
         Some("id") => *schema = json!({"$ref": "#/components/schemas/Decimal"}),
         Some("limit") => schema["minimum"] = 1.into(),

@@ -13,7 +13,7 @@ use super::freshness::resolve_min_height;
 use super::{read_finality, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{Hex, LogEntry, Time};
+use crate::json::{Hex, LogEntry, Stake, Time};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
@@ -67,8 +67,8 @@ struct CertificateSummary {
     #[schema(value_type = String)]
     block_hash: Hash,
     signers: Vec<String>,
-    stake: u64,
-    total_stake: u64,
+    stake: Stake,
+    total_stake: Stake,
     /// The canonical certificate, in hex.
     #[schema(value_type = String)]
     bytes: Hex,
@@ -82,8 +82,8 @@ impl CertificateSummary {
             height: certificate.vote.height,
             block_hash: certificate.vote.block_hash,
             signers: signers().map(|node| node.name.clone()).collect(),
-            stake: signers().map(|node| node.stake).sum(),
-            total_stake: genesis.get_total_stake(),
+            stake: signers().map(|node| node.stake).sum::<u64>().into(),
+            total_stake: genesis.get_total_stake().into(),
             bytes: Hex::encode_value(certificate),
         }
     }

@@ -21,7 +21,7 @@ use super::freshness::resolve_min_height;
 use super::{ReadParameters, read_finality};
 use crate::access::{MonitorAccess, ReadAccess};
 use crate::extract::QueryParameters;
-use crate::json::Time;
+use crate::json::{Stake, Time};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
@@ -93,7 +93,7 @@ struct CatchUp {
 #[derive(Serialize, ToSchema)]
 struct VerifierStatus {
     name: String,
-    stake: u64,
+    stake: Stake,
     /// The highest height at which the node saw this verifier's vote.
     vote_height: u64,
 }
@@ -114,7 +114,7 @@ impl Status {
     fn new(genesis: &Genesis, status: NodeStatus) -> Self {
         let verifiers = genesis.get_verifiers().map(|index| VerifierStatus {
             name: genesis.get_node(index).name.clone(),
-            stake: genesis.get_stake(index),
+            stake: genesis.get_stake(index).into(),
             vote_height: status.vote_heights.get(usize::from(index)).copied().unwrap_or(0),
         });
         let sequencer = genesis.nodes.get(usize::from(status.sequencer));

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use utoipa::openapi::schema::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::resolve_min_height;
@@ -54,8 +55,13 @@ pub(super) async fn get_transfer(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct LookupRequest {
-    #[schema(value_type = Vec<String>, min_items = 1, max_items = 1024)]
+    #[schema(schema_with = describe_lookup_ids)]
     ids: Vec<TransferId>,
+}
+
+fn describe_lookup_ids() -> ArrayBuilder {
+    let id = ObjectBuilder::new().schema_type(Type::String).format(Some(SchemaFormat::Custom("uuid".into())));
+    ArrayBuilder::new().items(id).min_items(Some(1)).max_items(Some(MAX_LOOKUP_IDS))
 }
 
 #[derive(Serialize, ToSchema)]
