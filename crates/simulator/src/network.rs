@@ -25,6 +25,8 @@ pub struct Uplink {
     pub delay_us: u64,
     /// `None` is unlimited.
     pub bytes_per_second: Option<u64>,
+    /// TCP retransmits a lost message, so it arrives late.
+    pub loss_probability: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -85,6 +87,10 @@ impl Network {
 
     pub fn set_uplink(&mut self, index: ProcessIndex, uplink: Uplink) {
         self.uplinks[index].0 = uplink;
+    }
+
+    pub fn get_uplink(&self, index: ProcessIndex) -> Uplink {
+        self.uplinks[index].0
     }
 
     /// Queues `byte_count` bytes on the uplink of `from`, and returns the delay that this adds.

@@ -32,6 +32,9 @@ pub struct Setup {
     pub twins: BTreeSet<NodeIndex>,
     /// Each delay is drawn from a tenth of its maximum up to the maximum.
     pub max_network_delay_us: u64,
+    /// Node `i` is in site `i % site_count`, and a message between sites takes `site_delay_us` longer.
+    pub site_count: NodeIndex,
+    pub site_delay_us: u64,
     pub max_execution_delay_us: u64,
     pub max_sync_delay_us: u64,
     /// The mean time between two envelopes of the client.
@@ -63,6 +66,8 @@ impl Setup {
             adversaries: BTreeMap::new(),
             twins: BTreeSet::new(),
             max_network_delay_us: 2 * MILLISECOND,
+            site_count: 1,
+            site_delay_us: 0,
             max_execution_delay_us: MILLISECOND,
             max_sync_delay_us: 2 * MILLISECOND,
             submission_interval_us: 100 * MILLISECOND,

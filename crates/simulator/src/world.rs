@@ -24,6 +24,8 @@ pub(crate) type ProcessIndex = usize;
 
 /// Connection events have one fixed delay, so that they stay in order as they do in the real mesh.
 const CONNECTION_DELAY_US: u64 = MILLISECOND;
+/// On a quiet connection, the next heartbeat exposes a loss.
+const RETRANSMISSION_DELAY_US: u64 = 50 * MILLISECOND;
 
 #[derive(Debug)]
 pub(crate) enum Event {
@@ -110,6 +112,18 @@ impl World {
         self.rng.random_range(max_delay_us / 10..=max_delay_us)
     }
 
+    pub fn draw_link_delay(&mut self, from: NodeIndex, to: NodeIndex) -> u64 {
+        let is_remote = from % self.setup.site_count != to % self.setup.site_count;
+        self.draw_delay(self.setup.max_network_delay_us) + u64::from(is_remote) * self.setup.site_delay_us
+    }
+
+    pub fn draw_uplink_delay(&mut self, from: ProcessIndex, byte_count: usize) -> u64 {
+        let loss_probability = self.network.get_uplink(from).loss_probability;
+        let is_lost = loss_probability > 0.0 && self.rng.random_bool(loss_probability);
+        self.network.reserve_uplink(from, byte_count, self.now_us)
+            + u64::from(is_lost) * RETRANSMISSION_DELAY_US
+    }
+
     pub fn schedule_event(&mut self, delay_us: u64, event: Event) {
         self.scheduled_count += 1;
         self.events.insert((self.now_us + delay_us, self.scheduled_count), event);
@@ -179,10 +193,10 @@ impl World {
         byte_count: usize,
         create_task: impl Fn(NodeIndex) -> Task,
     ) {
-        let delay_us = delay_us + self.network.reserve_uplink(from, byte_count, self.now_us);
+        let delay_us = delay_us + self.draw_uplink_delay(from, byte_count);
         for index in self.network.list_processes(to) {
             self.connect_processes(from, index);
-            let base_delay_us = delay_us + self.draw_delay(self.setup.max_network_delay_us);
+            let base_delay_us = delay_us + self.draw_link_delay(self.network.get_node(from), to);
             for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
                 let task = create_task(self.network.get_node(from));
                 self.schedule_event(delay_us, Event::Process { index, boot: None, task });
