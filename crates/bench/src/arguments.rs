@@ -66,6 +66,10 @@ pub struct LoadOptions {
     #[arg(long)]
     pub history: Option<PathBuf>,
 
+    /// Send a wallet's real traffic: 400 clients, payments of 1 to 5 linked transfers, and 2 balance reads for
+    /// each transfer. --clients and --reads-per-payment override their parts.
+    #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
+    pub real_traffic: bool,
     /// Make the generated traffic repeatable. Transfer ids are new in every run.
     #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
     pub seed: Option<u64>,
@@ -76,10 +80,10 @@ pub struct LoadOptions {
     #[arg(long, default_value = "0", value_parser = parse_number::<1>, conflicts_with = "trace")]
     #[arg(help_heading = "Generated traffic")]
     pub retry_share: f64,
-    /// Balance reads for each payment.
-    #[arg(long, default_value = "0", value_parser = parse_number::<1000>)]
+    /// Balance reads for each payment [default: 0].
+    #[arg(long, value_parser = parse_number::<1000>)]
     #[arg(conflicts_with_all = ["trace", "reads"], help_heading = "Generated traffic")]
-    pub reads_per_payment: f64,
+    pub reads_per_payment: Option<f64>,
 
     /// The most transfers under one signature. A linked group is never split.
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=MAX_ENVELOPE_OPERATIONS as i64))]

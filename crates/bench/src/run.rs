@@ -28,6 +28,8 @@ use crate::workload::{
 use crate::{BenchArguments, BenchCommand, BenchReport, LoadOptions};
 
 const DEFAULT_CLIENT_COUNT: u32 = 8;
+const REAL_TRAFFIC_CLIENT_COUNT: u32 = 400;
+const REAL_TRAFFIC_READS_PER_TRANSFER: f64 = 2.0;
 const DEFAULT_MAX_THREADS: usize = 4;
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(10);
 const HISTORY_ERROR: &str = "cannot write the --history file";
@@ -143,15 +145,22 @@ impl Schedule {
                 let mut random = SmallRng::seed_from_u64(options.seed.unwrap_or_else(rand::random));
                 let population =
                     Arc::new(Population::load(directory, &*directory.load_genesis()?, &mut random)?);
+                let (default_client_count, reads_per_transfer) = match options.real_traffic {
+                    true => (REAL_TRAFFIC_CLIENT_COUNT, REAL_TRAFFIC_READS_PER_TRANSFER),
+                    false => (DEFAULT_CLIENT_COUNT, 0.0),
+                };
                 let settings = TrafficSettings {
                     rate,
                     duration_us: options.duration.as_micros() as u64,
-                    client_count: options.clients.unwrap_or(DEFAULT_CLIENT_COUNT) as usize,
+                    client_count: options.clients.unwrap_or(default_client_count) as usize,
                     is_linked: !options.unlinked,
+                    has_long_payments: options.real_traffic,
                     retry_share: options.retry_share,
                 };
-                let reads =
-                    generate_reads(&settings, options.reads_per_payment, population.clone(), random.random());
+                let reads_per_payment = options
+                    .reads_per_payment
+                    .unwrap_or(reads_per_transfer * settings.get_mean_payment_length());
+                let reads = generate_reads(&settings, reads_per_payment, population.clone(), random.random());
                 (Box::new(Traffic::new(settings, population, random.random())), reads)
             }
             _ => bail!("pass either --rate or --trace"),

@@ -18,6 +18,9 @@ const TRACKED_RANK_COUNT: u64 = 65_536;
 const MERCHANT_SHARE: f64 = 0.6;
 /// With this share of payments carrying a fee, a third of all transfers credit the fee account.
 const FEE_SHARE: f64 = 0.52;
+/// What follows the first transfer in a payment of up to five. With equally many payments of each length, the
+/// fees are again a third of all transfers.
+const SURCHARGES: [TypeCode; 4] = [TypeCode::Fee, TypeCode::Tax, TypeCode::Commission, TypeCode::Fee];
 const OVERDRAFT_SHARE: f64 = 0.085;
 const UNKNOWN_PAYEE_SHARE: f64 = 0.02;
 const REFERENCE_SHARE: f64 = 0.25;
@@ -34,6 +37,8 @@ enum TypeCode {
     Fee = 3,
     Salary = 4,
     Settlement = 5,
+    Tax = 6,
+    Commission = 7,
 }
 
 #[derive(Clone, Copy)]
@@ -42,11 +47,23 @@ pub(crate) struct TrafficSettings {
     pub duration_us: u64,
     pub client_count: usize,
     pub is_linked: bool,
+    /// Payments have 1 to 5 transfers instead of 1 or 2.
+    pub has_long_payments: bool,
     pub retry_share: f64,
 }
 
-/// One transfer and its optional fee.
-type Payment = [Option<Operation>; 2];
+impl TrafficSettings {
+    pub fn get_mean_payment_length(&self) -> f64 {
+        1.0 + if self.has_long_payments { SURCHARGES.len() as f64 / 2.0 } else { FEE_SHARE }
+    }
+}
+
+/// One transfer and its surcharges.
+type Payment = [Option<Operation>; 1 + SURCHARGES.len()];
+
+fn create_single_payment(transfer: Operation) -> Payment {
+    std::array::from_fn(|index| (index == 0).then_some(transfer))
+}
 
 /// The send times: ordinary payments at a steady rate with jitter, merged with payroll bursts.
 struct Schedule {
@@ -156,21 +173,13 @@ impl Traffic {
     fn create_salary(&mut self, ids: &mut IdSource) -> Payment {
         let employee = self.random.random_range(self.collector_count..self.population.get_count());
         let amount = self.random.random_range(1..=self.max_amount);
-        [
-            Some(self.create_transfer(
-                ids,
-                self.find_richest_collector(),
-                employee,
-                amount,
-                TypeCode::Salary,
-            )),
-            None,
-        ]
+        let employer = self.find_richest_collector();
+        create_single_payment(self.create_transfer(ids, employer, employee, amount, TypeCode::Salary))
     }
 
     fn create_ordinary(&mut self, ids: &mut IdSource) -> Payment {
         if let Some(settlement) = self.create_settlement(ids) {
-            return [Some(settlement), None];
+            return create_single_payment(settlement);
         }
         if self.settings.retry_share == 0.0 {
             return self.create_new_payment(ids);
@@ -192,7 +201,10 @@ impl Traffic {
     fn create_new_payment(&mut self, ids: &mut IdSource) -> Payment {
         let payer = self.wallets.draw_rank(&mut self.random);
         let (payee, code) = self.draw_payee(payer);
-        let has_fee = self.random.random_bool(FEE_SHARE);
+        let surcharge_count = match self.settings.has_long_payments {
+            true => self.random.random_range(0..=SURCHARGES.len()),
+            false => self.random.random_bool(FEE_SHARE).into(),
+        };
         let fault: f64 = self.random.random();
         let amount = if fault < OVERDRAFT_SHARE {
             OVERDRAFT_AMOUNT
@@ -202,9 +214,7 @@ impl Traffic {
         let has_unknown_payee = (OVERDRAFT_SHARE..OVERDRAFT_SHARE + UNKNOWN_PAYEE_SHARE).contains(&fault);
 
         let mut transfer = self.create_transfer(ids, payer, payee, amount, code);
-        let fee =
-            has_fee.then(|| self.create_transfer(ids, payer, FEE_RANK, amount.div_ceil(100), TypeCode::Fee));
-        transfer.linked = has_fee && self.settings.is_linked;
+        transfer.linked = surcharge_count > 0 && self.settings.is_linked;
         if self.random.random_bool(REFERENCE_SHARE) {
             transfer.reference = self.random.random();
         }
@@ -213,11 +223,23 @@ impl Traffic {
         }
         if amount == OVERDRAFT_AMOUNT || has_unknown_payee {
             self.track_flow(payee, payer, amount);
-            if let Some(fee) = fee.filter(|_| transfer.linked || !has_unknown_payee) {
-                self.track_flow(FEE_RANK, payer, fee.amount);
-            }
         }
-        [Some(transfer), fee]
+        let are_surcharges_rejected = amount == OVERDRAFT_AMOUNT || (has_unknown_payee && transfer.linked);
+        let mut payment = create_single_payment(transfer);
+        for (index, &code) in SURCHARGES[..surcharge_count].iter().enumerate() {
+            let collector = if matches!(code, TypeCode::Fee) {
+                FEE_RANK
+            } else {
+                self.merchants.draw_rank(&mut self.random)
+            };
+            let surcharge = self.create_transfer(ids, payer, collector, amount.div_ceil(100), code);
+            if are_surcharges_rejected {
+                self.track_flow(collector, payer, surcharge.amount);
+            }
+            payment[index + 1] =
+                Some(Operation { linked: transfer.linked && index + 1 < surcharge_count, ..surcharge });
+        }
+        payment
     }
 
     fn draw_payee(&mut self, payer: u64) -> (u64, TypeCode) {
@@ -318,7 +340,7 @@ pub(crate) fn generate_reads(
 ) -> ReadSchedule {
     let mut random = SmallRng::seed_from_u64(seed);
     let accounts = ZipfRanks::new(0..population.get_count());
-    let reads_per_us = reads_per_payment * settings.rate as f64 / (1.0 + FEE_SHARE) / 1e6;
+    let reads_per_us = reads_per_payment * settings.rate as f64 / settings.get_mean_payment_length() / 1e6;
     Box::new((0..(reads_per_us * settings.duration_us as f64) as u64).map(move |index| ScheduledRead {
         at_us: ((index as f64 + random.random::<f64>()) / reads_per_us) as u64,
         account: population.get_account_id(accounts.draw_rank(&mut random)),

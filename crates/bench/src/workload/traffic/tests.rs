@@ -10,6 +10,7 @@ const SETTINGS: TrafficSettings = TrafficSettings {
     duration_us: 10_000_000,
     client_count: 8,
     is_linked: true,
+    has_long_payments: false,
     retry_share: 0.0,
 };
 
@@ -75,6 +76,18 @@ fn schedule_has_the_requested_rate_with_fees_and_bursts() {
     let windows =
         tickets.chunk_by(|first, second| first.scheduled_us / 50_000 == second.scheduled_us / 50_000);
     assert!(windows.map(<[_]>::len).max().unwrap() > 4500, "a burst nearly doubles the 2,500 of 50 ms");
+}
+
+#[test]
+fn long_payments_have_up_to_five_transfers_and_the_same_shares_of_fees_and_rejections() {
+    let settings = TrafficSettings { has_long_payments: true, ..SETTINGS };
+    let operations = generate_batch(settings, 100_000, 2).operations;
+    let lengths: Vec<_> = operations.split_inclusive(|transfer| !transfer.linked).map(<[_]>::len).collect();
+    assert_eq!(lengths.iter().copied().collect::<HashSet<_>>(), HashSet::from([1, 2, 3, 4, 5]));
+    let fee_share = compute_share(&operations, |transfer| transfer.code == TypeCode::Fee as u16);
+    assert!((0.32..0.35).contains(&fee_share), "fee share {fee_share}");
+    let rejected_share = compute_share(&simulate_ledger(&operations, 100_000), |is_rejected| *is_rejected);
+    assert!((0.09..0.11).contains(&rejected_share), "rejected share {rejected_share}");
 }
 
 #[test]
