@@ -109,3 +109,108 @@ tests:
       - expr: *firing
         eval_time: 2m
         exp_samples: [{labels: '{alertname="AttestlogNoMetrics"}', value: 1}]
+
+  - name: neither a slow clock nor a node that invents progress hides a stall
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 9x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x12 60x88}
+      - {series: 'attestlog_clock_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="slow"}', values: 0+5x12 60x88}
+      - {series: 'attestlog_clock_seconds{instance="slow"}', values: -600+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="liar"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="liar",copy="1"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="liar",copy="2"}', values: 0+5x100}
+      - {series: 'attestlog_live_stake_ratio{instance="a"}', values: 1x12 0.6x88}
+      - {series: 'attestlog_live_stake_ratio{instance="liar"}', values: 1x100}
+      - {series: 'attestlog_verifier_live{instance="a",verifier="v"}', values: 1x12 0x88}
+      - {series: 'attestlog_verifier_live{instance="liar",verifier="v"}', values: 1x100}
+      - {series: 'attestlog_verifier_live{instance="liar",verifier="v",copy="1"}', values: 1x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="AttestlogNoFinality"}', value: 1}
+          - {labels: '{alertname="AttestlogLiveStakeNearQuorum"}', value: 1}
+          - {labels: '{alertname="AttestlogVerifierNotVoting",verifier="v"}', value: 1}
+          - {labels: '{alertname="AttestlogClockSkew",instance="slow"}', value: 1}
+
+  - name: one node that has stopped or runs ahead is no stall and makes no other node lag
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="b"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="liar"}', values: 9000+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="c"}', values: 0+5x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="stopped"}', values: 0x100}
+      - {series: 'attestlog_problem{instance="a",kind="no_finality"}', values: 0x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="AttestlogNodeLagging",instance="stopped"}', value: 1}]
+
+  - name: a report alerts for an hour although it preceded the first scrape or fell into a long gap
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+300x200}
+      - {series: 'attestlog_reports_total{instance="a",kind="equivocation"}', values: _x100 1x100}
+      - {series: 'attestlog_reports_total{instance="b",kind="divergence"}', values: 0x9 _x90 1x100}
+      - {series: 'attestlog_reports_total{instance="old",kind="divergence"}', values: 1x9 _x90 1x100}
+      # Two series that differ only in a label that the rule sets would make its evaluation fail.
+      - {series: 'attestlog_reports_total{instance="liar",kind="equivocation",severity="1"}', values: _x100 1x100}
+      - {series: 'attestlog_reports_total{instance="liar",kind="equivocation",severity="2"}', values: _x100 1x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="AttestlogMisbehavior",instance="a"}', value: 1}
+          - {labels: '{alertname="AttestlogDivergence",instance="b"}', value: 1}
+          - {labels: '{alertname="AttestlogMisbehavior",instance="liar"}', value: 1}
+      - {expr: *firing, eval_time: 165m, exp_samples: []}
+
+  - name: gateways that cannot pay alert although the nodes look healthy
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="a"}', values: 0+5x100}
+      - {series: 'attestlog_gateway_ready{job="attestlog",instance="revoked"}', values: 0x100}
+      - {series: 'attestlog_gateway_sequencer_accepting{job="attestlog",instance="revoked"}', values: 1x100}
+      - {series: 'attestlog_problem{instance="revoked",kind="signer_unusable"}', values: 1x100}
+      - {series: 'attestlog_gateway_ready{job="attestlog",instance="dead"}', values: 1x10 stale}
+      - {series: 'up{job="attestlog",instance="dead"}', values: 1x10 0x90}
+      - {series: 'attestlog_gateway_results_total{instance="slow",status="pending"}', values: 0+10x100}
+      - {series: 'attestlog_gateway_results_total{instance="slow",status="committed"}', values: 0+90x100}
+      - {series: 'attestlog_gateway_http_responses_total{instance="full",code="429"}', values: 0+10x100}
+      - {series: 'attestlog_gateway_http_responses_total{instance="full",code="200"}', values: 0+90x100}
+      - {series: 'attestlog_dropped_log_lines_total{instance="mute"}', values: 0+1x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="AttestlogGatewayUnavailable",instance="revoked"}', value: 1}
+          - {labels: '{alertname="AttestlogProblem",instance="revoked"}', value: 1}
+          - {labels: '{alertname="AttestlogGatewayUnavailable",instance="dead"}', value: 1}
+          - {labels: '{alertname="AttestlogProcessDown",instance="dead"}', value: 1}
+          - {labels: '{alertname="AttestlogPaymentsPending",instance="slow"}', value: 1}
+          - {labels: '{alertname="AttestlogGatewayRefusing",instance="full"}', value: 1}
+          - {labels: '{alertname="AttestlogLogLinesDropped",instance="mute"}', value: 1}
+
+  - name: a gateway's verified view shows a stall, and one remaining target does not hide the loss of the others
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="liar"}', values: 1+25x100}
+      - {series: 'attestlog_final_timestamp_seconds{instance="liar"}', values: 0+5x100}
+      - {series: 'attestlog_problem{instance="liar",kind="no_finality"}', values: 0x100}
+      - {series: 'attestlog_problem{instance="gateway",kind="no_finality"}', values: 1x100}
+      - {series: 'attestlog_gateway_ready{instance="gateway"}', values: 0x100}
+      - {series: 'up{job="attestlog",instance="liar"}', values: 1x100}
+      - {series: 'up{job="attestlog",instance="a"}', values: 0x100}
+      - {series: 'up{job="attestlog",instance="b"}', values: 0x100}
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing",severity="critical"})'
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="AttestlogNoFinality"}', value: 1}
+          - {labels: '{alertname="AttestlogNoMetrics"}', value: 1}
+          - {labels: '{alertname="AttestlogGatewayUnavailable"}', value: 1}

@@ -1,46 +1,78 @@
 # docs/operations.md says what to do about each alert. The rules assume one cluster for each Prometheus server.
+#
+# One node may lie or have a wrong clock, and must not be able to silence an alert about the others:
+# - A rule about the cluster fires when half of its sources agree, and never trusts a minimum or a maximum.
+# - Each process is reduced to one series first, so extra labels neither add weight nor make a rule fail.
+# - Only AttestlogClockSkew reads a node's clock.
 groups:
   - name: attestlog
     rules:
+      # Block timestamps strictly increase, so a node whose last two scrapes show the same one has no new block.
       - alert: AttestlogNoFinality
-        expr: min(attestlog_clock_seconds - attestlog_final_timestamp_seconds) > 5
-        for: 15s
+        expr: >-
+          avg(min by (instance) (idelta(attestlog_final_timestamp_seconds[5m]) > bool 0)
+            and on (instance) attestlog_final_timestamp_seconds) <= 0.5
+          or min(attestlog_problem{kind="no_finality"} and on (instance) attestlog_gateway_ready) == 1
+        for: 20s
         labels: {severity: critical}
         annotations:
-          summary: "No node has a block from the last 5 s, so payments have stopped."
+          summary: "Half of the nodes, or all gateways, see no new final block, so payments have stopped."
 
       - alert: AttestlogNoMetrics
-        expr: absent(attestlog_final_height)
+        expr: >-
+          absent(attestlog_final_height)
+          or (count(up{job="attestlog"} == 0) > 1 and avg(up{job="attestlog"}) <= 0.5)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No node is scraped, so most other alerts cannot fire."
+          summary: "No node, or at most half of the processes, can be scraped, so other alerts may be silent."
 
-      # A sequencer that is starting or cut off hears too few verifiers, hence max.
+      # A sequencer that hears nobody is starting or cut off, and counts only if all are like that.
       - alert: AttestlogLiveStakeNearQuorum
-        expr: max(attestlog_live_stake_ratio) < 0.8
+        expr: >-
+          (min(attestlog_live_stake_ratio > 0) and avg(min by (instance) (attestlog_live_stake_ratio > 0) < bool 0.8) >= 0.5)
+          or max(attestlog_live_stake_ratio) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake is live, and the log stops at two thirds."
 
       - alert: AttestlogFork
-        expr: attestlog_forked == 1
+        expr: max by (job, instance) (attestlog_forked) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} saw conflicting finality certificates."
 
+      # Reports of the last hour. `increase` misses those made while the node was not scraped, so the count, which
+      # survives restarts, is also compared with the last one known an hour ago, or with zero.
+      - record: attestlog:recent_reports
+        expr: >-
+          max by (job, instance, kind) (
+            increase(attestlog_reports_total[1h]) > 0
+            or attestlog_reports_total - last_over_time(attestlog_reports_total[1d] offset 1h) > 0
+            or (attestlog_reports_total > 0 unless last_over_time(attestlog_reports_total[1d] offset 1h))
+          )
+
       - alert: AttestlogDivergence
-        expr: increase(attestlog_reports_total{kind="divergence"}[1h]) > 0 or on (instance) attestlog_diverged == 1
+        expr: >-
+          max by (job, instance) (attestlog:recent_reports{kind="divergence"}) > 0
+          or max by (job, instance) (attestlog_diverged) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reported that executions of a block differ."
 
       - alert: AttestlogMisbehavior
-        expr: increase(attestlog_reports_total{kind=~"equivocation|invalid_block"}[1h]) > 0
+        expr: max by (job, instance, kind) (attestlog:recent_reports{kind=~"equivocation|invalid_block"}) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reported a fault of kind {{ $labels.kind }}."
+
+      - alert: AttestlogProblem
+        expr: max by (job, instance, kind) (attestlog_problem{kind!="state_sync"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a problem of kind {{ $labels.kind }}; its /v1/status has the details."
 
       - alert: AttestlogProcessDown
         expr: up{job="attestlog"} == 0
@@ -50,36 +82,65 @@ groups:
           summary: "{{ $labels.instance }} cannot be scraped."
 
       - alert: AttestlogVerifierNotVoting
-        expr: max by (verifier) (attestlog_verifier_live) == 0
+        expr: >-
+          avg by (verifier) (min by (instance, verifier) (attestlog_verifier_live == bool 1)
+            unless on (instance) attestlog_live_stake_ratio == 0) <= 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "No sequencer receives votes from {{ $labels.verifier }}."
+          summary: "Half of the sequencers or more receive no votes from {{ $labels.verifier }}."
 
       - alert: AttestlogNodeLagging
-        expr: attestlog_clock_seconds - attestlog_final_timestamp_seconds > 10
-          and on () min(attestlog_clock_seconds - attestlog_final_timestamp_seconds) <= 5
+        expr: >-
+          scalar(quantile(0.5, min by (instance) (attestlog_final_timestamp_seconds - timestamp(attestlog_final_timestamp_seconds))))
+          - min by (job, instance) (attestlog_final_timestamp_seconds - timestamp(attestlog_final_timestamp_seconds)) > 10
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the log."
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the other nodes."
 
       - alert: AttestlogLogIncomplete
-        expr: attestlog_log_missing_blocks > 0 and delta(attestlog_log_missing_blocks[30m]) >= 0
+        expr: max by (job, instance) (attestlog_log_missing_blocks > 0 and delta(attestlog_log_missing_blocks[30m]) >= 0)
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} blocks, and its backfill makes no progress."
 
       - alert: AttestlogGatewayUnavailable
-        expr: attestlog_gateway_ready * attestlog_gateway_sequencer_accepting == 0
+        expr: >-
+          min by (job, instance) (attestlog_gateway_ready == 0 or attestlog_gateway_sequencer_accepting == 0
+            or (up == 0 and on (job, instance) last_over_time(attestlog_gateway_ready[1d])))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot read or cannot submit."
+          summary: "{{ $labels.instance }} cannot pay, or cannot be scraped."
+
+      - alert: AttestlogPaymentsPending
+        expr: >-
+          sum by (job, instance) (rate(attestlog_gateway_results_total{status="pending"}[2m]))
+          / sum by (job, instance) (rate(attestlog_gateway_results_total[2m])) > 0.05
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} answers {{ $value | humanizePercentage }} of its transfers with pending."
+
+      - alert: AttestlogGatewayRefusing
+        expr: >-
+          sum by (job, instance) (rate(attestlog_gateway_http_responses_total{code=~"429|5.."}[2m]))
+          / sum by (job, instance) (rate(attestlog_gateway_http_responses_total[2m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with 429 or 5xx."
+
+      - alert: AttestlogLogLinesDropped
+        expr: max by (job, instance) (increase(attestlog_dropped_log_lines_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The standard error of {{ $labels.instance }} is closed, full or not being read."
 
       - alert: AttestlogDiskLow
-        expr: attestlog_disk_available_ratio < 0.15
+        expr: min by (job, instance) (attestlog_disk_available_ratio) < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -87,7 +148,7 @@ groups:
 
       # A node stops when its journal cannot be written.
       - alert: AttestlogDiskAlmostFull
-        expr: attestlog_disk_available_ratio < 0.05
+        expr: min by (job, instance) (attestlog_disk_available_ratio) < 0.05
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -95,7 +156,7 @@ groups:
 
       # A quarter of the default max_clock_skew. The difference includes the latency of the scrape request.
       - alert: AttestlogClockSkew
-        expr: abs(attestlog_clock_seconds - timestamp(attestlog_clock_seconds)) > 0.25
+        expr: max by (job, instance) (abs(attestlog_clock_seconds - timestamp(attestlog_clock_seconds))) > 0.25
         for: 2m
         labels: {severity: warning}
         annotations:

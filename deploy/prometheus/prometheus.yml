@@ -15,5 +15,8 @@ scrape_configs:
     authorization:
       credentials_file: attestlog-token
     follow_redirects: false
+    # A node that chose its samples' times could make them outlive or hide later ones.
+    honor_timestamps: false
+    sample_limit: 20000
     file_sd_configs:
       - files: [attestlog-targets.json]

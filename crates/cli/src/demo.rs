@@ -31,7 +31,7 @@ pub struct DemoArguments {
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// How long to send load. The active sequencer is killed halfway.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = attestlog_config::parse_timeout)]
     duration: Duration,
     /// The first loopback port to use [default: a free range].
     #[arg(long)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use attestlog_network::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
-pub use validation::{check_duration, check_range};
+pub use validation::{WORKER_THREADS, check_duration, check_range, parse_delay, parse_timeout};
 
 /// `node.toml`. Loading resolves relative paths against the cluster directory.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

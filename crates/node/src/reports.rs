@@ -7,6 +7,8 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 
+use crate::metrics::{Metrics, REPORT_KINDS};
+
 const MAX_LISTED_REPORTS: usize = 256;
 /// A larger file takes no more reports, so that a faulty peer cannot fill the disk.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -17,10 +19,17 @@ pub struct ReportLog {
 }
 
 impl ReportLog {
-    pub fn open(path: PathBuf) -> Self {
+    /// Counts the stored reports in `metrics`, so that a restart before the next scrape hides none from the alerts.
+    pub fn open(path: PathBuf, metrics: &Metrics) -> Self {
         let text = std::fs::read_to_string(&path).unwrap_or_default();
-        let lines: Vec<&str> =
-            text.lines().filter(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()).collect();
+        let mut lines = Vec::new();
+        for line in text.lines() {
+            let Ok(report) = serde_json::from_str::<serde_json::Value>(line) else { continue };
+            lines.push(line);
+            if let Some(kind) = REPORT_KINDS.into_iter().find(|kind| report["kind"] == *kind) {
+                metrics.reports.get_or_create(&[("kind", kind)]).inc();
+            }
+        }
         let recent = lines[lines.len().saturating_sub(MAX_LISTED_REPORTS)..]
             .iter()
             .map(|line| line.to_string())

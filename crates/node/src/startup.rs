@@ -67,12 +67,13 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let settings = NodeSettings::new(&config.tuning, &genesis);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
+    let metrics = Metrics::new(genesis.is_sequencer(node));
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
         data_directory,
-        metrics: Metrics::new(genesis.is_sequencer(node)),
         liveness: VerifierLiveness::new(&genesis, &settings.core),
-        reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl")),
+        reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
+        metrics,
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         commit_heights: CommitHeightExchange::new(),

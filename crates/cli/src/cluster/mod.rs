@@ -70,7 +70,7 @@ pub struct StartOptions {
     #[arg(long)]
     dir: PathBuf,
     /// How long to wait before failing. Started processes keep running.
-    #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = attestlog_config::parse_timeout)]
     timeout: Duration,
 }
 
@@ -80,7 +80,7 @@ pub struct StopOptions {
     #[arg(long)]
     dir: PathBuf,
     /// How long to wait between SIGTERM and SIGKILL.
-    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = attestlog_config::parse_delay)]
     grace_period: Duration,
 }
 

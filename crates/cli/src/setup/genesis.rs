@@ -6,17 +6,20 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
 use attestlog_config::csv_input::ColumnArguments;
+use attestlog_config::check_duration;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
 use attestlog_types::{FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;
 
 const DEFAULT_ACCOUNT_COUNT: u64 = 100_000;
+/// The ledger's capacity.
+const MAX_GENERATED_ACCOUNTS: u64 = 1 << 30;
 
 #[derive(Args, Default, PartialEq)]
 pub struct GenesisArguments {
     /// Create wallets 1 to COUNT in currency XTS, each holding 1,000,000 [default for `cluster up`: 100000].
     #[arg(long, value_name = "COUNT", conflicts_with = "accounts_file")]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=u32::MAX.into()))]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_GENERATED_ACCOUNTS))]
     pub accounts: Option<u64>,
     /// A CSV file with the columns id, currency, balance and kind, and optionally frozen.
     #[arg(long, value_name = "FILE")]
@@ -40,6 +43,23 @@ pub struct GenesisArguments {
 }
 
 impl GenesisArguments {
+    /// These ranges apply to new clusters only: an existing genesis cannot change, and must keep loading.
+    fn check_times(&self) -> Result<()> {
+        const HOUR_MS: u64 = 3_600_000;
+        for (option, value_ms, min_ms, max_ms) in [
+            ("--block-interval", self.block_interval, 1, 200),
+            // An id must outlive the replacement of a sequencer, and every node keeps the window's ids in memory.
+            ("--id-window-after", self.id_window_after, 1000, 24 * HOUR_MS),
+            ("--id-window-before", self.id_window_before, 1, 24 * HOUR_MS),
+            // A sequencer can move the log's time ahead by this much.
+            ("--max-clock-skew", self.max_clock_skew, 1, HOUR_MS),
+        ] {
+            let value = value_ms.map(|value_ms| Duration::from_millis(value_ms.into()));
+            check_duration(option, value, Duration::from_millis(min_ms)..=Duration::from_millis(max_ms))?;
+        }
+        Ok(())
+    }
+
     /// Returns the genesis. With an accounts file, also writes its accounts beside `genesis_path`.
     pub fn build_genesis(
         &self,
@@ -48,6 +68,7 @@ impl GenesisArguments {
         nodes: Vec<GenesisNode>,
         signers: Vec<Signer>,
     ) -> Result<Genesis> {
+        self.check_times()?;
         let document = GenesisDocument {
             version: FORMAT_VERSION,
             timestamp_us: genesis_time.duration_since(UNIX_EPOCH)?.as_micros().try_into()?,

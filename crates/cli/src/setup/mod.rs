@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT};
+use attestlog_config::{WORKER_THREADS, check_range, ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT};
 use attestlog_types::{Genesis, GenesisNode, PublicKey};
 use clap::Args;
 use serde_json::json;
@@ -93,6 +93,8 @@ pub struct InitNodeArguments {
 }
 
 pub fn run_init(arguments: &InitArguments) -> Result<()> {
+    check_range("--worker-threads", arguments.worker_threads.map(NonZeroUsize::get), WORKER_THREADS)?;
+    check_range("--base-port", Some(arguments.base_port), 1..=u16::MAX)?;
     let (mut nodes, mut gateway) =
         hosts::read_hosts_file(&arguments.hosts, arguments.base_port, &arguments.genesis.columns)?;
     nodes.iter_mut().for_each(|node| node.worker_threads = arguments.worker_threads);

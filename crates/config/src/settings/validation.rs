@@ -15,7 +15,8 @@ use super::{GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, g
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_hours(24);
-const WORKER_THREADS: RangeInclusive<usize> = 1..=1024;
+const YEAR: Duration = Duration::from_secs(31_557_600);
+pub const WORKER_THREADS: RangeInclusive<usize> = 1..=1024;
 /// Above any real count, and far from overflowing in sums.
 const MAX_ENTRY_COUNT: u64 = 1 << 50;
 
@@ -41,11 +42,23 @@ pub fn check_duration(key: &str, value: Option<Duration>, range: RangeInclusive<
     check_range(key, value.map(humantime::Duration::from), min.into()..=max.into())
 }
 
+/// Parses a command-line duration from 1 ms to a year. A longer one could overflow a deadline.
+pub fn parse_timeout(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    check_duration("the duration", Some(duration), Duration::from_millis(1)..=YEAR).map(|()| duration)
+}
+
+/// Like [`parse_timeout`], and accepts zero.
+pub fn parse_delay(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    check_duration("the duration", Some(duration), Duration::ZERO..=YEAR).map(|()| duration)
+}
+
 impl NodeConfig {
     /// `root` is the cluster directory, and `name` the node's.
     pub(crate) fn validate_and_resolve(&mut self, root: &Path, name: &str) -> Result<()> {
         check_range("worker_threads", self.worker_threads.map(NonZeroUsize::get), WORKER_THREADS)?;
-        check_duration("retention", self.retention, SECOND..=36_525 * DAY)?;
+        check_duration("retention", self.retention, SECOND..=100 * YEAR)?;
         resolve_paths(root, [&mut self.data_directory, &mut self.archive_directory]);
         self.validate_directories(root, name)?;
         self.listen.validate()?;
