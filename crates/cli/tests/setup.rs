@@ -194,5 +194,17 @@ fn cluster_commands_refuse_invalid_options() {
     workspace.expect_error("cluster up --dir cluster --base-port 65500", "ports run from 1 to 65535");
     workspace
         .expect_error("cluster up --dir cluster --block-interval 1500us", "whole number of milliseconds");
+    for (option, expected) in [
+        (
+            "--id-window-after 20ms --max-clock-skew 5ms",
+            "--id-window-after is 20ms, but must be from 1s to 1day",
+        ),
+        ("--id-window-after 30days", "--id-window-after is 30days"),
+        ("--block-interval 201ms", "--block-interval is 201ms, but must be from 1ms to 200ms"),
+        ("--accounts 2000000000", "1..=1073741824"),
+        ("--timeout 500000000000years", "must be from 1ms to 1year"),
+    ] {
+        workspace.expect_error(&format!("cluster up --dir cluster {option}"), expected);
+    }
     workspace.expect_error("cluster status --dir cluster", "is not a cluster directory");
 }

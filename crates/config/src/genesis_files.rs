@@ -51,7 +51,7 @@ pub fn write_genesis_accounts(
     accounts: impl Iterator<Item = Result<Account>>,
     signers: Vec<Signer>,
 ) -> Result<StateManifest> {
-    let mut file = files::AtomicFile::create(&get_accounts_path(genesis_path))?;
+    let mut file = files::AtomicFile::create_private(&get_accounts_path(genesis_path))?;
     file.append(&MAGIC)?;
     file.append(&FILE_VERSION.to_le_bytes())?;
     let manifest = visit_chunks(accounts, signers, |chunk| {

@@ -15,7 +15,7 @@ pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
 pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
 pub use settings::{
-    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration, parse_delay, parse_timeout, check_range,
-    get_worker_thread_count,
+    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,
+    check_range, get_worker_thread_count, parse_delay, parse_timeout,
 };
 pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore, format_token};

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
-use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::check_duration;
+use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
 use attestlog_types::{FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;

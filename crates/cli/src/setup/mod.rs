@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use attestlog_config::{WORKER_THREADS, check_range, ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT};
+use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
 use attestlog_types::{Genesis, GenesisNode, PublicKey};
 use clap::Args;
 use serde_json::json;
