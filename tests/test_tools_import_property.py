@@ -58,7 +58,8 @@ def damage_file(generator, text, separator):
 
     damages = [
         (text[:index] + '"' + text[index:], False),
-        (text[:index] + separator + text[index:], False),
+        # Inside a quoted reference, a separator is text.
+        (text[:index] + separator + text[index:], text.count('"', 0, index) % 2 == 1),
         (replace_match(separator, ""), False),
         (text.replace(generator.choice(COLUMNS), "fee", 1), False),
         (text[:index], text[index - 1] in '\r\n"' or lines[0].split(separator)[-1].strip('"\r\n') in COLUMNS[3:]),
