@@ -67,3 +67,9 @@ skip other payers' leases; it was left out because files with fee rows have many
 A journal of the real 0.1.0 binary, killed after 20,480 of 200,000 rows, was finished by the new one with exactly 179,520 more.
 
 The log gains 8 `open_account` entries for each batch. A script that counts committed entries without checking `kind` sees them.
+
+## The property test
+
+Its first run of 80 seeds failed on two. In the one that was replayed, the test had put a separator inside a quoted reference and
+classed the file as invalid, so it ran without control totals. The file was valid and paid each row once, and the original was then
+refused as an edited copy. With such damage classed as valid, the checksum catches it, and all 80 pass.

@@ -32,9 +32,12 @@ pub async fn look_up_ids(reader: &Reader, ids: &[TransferId]) -> Result<Vec<IdSt
         LookupResult::Found(receipt) => Ok(IdState::Logged(receipt)),
         LookupResult::Pending => Ok(IdState::Open),
         LookupResult::Expired => Ok(IdState::Expired),
-        other => bail!(
-            "cannot establish whether id {id} of an earlier import was paid ({other:?}): \
-             the nodes have pruned that part of the log, or too few that hold it answered"
+        LookupResult::Unknown(reason) => {
+            bail!("cannot establish whether id {id} of an earlier import was paid: {}", reason.get_name())
+        }
+        LookupResult::Unconfirmed => bail!(
+            "cannot establish whether id {id} of an earlier import was paid: \
+             too few verifiers that hold that part of the log answered; run the same command again"
         ),
     };
     reader.lookup_ids(ids).await?.into_iter().zip(ids).map(convert_result).collect()
