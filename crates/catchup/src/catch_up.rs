@@ -11,6 +11,8 @@ use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
 
 use crate::backfill::Backfill;
+use crate::coverage::RangeAtRisk;
+use crate::history_guard::HistoryGuard;
 use crate::requests::Requests;
 use crate::state_sync::StateSync;
 use crate::{SyncReply, SyncRequest};
@@ -47,6 +49,8 @@ pub enum Output {
     /// The driver appends the record after all that the core has issued, syncs the journal, and then calls
     /// `CatchUp::finish_state_sync`.
     Checkpoint(Record),
+    /// The driver passes `Input::HistoryChecked` to the core.
+    HistoryChecked,
 }
 
 /// Why an attempt failed. Each is followed by another attempt.
@@ -75,12 +79,15 @@ pub struct CatchUp {
     requests: Requests,
     state_sync: Option<StateSync>,
     backfill: Backfill,
+    guard: HistoryGuard,
 }
 
 impl CatchUp {
+    /// Nonces are derived from the ledger's `hash_seed`, which must be secret and differ between starts.
     pub fn new(resources: Resources, config: CatchUpConfig) -> Self {
         let requests = Requests::new(resources.replica.genesis.clone(), resources.replica.node);
         Self {
+            guard: HistoryGuard::new(&resources.replica.genesis, resources.ledger_config.hash_seed),
             resources,
             requests,
             state_sync: None,
@@ -92,7 +99,13 @@ impl CatchUp {
     pub fn start_state_sync(&mut self, min_height: u64, now_us: u64) {
         self.backfill.pause_until(now_us);
         self.requests.cancel_requests();
+        self.guard.reset_assessment();
         self.state_sync = Some(StateSync::new(&self.resources, min_height));
+    }
+
+    /// Performs `Action::CheckHistory`, which `Output::HistoryChecked` answers.
+    pub fn check_history(&mut self) {
+        self.guard.start_check();
     }
 
     /// Returns the `Input::StateInstalled` for the core, or `None` if the state sync has to go on.
@@ -106,13 +119,20 @@ impl CatchUp {
 
     pub fn handle_reply(&mut self, from: NodeIndex, request: SyncRequest, reply: SyncReply, now_us: u64) {
         self.requests.set_time(now_us);
+        let genesis = &self.resources.replica.genesis;
+        if let SyncRequest::Holdings { nonce } = request {
+            if let SyncReply::Holdings(statement) = reply {
+                self.guard.handle_statement(genesis, from, nonce, *statement);
+            }
+            return;
+        }
         if !self.requests.accept_reply(from, request, &reply) {
             return;
         }
         if let Some(state_sync) = &mut self.state_sync {
             state_sync.handle_reply(&self.resources, &mut self.requests, from, (request, reply));
-        } else if let Some(download) = &mut self.backfill.download {
-            download.handle_reply(from, request, reply, &mut self.requests);
+        } else {
+            self.backfill.handle_reply(genesis, from, (request, reply), &mut self.requests);
         }
     }
 
@@ -120,6 +140,7 @@ impl CatchUp {
     pub fn handle_disconnection(&mut self, peer: NodeIndex, now_us: u64) {
         self.requests.set_time(now_us);
         self.requests.record_disconnection(peer);
+        self.guard.handle_disconnection(peer);
     }
 
     /// Appends to `outputs`, and returns the time of the next step, which may be `now_us`.
@@ -127,18 +148,28 @@ impl CatchUp {
         self.requests.set_time(now_us);
         self.requests.expire_requests();
         self.requests.resend_oldest_request();
+        let next_round_us = self.guard.request_statements(self.requests.get_peers(), now_us, outputs);
         let is_runnable = match &mut self.state_sync {
             Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),
-            None => self.backfill.run_step(&self.resources, &mut self.requests),
+            None => {
+                let is_unavailable = |height| self.backfill.is_unavailable(height);
+                self.guard.assess_history(&self.resources.replica, is_unavailable, now_us, outputs);
+                self.backfill.run_step(&self.resources, &self.guard, &mut self.requests)
+            }
         };
         outputs.extend(self.requests.take_outputs());
         if is_runnable {
             now_us
-        } else if self.state_sync.is_some() || self.backfill.download.is_some() {
+        } else if self.state_sync.is_some() || self.backfill.is_active() {
             now_us + ACTIVE_STEP_INTERVAL_US
         } else {
-            now_us + IDLE_STEP_INTERVAL_US
+            next_round_us.min(now_us + IDLE_STEP_INTERVAL_US)
         }
+    }
+
+    /// Returns the final heights that too few nodes hold, or `None` while that is unknown.
+    pub fn get_ranges_at_risk(&self) -> Option<&[RangeAtRisk]> {
+        self.guard.get_ranges_at_risk()
     }
 
     /// Returns `None` while nothing is being downloaded.

@@ -83,6 +83,11 @@ impl HistoryDownload {
         })
     }
 
+    /// Replaces these fields of the plan for the requests that follow.
+    pub fn set_sources(&mut self, peers: Vec<NodeIndex>, max_batches: usize, is_backfill: bool) {
+        (self.plan.peers, self.plan.max_batches, self.plan.is_backfill) = (peers, max_batches, is_backfill);
+    }
+
     pub fn get_next_height(&self) -> u64 {
         self.next_height
     }

@@ -1,12 +1,16 @@
-//! State sync, backfill of the log, and the serving side of both. `docs/catch-up.md` describes them.
+//! State sync, backfill of the log, the check that enough nodes hold it, and the serving side of each.
+//! `docs/catch-up.md` describes them.
 //!
 //! The crate opens no socket, starts no thread and reads no clock: requests come out, replies and time go
 //! in, and disk access is synchronous. So the node and the simulator run the same code.
 
+mod anchor_search;
 mod assembly;
 mod backfill;
 mod catch_up;
+mod coverage;
 mod history;
+mod history_guard;
 mod message;
 mod progress;
 mod rate_limit;
@@ -14,10 +18,13 @@ mod requests;
 mod server;
 mod serving_queue;
 mod state_sync;
+mod statements;
 mod target;
 mod window;
 
 pub use catch_up::{CatchUp, CatchUpConfig, Output, Resources};
+pub use coverage::{RangeAtRisk, Shortage, describe_ranges_at_risk, list_ranges_at_risk};
 pub use message::{SyncMessage, SyncReply, SyncRequest};
 pub use server::answer_request;
 pub use serving_queue::{Priority, ServingQueue};
+pub use statements::HoldingStatement;

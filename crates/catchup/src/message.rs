@@ -1,11 +1,11 @@
-//! The messages of state sync and backfill. Nothing in a reply is believed without a certificate or a hash.
+//! The messages of state sync and backfill. No data in a reply is used without a certificate or a hash.
 
 use attestlog_types::state::StateManifest;
 use attestlog_types::{Certificate, DecodeError, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::Priority;
+use crate::{HoldingStatement, Priority};
 
 /// The most blocks in one reply.
 pub(crate) const MAX_REPLY_BLOCKS: u64 = 512;
@@ -30,15 +30,23 @@ pub enum SyncRequest {
         last_height: u64,
         is_backfill: bool,
     },
+    /// The highest block up to `max_height` that the peer holds with its own certificate. The reply is a `Head`.
+    Anchor {
+        max_height: u64,
+    },
+    /// Which blocks the peer holds, signed together with `nonce`.
+    Holdings {
+        nonce: [u8; 32],
+    },
 }
 
 impl SyncRequest {
     pub fn get_priority(&self) -> Priority {
         match self {
             // A state can be pinned for only about a second after it is final.
-            Self::Head | Self::Manifest { .. } => Priority::Urgent,
+            Self::Head | Self::Manifest { .. } | Self::Holdings { .. } => Priority::Urgent,
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
-            Self::Chunk { .. } | Self::Blocks { .. } => Priority::Normal,
+            Self::Chunk { .. } | Self::Blocks { .. } | Self::Anchor { .. } => Priority::Normal,
         }
     }
 }
@@ -57,6 +65,7 @@ pub enum SyncReply {
         blocks: Vec<Bytes>,
         certificates: Vec<Certificate>,
     },
+    Holdings(Box<HoldingStatement>),
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
 }

@@ -6,7 +6,7 @@ use attestlog_types::{Certificate, Header, NodeIndex};
 use bytes::Bytes;
 
 use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
-use crate::{SyncReply, SyncRequest};
+use crate::{HoldingStatement, SyncReply, SyncRequest};
 
 /// The journal has a certificate for almost every block, and a segment keeps about one a second. A reply
 /// holds one as soon as either distance from the previous one is reached.
@@ -22,6 +22,14 @@ pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest,
         SyncRequest::Blocks { first_height, last_height, .. } => {
             return read_blocks(replica, first_height, last_height);
         }
+        SyncRequest::Anchor { max_height } => {
+            return find_anchor(replica, max_height).unwrap_or(SyncReply::Unavailable);
+        }
+        SyncRequest::Holdings { nonce } => {
+            let holdings = replica.chain.get_reader().read_holdings();
+            let statement = HoldingStatement::sign(&replica.genesis, &replica.key, nonce, holdings);
+            return SyncReply::Holdings(Box::new(statement));
+        }
     };
     match replica.answer_query_from(Requester::Peer(peer), &query, now_us).map(|reply| reply.answer) {
         Ok(Answer::Finality(proof)) => {
@@ -33,6 +41,16 @@ pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest,
         Ok(Answer::StateChunk(bytes)) => SyncReply::Chunk(bytes),
         _ => SyncReply::Unavailable,
     }
+}
+
+fn find_anchor(replica: &Replica, max_height: u64) -> Option<SyncReply> {
+    let reader = replica.chain.get_reader();
+    let ranges = reader.get_ranges().into_iter().rev();
+    let heights = ranges.flat_map(|range| (range.first_height..=range.last_height.min(max_height)).rev());
+    // A segment keeps a certificate for at least every 256th block.
+    let certificate =
+        heights.take(MAX_REPLY_BLOCKS as usize).find_map(|height| reader.read_certificate(height).ok()?)?;
+    Some(SyncReply::Head { header: Box::new(reader.read_header(certificate.vote.height).ok()?), certificate })
 }
 
 fn read_blocks(replica: &Replica, first_height: u64, last_height: u64) -> SyncReply {

@@ -53,6 +53,9 @@ pub struct CoreConfig {
     pub max_replay_buffer_entries: u64,
     /// `None` disables state sync for a node that is only behind, as long as a peer has the blocks.
     pub state_sync_threshold: Option<StateSyncThreshold>,
+    /// Whether a node that lost data emits `Action::CheckHistory` and waits for its answer. A node always does.
+    /// The default is for tests that have no catch-up to answer.
+    pub has_history_gate: bool,
     /// How long a sequencer leaves out an envelope whose execution diverged.
     pub quarantine_us: u64,
 
@@ -87,6 +90,7 @@ impl Default for CoreConfig {
             max_replay_requests: 8,
             max_replay_buffer_entries: 1 << 20,
             state_sync_threshold: Some(StateSyncThreshold::default()),
+            has_history_gate: false,
             quarantine_us: 120_000_000,
             #[cfg(feature = "fault-injection")]
             faults: crate::faults::FaultConfig::default(),

@@ -42,6 +42,8 @@ pub enum Input {
         header: Header,
         certificate: Certificate,
     },
+    /// Answers `Action::CheckHistory`.
+    HistoryChecked,
     /// A scrub or a read found that the state contradicts its Merkle tree.
     StateDamaged,
     /// Clean shutdown: end the current term and decline later ones. `CoreStatus::leading` turns false
@@ -87,6 +89,9 @@ pub enum Action {
         reason: StateSyncReason,
         min_height: u64,
     },
+    /// The node has lost data and caught up since. The driver passes `Input::HistoryChecked` once the node, or
+    /// enough others, hold the blocks in the gaps of its log. Until then the node is not ready and does not vote.
+    CheckHistory,
     Report(Report),
     /// The driver flushes the preceding sends and ends the process.
     #[cfg(feature = "fault-injection")]
@@ -152,6 +157,8 @@ pub enum StallReason {
         total_stake: u64,
     },
     StateSync(StateSyncReason),
+    /// `Action::CheckHistory` has no answer yet.
+    AwaitingHistory,
     /// Blocks that are final elsewhere have not arrived.
     AwaitingBlocks {
         certified_height: u64,
@@ -187,6 +194,11 @@ impl fmt::Display for StallReason {
             Self::StateSync(StateSyncReason::Diverged) => {
                 write!(formatter, "downloading the state, because the local state diverged")
             }
+            Self::AwaitingHistory => write!(
+                formatter,
+                "waiting until this node, or verifiers with more than half of the stake, hold the blocks that \
+                 it lacks"
+            ),
             Self::AwaitingBlocks { certified_height } => {
                 write!(formatter, "fetching final blocks up to height {certified_height}")
             }

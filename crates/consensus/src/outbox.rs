@@ -40,9 +40,15 @@ impl Outbox {
         self.actions.push(Action::Persist { records, sync_sequence: None });
     }
 
-    pub fn sync_records(&mut self, records: Vec<Record>) {
+    /// Returns the sequence for `is_persisted`.
+    pub fn sync_records(&mut self, records: Vec<Record>) -> u64 {
         self.requested_sequence += 1;
         self.actions.push(Action::Persist { records, sync_sequence: Some(self.requested_sequence) });
+        self.requested_sequence
+    }
+
+    pub fn is_persisted(&self, sequence: u64) -> bool {
+        self.persisted_sequence >= sequence
     }
 
     /// Sends `message` once every sync requested so far has completed.

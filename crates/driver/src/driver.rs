@@ -158,6 +158,10 @@ impl Driver {
                 tracing::info!(?reason, min_height, "starting a state sync");
                 host.push_catch_up_event(CatchUpEvent::StartStateSync { min_height });
             }
+            Action::CheckHistory => {
+                tracing::info!("checking that enough nodes hold the blocks that this one lacks");
+                host.push_catch_up_event(CatchUpEvent::CheckHistory);
+            }
             Action::Report(report) => host.store_report(report),
             #[cfg(feature = "fault-injection")]
             Action::Crash => unreachable!("a host that sets a crash point handles the crash"),

@@ -93,6 +93,7 @@ impl ServerJob {
 #[derive(Debug)]
 pub enum CatchUpEvent {
     StartStateSync { min_height: u64 },
+    CheckHistory,
     Reply { from: NodeIndex, request: SyncRequest, reply: SyncReply },
     Disconnected(NodeIndex),
 }
@@ -102,6 +103,7 @@ impl CatchUpEvent {
     pub fn apply_to(self, catch_up: &mut CatchUp, now_us: u64) {
         match self {
             Self::StartStateSync { min_height } => catch_up.start_state_sync(min_height, now_us),
+            Self::CheckHistory => catch_up.check_history(),
             Self::Reply { from, request, reply } => catch_up.handle_reply(from, request, reply, now_us),
             Self::Disconnected(peer) => catch_up.handle_disconnection(peer, now_us),
         }

@@ -3,9 +3,11 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use attestlog_catchup::{CatchUp, Output, SyncMessage};
+use attestlog_catchup::{CatchUp, Output, SyncMessage, describe_ranges_at_risk};
+use attestlog_consensus::Input;
 use attestlog_driver::{CatchUpEvent, PeerFrame};
 use attestlog_network::PeerNetwork;
+use attestlog_types::health::ProblemKind;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -42,6 +44,8 @@ impl CatchUpThread {
         let (mut outputs, mut last_log_us) = (Vec::new(), 0);
         loop {
             let next_step_us = self.catch_up.run_step(shared.get_monotonic_us(), &mut outputs);
+            // Before the outputs, which can make the node ready.
+            self.publish_history(shared);
             outputs.drain(..).try_for_each(|output| self.perform_output(shared, output))?;
             self.publish_progress(shared, &mut last_log_us);
             let timeout = Duration::from_micros(next_step_us.saturating_sub(shared.get_monotonic_us()));
@@ -57,6 +61,7 @@ impl CatchUpThread {
             Output::Request { to, request } => {
                 send_frame(&self.network, [to], &PeerFrame::Sync(SyncMessage::Request(request)));
             }
+            Output::HistoryChecked => shared.send_event(Event::Input(Input::HistoryChecked)),
             Output::Checkpoint(record) => {
                 self.runtime.block_on(self.journal.sync_records(vec![record]))?;
                 if let Some(input) = self.catch_up.finish_state_sync(shared.get_monotonic_us()) {
@@ -66,6 +71,12 @@ impl CatchUpThread {
             }
         }
         Ok(())
+    }
+
+    fn publish_history(&self, shared: &Shared) {
+        let ranges = self.catch_up.get_ranges_at_risk();
+        let board = shared.status.lock();
+        board.problems.set_problem(ProblemKind::HistoryAtRisk, ranges.and_then(describe_ranges_at_risk));
     }
 
     fn publish_progress(&self, shared: &Shared, last_log_us: &mut u64) {

@@ -41,11 +41,15 @@ pub enum ProblemKind {
     Handshake,
     StateSync,
     Replay,
+    /// A node that lost data waits until enough nodes hold the blocks that it lacks.
+    AwaitingHistory,
     NoSequencer,
     NoQuorum,
     /// The gateway sees no new final block.
     NoFinality,
     NotVoting,
+    /// Too few nodes hold some final blocks.
+    HistoryAtRisk,
     TlsCertificate,
     /// What a node told the gateway, which has no proof of it.
     NodeReport,
@@ -60,7 +64,7 @@ impl ProblemKind {
 
     /// Returns whether `/health/ready` answers 503 while a problem of this kind lasts.
     pub fn blocks_readiness(self) -> bool {
-        !matches!(self, Self::TlsCertificate | Self::NodeReport)
+        !matches!(self, Self::HistoryAtRisk | Self::TlsCertificate | Self::NodeReport)
     }
 }
 

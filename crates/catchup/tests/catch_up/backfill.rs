@@ -1,10 +1,11 @@
-use attestlog_catchup::{CatchUpConfig, SyncReply, SyncRequest};
-use attestlog_ledger::LedgerConfig;
+use std::ops::RangeInclusive;
 
-use crate::cluster::{Cluster, SECOND_US, is_blocks_request};
+use attestlog_catchup::{CatchUpConfig, Shortage, SyncReply, SyncRequest};
+
+use crate::cluster::{Cluster, ReplyFilter, SECOND_US, is_blocks_request};
 
 /// Returns a cluster whose log has stopped, and in which verifier 0 lacks most of `block_count` blocks.
-fn create_cluster_with_gap(block_count: usize) -> Cluster {
+pub fn create_cluster_with_gap(block_count: usize) -> Cluster {
     let mut cluster = Cluster::new(5, block_count);
     cluster.nodes[1].store.maintenance.seal_all().unwrap();
     cluster.sync_state();
@@ -46,7 +47,7 @@ fn backfill_keeps_to_its_rate_and_reports_progress() {
     let mut cluster = create_cluster_with_gap(1_500);
     let byte_count: usize = cluster.blocks.iter().map(|(block, _)| block.as_bytes().len()).sum();
     let config = CatchUpConfig { backfill_bytes_per_second: byte_count as u64 / 10 };
-    cluster.catch_up = cluster.nodes[0].create_catch_up(config, LedgerConfig::default());
+    cluster.restart_catch_up(config);
     cluster.run_for(5 * SECOND_US);
     let progress = cluster.catch_up.compute_progress(cluster.now_us).unwrap();
     assert_eq!(progress.phase, "backfill");
@@ -106,4 +107,58 @@ fn flipped_bits_in_segments_are_repaired() {
     cluster.check_log();
     cluster.nodes[0].store.reader.verify_checksums().unwrap();
     assert!(!cluster.count_requests(is_blocks_request).is_empty());
+}
+
+/// Makes every peer lack `lost_heights`, although each states that it holds them.
+fn lose_heights(lost_heights: RangeInclusive<u64>) -> ReplyFilter {
+    Box::new(move |_, request, reply| match (request, reply) {
+        (SyncRequest::Blocks { last_height, .. }, _) if lost_heights.contains(&last_height) => {
+            Some(SyncReply::Unavailable)
+        }
+        (SyncRequest::Blocks { last_height, .. }, SyncReply::Blocks { mut blocks, .. })
+            if last_height > *lost_heights.end() =>
+        {
+            blocks.drain(..blocks.len().saturating_sub((last_height - lost_heights.end()) as usize));
+            Some(SyncReply::Blocks { blocks, certificates: Vec::new() })
+        }
+        (_, reply) => Some(reply),
+    })
+}
+
+#[test]
+fn blocks_below_a_lost_range_are_backfilled_despite_an_anchor_without_its_block() {
+    let mut cluster = create_cluster_with_gap(300);
+    let (block, certificate) = cluster.blocks[99].clone();
+    let honest_anchor = SyncReply::Head { header: Box::new(*block.get_header()), certificate };
+    let mut filter = lose_heights(101..=200);
+    // Peer 2 keeps its anchor, which lies in the lost range.
+    cluster.filter = Box::new(move |peer, request, reply| match request {
+        SyncRequest::Anchor { .. } if peer != 2 => Some(honest_anchor.clone()),
+        _ => filter(peer, request, reply),
+    });
+    cluster.run_until(|cluster| cluster.nodes[0].store.reader.list_missing_ranges() == [101..=200]);
+    cluster.nodes[0].store.reader.read_finality_proof(50).unwrap().verify(&cluster.keys.genesis).unwrap();
+
+    cluster.filter = Box::new(|_, _, reply| Some(reply));
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+}
+
+#[test]
+fn backfill_exceeds_its_rate_only_while_too_few_hold_the_gap() {
+    let mut cluster = create_cluster_with_gap(1_500);
+    cluster.restart_catch_up(CatchUpConfig { backfill_bytes_per_second: 1 });
+    cluster.run_for(10 * SECOND_US);
+    assert!(!cluster.is_log_complete());
+    assert_eq!(cluster.catch_up.get_ranges_at_risk(), Some(&[][..]));
+
+    cluster.filter = Box::new(|peer, _, reply| (peer != 3).then_some(reply));
+    cluster.run_until(|cluster| cluster.catch_up.get_ranges_at_risk() != Some(&[]));
+    let range = &cluster.catch_up.get_ranges_at_risk().unwrap()[0];
+    assert_eq!(
+        (*range.heights.start(), range.shortage),
+        (6, Shortage::Minority { holding_stake: 2, total_stake: 4 })
+    );
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.run_until(|cluster| cluster.catch_up.get_ranges_at_risk() == Some(&[]));
 }

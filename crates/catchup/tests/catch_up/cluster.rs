@@ -34,8 +34,10 @@ pub struct Cluster {
     pub blocks: Vec<(Arc<Block>, Certificate)>,
     /// Each block changes this many chunks, from the first. With zero, no block is produced as time passes.
     pub active_chunk_count: u64,
+    /// Without the periodic requests for holdings.
     pub sent_requests: Vec<(NodeIndex, SyncRequest)>,
     pub is_state_installed: bool,
+    pub is_history_checked: bool,
     sequencer_ledger: Ledger,
     replies: Vec<(NodeIndex, SyncRequest, SyncReply)>,
 }
@@ -64,6 +66,7 @@ impl Cluster {
             active_chunk_count: CHUNK_COUNT,
             sent_requests: Vec::new(),
             is_state_installed: false,
+            is_history_checked: false,
             replies: Vec::new(),
         };
         (0..shared_count).for_each(|_| cluster.produce_block());
@@ -124,8 +127,14 @@ impl Cluster {
     pub fn replace_disk(&mut self, index: NodeIndex, disk: MemoryFileSystem) {
         self.nodes[usize::from(index)] = Node::start(&self.keys, index, disk);
         if index == 0 {
-            self.catch_up = self.nodes[0].create_catch_up(CatchUpConfig::default(), LedgerConfig::default());
+            self.restart_catch_up(CatchUpConfig::default());
         }
+    }
+
+    pub fn restart_catch_up(&mut self, config: CatchUpConfig) {
+        self.catch_up = self.nodes[0].create_catch_up(config, LedgerConfig::default());
+        self.is_history_checked = false;
+        self.replies.clear();
     }
 
     pub fn start_state_sync(&mut self) {
@@ -182,7 +191,9 @@ impl Cluster {
     fn perform_output(&mut self, output: Output) {
         match output {
             Output::Request { to, request } => {
-                self.sent_requests.push((to, request));
+                if !matches!(request, SyncRequest::Holdings { .. }) {
+                    self.sent_requests.push((to, request));
+                }
                 let reply = answer_request(&self.nodes[usize::from(to)].replica, 0, &request, self.now_us);
                 let Some(reply) = (self.filter)(to, request, reply) else { return };
                 let Ok(SyncMessage::Reply(request, reply)) = SyncMessage::decode(
@@ -192,6 +203,7 @@ impl Cluster {
                 };
                 self.replies.push((to, request, reply));
             }
+            Output::HistoryChecked => self.is_history_checked = true,
             Output::Checkpoint(record) => {
                 let writer = &mut self.nodes[0].store.writer;
                 if writer.append(&[record]).and_then(|()| writer.sync()).is_ok() {

@@ -3,6 +3,7 @@
 mod account_queries;
 mod backfill;
 mod cluster;
+mod history_gate;
 mod lookups;
 mod node;
 mod serving;

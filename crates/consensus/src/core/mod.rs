@@ -8,6 +8,7 @@ mod equivocation;
 mod execution;
 mod fetch;
 mod heartbeats;
+mod history_gate;
 mod replay;
 mod restart;
 mod sampler;
@@ -50,6 +51,7 @@ pub struct Core {
     certificates: certificates::CertificateStore,
     view: view::ViewState,
     handshake: restart::Handshake,
+    history_gate: history_gate::HistoryGate,
 
     tree: BlockTree,
     proposals: ProposalStore,
@@ -100,6 +102,7 @@ impl Core {
             certificates: Default::default(),
             view: view::ViewState::new(now.monotonic_us),
             handshake: restart::Handshake::new(nonce),
+            history_gate: history_gate::HistoryGate::Open,
             tree: BlockTree::new(recovered.final_header),
             proposals: ProposalStore::default(),
             failed_blocks: FailedBlocks::default(),
@@ -120,6 +123,7 @@ impl Core {
             config,
             genesis,
         };
+        core.restore_history_gate(&recovered);
         core.restore_state(recovered);
         core
     }
@@ -164,6 +168,7 @@ impl Core {
             Input::StateDamaged => {
                 self.start_state_sync(StateSyncReason::Diverged, self.tree.get_final_height())
             }
+            Input::HistoryChecked => self.handle_history_checked(),
             Input::EndTerm => self.sequencer.is_shutting_down = true,
         }
     }
@@ -224,6 +229,7 @@ impl Core {
         if self.role == Role::Verifier {
             self.advance_verifier();
         }
+        self.advance_history_gate();
         self.advance_fetcher();
         self.advance_replay();
         self.request_missed_certificates();

@@ -10,7 +10,8 @@ impl Core {
     /// Returns the status as of the last input.
     pub fn get_status(&self) -> CoreStatus {
         let (final_height, certified_height) = (self.tree.get_final_height(), self.get_certified_height());
-        let (ready, amnesiac) = (self.is_ready(), self.rules.get_record().is_amnesiac);
+        let (ready, amnesiac) =
+            (self.is_ready() && self.is_history_gate_open(), self.rules.get_record().is_amnesiac);
         let is_caught_up = ready && !self.has_long_backlog();
         let open_view = if self.role == Role::Sequencer { self.find_open_view() } else { None };
         CoreStatus {
@@ -71,6 +72,9 @@ impl Core {
         }
         if let Some(reason) = self.state_sync {
             return Some(StallReason::StateSync(reason));
+        }
+        if self.is_checking_history() {
+            return Some(StallReason::AwaitingHistory);
         }
         let min_stall_us = 2 * self.config.progress_timeout_us;
         if let Some((height, dissenting_stake)) = self.find_lasting_quarantine(min_stall_us) {

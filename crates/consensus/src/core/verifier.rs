@@ -103,7 +103,11 @@ impl Core {
         self.send_requested_report();
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
-        if self.state_sync.is_none() && !self.rules.is_fenced() && !self.has_long_backlog() {
+        if self.state_sync.is_none()
+            && self.is_history_gate_open()
+            && !self.rules.is_fenced()
+            && !self.has_long_backlog()
+        {
             self.attest_proposals(&mut batch);
             self.commit_locks(&mut batch);
             self.repeat_dissent_for_view();

@@ -31,6 +31,7 @@ impl Shared {
         let kind = match reason {
             StallReason::AwaitingHandshake { .. } => ProblemKind::Handshake,
             StallReason::StateSync(_) => ProblemKind::StateSync,
+            StallReason::AwaitingHistory => ProblemKind::AwaitingHistory,
             StallReason::AwaitingBlocks { .. } => ProblemKind::Replay,
             StallReason::Divergence { .. } => ProblemKind::Divergence,
             StallReason::Fork { .. } => ProblemKind::Fork,

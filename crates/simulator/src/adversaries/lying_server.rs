@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use attestlog_catchup::{SyncReply, SyncRequest};
+use attestlog_catchup::{HoldingStatement, SyncReply, SyncRequest};
 use attestlog_consensus::Message;
+use attestlog_types::holdings::Holdings;
 use attestlog_types::state::StateChunk;
 use attestlog_types::{Block, Certificate, FinalityProof, NodeIndex, Phase, Vote};
 use rand::Rng;
@@ -49,9 +50,22 @@ fn falsify_reply(context: &mut Context, mut reply: SyncReply) -> Option<SyncRepl
             blocks[0] =
                 context.build_block(header.parent_hash, header.timestamp_us + 1, &[])?.as_bytes().clone();
         }
-        SyncReply::Unavailable => return None,
+        SyncReply::Holdings(_) | SyncReply::Unavailable => return None,
     }
     Some(reply)
+}
+
+/// Claims to hold nothing, or to hold, prune, archive or give up every height.
+fn falsify_holdings(context: &mut Context, mut holdings: Holdings) -> Holdings {
+    const MAX_HEIGHT: u64 = u64::MAX - 1;
+    let all_heights = vec![0..=MAX_HEIGHT];
+    match context.world.rng.random_range(0..6) {
+        0 => return Holdings::default(),
+        1 => (holdings.has_retention, holdings.expired_height) = (true, MAX_HEIGHT),
+        2 => (holdings.archived_ranges, holdings.accepted_losses) = (all_heights.clone(), all_heights),
+        _ => (holdings.held_ranges, holdings.durable_height) = (all_heights, MAX_HEIGHT),
+    }
+    holdings
 }
 
 impl Adversary for LyingServer {
@@ -62,6 +76,11 @@ impl Adversary for LyingServer {
         request: SyncRequest,
         reply: SyncReply,
     ) {
+        if let (SyncRequest::Holdings { nonce }, SyncReply::Holdings(statement)) = (request, &reply) {
+            let holdings = falsify_holdings(context, statement.holdings.clone());
+            let statement = HoldingStatement::sign(context.get_genesis(), context.get_key(), nonce, holdings);
+            return context.send_sync_reply(0, to, request, SyncReply::Holdings(Box::new(statement)));
+        }
         // One lie ends the exchange, so honest replies are needed to reach the later requests.
         let lie =
             if context.world.rng.random_ratio(1, 3) { falsify_reply(context, reply.clone()) } else { None };

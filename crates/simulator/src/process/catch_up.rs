@@ -56,6 +56,7 @@ impl NodeRuntime {
                 Output::Request { to, request } => {
                     machine.send_frame(world, to, PeerFrame::Sync(SyncMessage::Request(request)));
                 }
+                Output::HistoryChecked => self.handle_input(machine, world, Input::HistoryChecked)?,
                 Output::Checkpoint(record) => {
                     let completion = Completion { sequence: None, has_checkpoint: true };
                     self.workers.journal.push_records(machine, world, vec![record], completion)?;

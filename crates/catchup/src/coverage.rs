@@ -1,0 +1,198 @@
+//! Adds up the nodes' holdings, and finds the heights that too few of them store.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use attestlog_types::holdings::{Holdings, subtract_ranges};
+use attestlog_types::{Genesis, NodeIndex, Role};
+
+/// Heights that the verifiers prune need this many logs, or one archive, which a wipe does not touch.
+const MIN_PRUNED_COPY_COUNT: u64 = 2;
+
+/// What the stated holdings add up to for each height of a range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Coverage {
+    holding_stake: u64,
+    expired_stake: u64,
+    accepting_stake: u64,
+    /// Nodes of any role.
+    pub holder_count: u64,
+    archive_count: u64,
+    /// The nodes that are meant to store the heights even after the verifiers have pruned them.
+    keeper_count: u64,
+}
+
+type SelectCounter = fn(&mut Coverage) -> &mut u64;
+
+fn is_majority(genesis: &Genesis, stake: u64) -> bool {
+    stake > genesis.get_total_stake() / 2
+}
+
+impl Coverage {
+    /// Whether most of the stake holds the heights, or has accepted their loss.
+    pub fn is_settled(&self, genesis: &Genesis) -> bool {
+        is_majority(genesis, self.holding_stake) || is_majority(genesis, self.accepting_stake)
+    }
+
+    /// Expired stake is never added to holding stake: a minority without retention could then be wiped to
+    /// its last copy.
+    pub fn is_pruned(&self, genesis: &Genesis) -> bool {
+        is_majority(genesis, self.expired_stake)
+    }
+
+    pub fn has_enough_pruned_copies(&self) -> bool {
+        self.archive_count > 0 || self.holder_count >= MIN_PRUNED_COPY_COUNT
+    }
+
+    fn find_shortage(&self, genesis: &Genesis) -> Option<Shortage> {
+        let total_stake = genesis.get_total_stake();
+        let can_majority_keep = is_majority(genesis, total_stake - self.expired_stake);
+        let is_safe = self.is_settled(genesis)
+            || (!can_majority_keep && (self.keeper_count == 0 || self.has_enough_pruned_copies()));
+        match self.holder_count + self.archive_count {
+            _ if is_safe => None,
+            0 => Some(Shortage::NoCopy),
+            _ if can_majority_keep => {
+                Some(Shortage::Minority { holding_stake: self.holding_stake, total_stake })
+            }
+            _ => Some(Shortage::SingleCopy),
+        }
+    }
+}
+
+/// Splits the heights from 1 to `last_height` into ranges of equal coverage.
+///
+/// The keepers are the observers, which count until they state otherwise, and `own_node` if it has no
+/// retention. Other nodes do not count, so that a lying verifier cannot report a shortage. `holdings` must be
+/// well formed.
+pub(crate) fn compute_coverage(
+    genesis: &Genesis,
+    holdings: &BTreeMap<NodeIndex, Holdings>,
+    own_node: Option<NodeIndex>,
+    last_height: u64,
+) -> Vec<(RangeInclusive<u64>, Coverage)> {
+    let mut changes: BTreeMap<u64, Vec<(SelectCounter, i128)>> = BTreeMap::from([(1, Vec::new())]);
+    let mut add_ranges = |ranges: &[RangeInclusive<u64>], select: SelectCounter, amount: u64| {
+        for range in ranges.iter().filter(|range| !range.is_empty()) {
+            changes.entry(*range.start().max(&1)).or_default().push((select, amount.into()));
+            changes.entry(range.end() + 1).or_default().push((select, -i128::from(amount)));
+        }
+    };
+    for (&node, stated) in holdings {
+        let stake = genesis.get_stake(node);
+        add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
+        add_ranges(&stated.held_ranges, |sum| &mut sum.holder_count, 1);
+        add_ranges(&stated.archived_ranges, |sum| &mut sum.archive_count, 1);
+        add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
+        add_ranges(&[1..=stated.expired_height], |sum| &mut sum.expired_stake, stake);
+    }
+    for node in genesis.get_nodes() {
+        let stated = holdings.get(&node);
+        if genesis.get_node(node).role == Role::Observer
+            || (own_node == Some(node) && stated.is_some_and(|stated| !stated.has_retention))
+        {
+            let first_height = stated.map_or(0, |stated| stated.expired_height) + 1;
+            add_ranges(&[first_height..=last_height], |sum| &mut sum.keeper_count, 1);
+        }
+    }
+    let (mut coverage, mut ranges) = (Coverage::default(), Vec::new());
+    let mut changes = changes.into_iter().take_while(|(height, _)| *height <= last_height).peekable();
+    while let Some((first_height, amounts)) = changes.next() {
+        for (select, amount) in amounts {
+            let counter = select(&mut coverage);
+            *counter = u64::try_from(i128::from(*counter) + amount).expect("a node's ranges are disjoint");
+        }
+        ranges.push((first_height..=changes.peek().map_or(last_height, |(height, _)| height - 1), coverage));
+    }
+    ranges
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    /// The verifiers prune the heights, and one log holds them.
+    SingleCopy,
+    Minority {
+        holding_stake: u64,
+        total_stake: u64,
+    },
+    NoCopy,
+}
+
+/// Heights that a further wipe could lose, or that are lost already.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RangeAtRisk {
+    pub heights: RangeInclusive<u64>,
+    pub shortage: Shortage,
+}
+
+impl fmt::Display for RangeAtRisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (first, last) = (self.heights.start(), self.heights.end());
+        match self.shortage {
+            Shortage::SingleCopy => write!(
+                formatter,
+                "the verifiers prune heights {first} to {last}, and only one reachable node holds them; they need \
+                 a second observer or an archive"
+            ),
+            Shortage::Minority { holding_stake, total_stake } => write!(
+                formatter,
+                "heights {first} to {last} are held by reachable verifiers with stake {holding_stake} of \
+                 {total_stake}, and need more than half; empty no disk until the backfill ends"
+            ),
+            Shortage::NoCopy => write!(
+                formatter,
+                "no reachable node holds heights {first} to {last}; start or restore a node that does, or run \
+                 `attestlog accept-loss --heights {first}-{last}`"
+            ),
+        }
+    }
+}
+
+/// Names the first few of `ranges`, those without a copy first. Returns `None` if there is none.
+pub fn describe_ranges_at_risk(ranges: &[RangeAtRisk]) -> Option<String> {
+    const MAX_NAMED_RANGES: usize = 3;
+    let mut ranges: Vec<_> = ranges.iter().collect();
+    ranges.sort_by_key(|range| range.shortage != Shortage::NoCopy);
+    let mut messages: Vec<_> = ranges.iter().take(MAX_NAMED_RANGES).map(ToString::to_string).collect();
+    if ranges.len() > MAX_NAMED_RANGES {
+        messages.push(format!("{} more ranges are at risk", ranges.len() - MAX_NAMED_RANGES));
+    }
+    (!messages.is_empty()).then(|| messages.join("; "))
+}
+
+/// Returns the heights up to `last_height` that too few of `holdings` store, ascending, except those whose loss
+/// `own_node` has accepted. `holdings` must be well formed.
+///
+/// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts
+/// as holding the blocks that followed it.
+pub fn list_ranges_at_risk(
+    genesis: &Genesis,
+    mut holdings: BTreeMap<NodeIndex, Holdings>,
+    own_node: Option<NodeIndex>,
+    last_height: u64,
+    current_timestamp_us: u64,
+) -> Vec<RangeAtRisk> {
+    let own = own_node.and_then(|node| holdings.get(&node));
+    let accepted_losses = own.map(|own| own.accepted_losses.clone()).unwrap_or_default();
+    for stated in holdings.values_mut() {
+        if stated.final_timestamp_us >= current_timestamp_us
+            && let Some(range) = stated.held_ranges.last_mut().filter(|it| *it.end() == stated.durable_height)
+        {
+            *range = *range.start()..=last_height.max(*range.end());
+        }
+    }
+    let mut ranges: Vec<RangeAtRisk> = Vec::new();
+    for (heights, coverage) in compute_coverage(genesis, &holdings, own_node, last_height) {
+        let Some(shortage) = coverage.find_shortage(genesis) else { continue };
+        for heights in subtract_ranges([heights], accepted_losses.clone()) {
+            match ranges.last_mut() {
+                Some(last) if last.shortage == shortage && last.heights.end() + 1 == *heights.start() => {
+                    last.heights = *last.heights.start()..=*heights.end();
+                }
+                _ => ranges.push(RangeAtRisk { heights, shortage }),
+            }
+        }
+    }
+    ranges
+}

@@ -1,0 +1,152 @@
+//! Decides from the peers' statements whether the log is safe, and whether the history gate may open.
+//!
+//! For each block, verifiers with more than half of the stake either hold it, are behind their gates, or lie.
+//! That is true of the block's voters, and a wipe only moves one behind its gate. It leaves by holding the
+//! block, or on statements from another such majority. A signer may be wiped before its statement arrives,
+//! but if it has left its gate again, it did so on later statements, whose signers are then that majority.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use attestlog_replica::Replica;
+use attestlog_types::holdings::{Holdings, has_overlap};
+use attestlog_types::{Genesis, NodeIndex};
+use borsh::BorshSerialize;
+
+use crate::Output;
+use crate::coverage::{Coverage, RangeAtRisk, compute_coverage, list_ranges_at_risk};
+use crate::statements::{HoldingStatement, StatementPoll};
+
+const ASSESSMENT_INTERVAL_US: u64 = 250_000;
+/// After its start, a node waits this long for every peer's statement before it reports a shortage.
+const FIRST_ROUND_TIMEOUT_US: u64 = 1_000_000;
+/// How far a correct node's final block may lag behind this node's, in addition to the age of its statement.
+const MAX_LAG_US: u64 = 2_000_000;
+
+pub(crate) struct HistoryGuard {
+    poll: StatementPoll,
+    /// `Action::CheckHistory` has no answer yet.
+    is_checking: bool,
+    first_round_end_us: Option<u64>,
+    next_assessment_us: u64,
+    /// `None` while unknown.
+    ranges_at_risk: Option<Vec<RangeAtRisk>>,
+    is_backfill_urgent: bool,
+}
+
+impl HistoryGuard {
+    pub fn new(genesis: &Genesis, seed: impl BorshSerialize) -> Self {
+        Self {
+            poll: StatementPoll::new(genesis, seed),
+            is_checking: false,
+            first_round_end_us: None,
+            next_assessment_us: 0,
+            ranges_at_risk: None,
+            is_backfill_urgent: false,
+        }
+    }
+
+    pub fn start_check(&mut self) {
+        (self.is_checking, self.next_assessment_us) = (true, 0);
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.is_checking
+    }
+
+    /// Whether this node lacks blocks that too few others hold.
+    pub fn is_backfill_urgent(&self) -> bool {
+        self.is_backfill_urgent
+    }
+
+    pub fn get_ranges_at_risk(&self) -> Option<&[RangeAtRisk]> {
+        self.ranges_at_risk.as_deref()
+    }
+
+    /// Call it when the node's final height jumps, which the last assessment does not cover.
+    pub fn reset_assessment(&mut self) {
+        (self.ranges_at_risk, self.next_assessment_us) = (None, 0);
+    }
+
+    /// Returns the peers that state that they hold any of `heights`, in ascending order.
+    pub fn list_holders(&self, heights: &RangeInclusive<u64>) -> Vec<NodeIndex> {
+        let holders =
+            self.poll.iter_holdings().filter(|(_, stated)| has_overlap(&stated.held_ranges, heights));
+        holders.map(|(peer, _)| peer).collect()
+    }
+
+    pub fn handle_statement(
+        &mut self,
+        genesis: &Genesis,
+        peer: NodeIndex,
+        nonce: [u8; 32],
+        statement: HoldingStatement,
+    ) {
+        if self.poll.record_statement(genesis, peer, nonce, statement) && self.is_waiting() {
+            self.next_assessment_us = 0;
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, peer: NodeIndex) {
+        self.poll.record_disconnection(peer);
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.is_checking || self.ranges_at_risk.is_none()
+    }
+
+    /// Returns the time of the next round of requests.
+    pub fn request_statements(&mut self, peers: &[NodeIndex], now_us: u64, outputs: &mut Vec<Output>) -> u64 {
+        self.first_round_end_us.get_or_insert(now_us + FIRST_ROUND_TIMEOUT_US);
+        self.poll.expire_statements(now_us);
+        self.poll.request_statements(peers, self.is_waiting(), now_us, outputs)
+    }
+
+    /// Must not run during a state sync, whose gap the log does not show yet. `is_unavailable` tells whether
+    /// the backfill has asked every peer for a height in vain.
+    pub fn assess_history(
+        &mut self,
+        replica: &Replica,
+        is_unavailable: impl Fn(u64) -> bool,
+        now_us: u64,
+        outputs: &mut Vec<Output>,
+    ) {
+        if now_us < self.next_assessment_us {
+            return;
+        }
+        self.next_assessment_us = now_us + ASSESSMENT_INTERVAL_US;
+        let (genesis, node, own) =
+            (&replica.genesis, replica.node, replica.chain.get_reader().read_holdings());
+        let holdings: BTreeMap<NodeIndex, Holdings> =
+            self.poll.iter_holdings().chain([(node, &own)]).map(|(peer, it)| (peer, it.clone())).collect();
+        let is_round_complete = holdings.len() == genesis.nodes.len()
+            || self.first_round_end_us.is_some_and(|end_us| now_us >= end_us);
+        let lacked_ranges = own.list_lacked_ranges();
+
+        // Pruned heights never delay a vote. Another role without retention may be one of their last keepers,
+        // so it waits while a peer can supply them.
+        let awaits_pruned = |heights: &RangeInclusive<u64>, coverage: &Coverage| {
+            let is_keeper = !genesis.is_verifier(node) && !own.has_retention;
+            let has_source =
+                (coverage.holder_count > 0 || !is_round_complete) && !is_unavailable(*heights.end());
+            is_keeper && has_source && !coverage.has_enough_pruned_copies()
+        };
+        let blocks_gate = |(heights, coverage): &(RangeInclusive<u64>, Coverage)| {
+            has_overlap(&lacked_ranges, heights)
+                && !coverage.is_settled(genesis)
+                && (!coverage.is_pruned(genesis) || awaits_pruned(heights, coverage))
+        };
+        if self.is_checking
+            && !compute_coverage(genesis, &holdings, None, own.durable_height).iter().any(blocks_gate)
+        {
+            self.is_checking = false;
+            outputs.push(Output::HistoryChecked);
+        }
+
+        let current_us = own.final_timestamp_us.saturating_sub(self.poll.get_validity_us() + MAX_LAG_US);
+        let ranges = list_ranges_at_risk(genesis, holdings, Some(node), own.durable_height, current_us);
+        self.is_backfill_urgent = self.is_checking
+            || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));
+        self.ranges_at_risk = (is_round_complete || ranges.is_empty()).then_some(ranges);
+    }
+}

@@ -1,0 +1,151 @@
+//! When statements open the gate of verifier 0, which lacks the heights from 6 that a state sync skipped.
+
+use std::collections::BTreeMap;
+
+use attestlog_catchup::{
+    HoldingStatement, RangeAtRisk, Shortage, SyncReply, SyncRequest, list_ranges_at_risk,
+};
+use attestlog_types::holdings::Holdings;
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{GenesisNode, NodeIndex, Role};
+
+use crate::backfill::create_cluster_with_gap;
+use crate::cluster::{Cluster, SECOND_US};
+
+/// Returns whether the gate opens while no peer serves a block, and each states what `change` leaves.
+fn does_gate_open(change: impl Fn(NodeIndex, &mut Holdings) + 'static) -> bool {
+    let mut cluster = create_cluster_with_gap(100);
+    let (genesis, keys) = (cluster.keys.genesis.clone(), cluster.keys.node_keys.clone());
+    cluster.filter = Box::new(move |peer, request, reply| match (request, reply) {
+        (SyncRequest::Holdings { nonce }, SyncReply::Holdings(mut statement)) => {
+            change(peer, &mut statement.holdings);
+            let statement =
+                HoldingStatement::sign(&genesis, &keys[usize::from(peer)], nonce, statement.holdings);
+            Some(SyncReply::Holdings(Box::new(statement)))
+        }
+        _ => Some(SyncReply::Unavailable),
+    });
+    run_check(&mut cluster)
+}
+
+fn run_check(cluster: &mut Cluster) -> bool {
+    cluster.restart_catch_up(Default::default());
+    cluster.catch_up.check_history();
+    cluster.run_for(10 * SECOND_US);
+    cluster.is_history_checked
+}
+
+fn remove_old_blocks(holdings: &mut Holdings) {
+    holdings.held_ranges = vec![50..=holdings.durable_height];
+}
+
+#[test]
+fn gate_needs_more_than_half_of_the_stake_for_every_lacked_height() {
+    assert!(does_gate_open(|_, _| {}));
+    // Half of the stake and the sequencer hold height 20.
+    assert!(!does_gate_open(|peer, holdings| {
+        if peer == 3 {
+            holdings.held_ranges = vec![1..=19, 21..=holdings.durable_height];
+        }
+    }));
+    // Verifier 0 holds the first five itself.
+    assert!(does_gate_open(|_, holdings| holdings.held_ranges = vec![6..=holdings.durable_height]));
+}
+
+#[test]
+fn pruning_opens_the_gate_only_if_a_majority_prunes() {
+    let prune_from = |first_pruning_peer| {
+        move |peer, holdings: &mut Holdings| {
+            if peer >= first_pruning_peer {
+                remove_old_blocks(holdings);
+                (holdings.has_retention, holdings.expired_height) = (true, 60);
+            }
+        }
+    };
+    assert!(does_gate_open(prune_from(1)));
+    assert!(!does_gate_open(prune_from(2)));
+    assert!(!does_gate_open(prune_from(3)));
+}
+
+#[test]
+fn loss_that_only_half_of_the_stake_accepted_keeps_the_gate_closed() {
+    let accept_up_to = |last_accepting_peer| {
+        move |peer, holdings: &mut Holdings| {
+            remove_old_blocks(holdings);
+            holdings.accepted_losses.extend((peer <= last_accepting_peer).then_some(1..=49));
+        }
+    };
+    assert!(!does_gate_open(accept_up_to(2)));
+    assert!(does_gate_open(accept_up_to(3)));
+}
+
+#[test]
+fn malformed_replayed_and_foreign_statements_do_not_count() {
+    assert!(!does_gate_open(|peer, holdings| match peer {
+        1 => holdings.held_ranges = vec![1..=holdings.durable_height; 3],
+        _ => remove_old_blocks(holdings),
+    }));
+    let mut cluster = create_cluster_with_gap(100);
+    let holdings = cluster.nodes[3].store.reader.read_holdings();
+    for (signer, is_current_nonce, is_valid) in [(3, false, false), (2, true, false), (3, true, true)] {
+        let (genesis, key) = (cluster.keys.genesis.clone(), cluster.keys.node_keys[signer].clone());
+        let holdings = holdings.clone();
+        cluster.filter = Box::new(move |peer, request, reply| match request {
+            SyncRequest::Holdings { nonce } if peer == 3 => {
+                let nonce = if is_current_nonce { nonce } else { [0; 32] };
+                Some(SyncReply::Holdings(Box::new(HoldingStatement::sign(
+                    &genesis,
+                    &key,
+                    nonce,
+                    holdings.clone(),
+                ))))
+            }
+            SyncRequest::Holdings { .. } => Some(reply),
+            _ => Some(SyncReply::Unavailable),
+        });
+        assert_eq!(run_check(&mut cluster), is_valid, "signer {signer}, current nonce: {is_current_nonce}");
+    }
+}
+
+#[test]
+fn gate_opens_without_statements_once_the_log_is_backfilled() {
+    let mut cluster = create_cluster_with_gap(100);
+    cluster.filter =
+        Box::new(|_, request, reply| (!matches!(request, SyncRequest::Holdings { .. })).then_some(reply));
+    assert!(run_check(&mut cluster) && cluster.is_log_complete());
+}
+
+#[test]
+fn ranges_at_risk_depend_on_stake_until_they_are_pruned_and_then_on_copies() {
+    let genesis = TestCluster::with_changes(&[3, 1, 1, 1], 1, 1, |genesis| {
+        for name in ["observer-0", "observer-1"] {
+            let public_key = derive_test_key(name).get_public_key();
+            genesis.nodes.push(GenesisNode { name: name.into(), role: Role::Observer, stake: 0, public_key });
+        }
+    })
+    .genesis;
+    let hold_from = |first_height, expired_height| Holdings {
+        durable_height: 100,
+        held_ranges: vec![first_height..=100],
+        expired_height,
+        ..Holdings::default()
+    };
+    let assess =
+        |holdings: &BTreeMap<_, _>| list_ranges_at_risk(&genesis, holdings.clone(), None, 100, u64::MAX);
+
+    let mut holdings = BTreeMap::from([(0, hold_from(11, 0)), (1, hold_from(21, 0)), (5, hold_from(6, 0))]);
+    let minority = |holding_stake| Shortage::Minority { holding_stake, total_stake: 6 };
+    let expected = [(1..=5, Shortage::NoCopy), (6..=10, minority(0)), (11..=20, minority(3))];
+    assert_eq!(assess(&holdings), expected.map(|(heights, shortage)| RangeAtRisk { heights, shortage }));
+
+    holdings.extend([(0, hold_from(21, 20)), (1, hold_from(21, 20)), (5, hold_from(1, 0))]);
+    assert_eq!(assess(&holdings), [RangeAtRisk { heights: 1..=20, shortage: Shortage::SingleCopy }]);
+    let archive = Holdings { archived_ranges: vec![1..=20], ..hold_from(21, 20) };
+    for second_copy in [hold_from(1, 0), archive] {
+        holdings.insert(6, second_copy);
+        assert_eq!(assess(&holdings), []);
+    }
+    // No node is meant to keep them.
+    holdings.extend([(5, hold_from(21, 20)), (6, hold_from(21, 20))]);
+    assert_eq!(assess(&holdings), []);
+}

@@ -1,0 +1,97 @@
+//! Keeps a node that lost data from being ready and from voting until the blocks that it lacks are safe.
+//!
+//! `attestlog_catchup` decides whether they are. This part decides when to ask, and persists the answer, so
+//! that a later restart or state sync does not ask again.
+
+use attestlog_types::record::{DiskCondition, Record, RecoveredState};
+use bytes::Bytes;
+
+use super::Core;
+use crate::Action;
+
+/// The key of the gate's `Record::Safety`. Without that record the gate is closed.
+const GATE_KEY: u8 = 16;
+const OPEN_VALUE: &[u8] = &[1];
+const CLOSED_VALUE: &[u8] = &[0];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HistoryGate {
+    /// The disk lost data, and its record still says that the gate is open.
+    Revoking,
+    AwaitingHandshake,
+    /// The log must reach `min_height`, or it would not show which blocks the node has lost.
+    AwaitingBlocks {
+        min_height: u64,
+    },
+    /// `Action::CheckHistory` has no answer yet.
+    Checking,
+    Persisting {
+        sequence: u64,
+    },
+    Open,
+}
+
+fn create_record(value: &'static [u8]) -> Record {
+    Record::Safety { key: GATE_KEY, value: Bytes::from_static(value) }
+}
+
+impl Core {
+    pub(super) fn restore_history_gate(&mut self, recovered: &RecoveredState) {
+        if !self.config.has_history_gate {
+            return;
+        }
+        let is_intact = recovered.disk == DiskCondition::Intact;
+        let is_first_disk = is_intact && recovered.safety.is_empty() && recovered.final_header.height == 0;
+        if is_first_disk {
+            return self.outbox.append_records(vec![create_record(OPEN_VALUE)]);
+        }
+        self.history_gate = match recovered.safety.get(&GATE_KEY).is_some_and(|value| value == OPEN_VALUE) {
+            true if is_intact => HistoryGate::Open,
+            true => HistoryGate::Revoking,
+            false => HistoryGate::AwaitingHandshake,
+        };
+    }
+
+    pub(super) fn is_history_gate_open(&self) -> bool {
+        self.history_gate == HistoryGate::Open
+    }
+
+    pub(super) fn is_checking_history(&self) -> bool {
+        self.history_gate == HistoryGate::Checking
+    }
+
+    /// Must follow `advance_verifier`. Any safety record resets the disk's condition, so a verifier's
+    /// amnesia has to be in the journal before the gate's record.
+    pub(super) fn advance_history_gate(&mut self) {
+        let was_opened = matches!(self.history_gate, HistoryGate::Persisting { .. } | HistoryGate::Open);
+        let has_lost_data = self.config.has_history_gate && self.rules.get_record().is_amnesiac;
+        if self.history_gate == HistoryGate::Revoking || (was_opened && has_lost_data) {
+            self.outbox.sync_records(vec![create_record(CLOSED_VALUE)]);
+            self.history_gate = HistoryGate::AwaitingHandshake;
+        }
+        if self.history_gate == HistoryGate::AwaitingHandshake && self.handshake.is_complete() {
+            // Not the height of the lock, whose finality may need this node's vote.
+            self.history_gate = HistoryGate::AwaitingBlocks { min_height: self.get_certified_height() };
+        }
+        match self.history_gate {
+            HistoryGate::AwaitingBlocks { min_height }
+                if self.state_sync.is_none() && self.tree.get_final_height() >= min_height =>
+            {
+                self.outbox.actions.push(Action::CheckHistory);
+                self.history_gate = HistoryGate::Checking;
+            }
+            HistoryGate::Persisting { sequence } if self.outbox.is_persisted(sequence) => {
+                self.history_gate = HistoryGate::Open;
+            }
+            _ => {}
+        }
+    }
+
+    /// The sync also covers the replayed blocks, which the check counted as held.
+    pub(super) fn handle_history_checked(&mut self) {
+        if self.is_checking_history() {
+            let sequence = self.outbox.sync_records(vec![create_record(OPEN_VALUE)]);
+            self.history_gate = HistoryGate::Persisting { sequence };
+        }
+    }
+}
