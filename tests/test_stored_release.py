@@ -26,7 +26,8 @@ def test_nodes_continue_from_a_stored_directory(tmp_path, version):
         check_audit(cluster, len(entries))
         cluster.start_nodes()
 
-        assert [json.loads(line) for line in cluster.run_command("feed", "--once").splitlines()] == entries
+        rows = [entry | {"currency": "KES"} for entry in entries]
+        assert [json.loads(line) for line in cluster.run_command("feed", "--once").splitlines()] == rows
         for entry in entries:
             outcome = cluster.fetch_json(f"/v1/transfers/{entry['id']}")
             assert (outcome["status"], outcome["position"]) == (entry["status"], entry["position"])
