@@ -6,6 +6,8 @@ use attestlog_network::{ConnectError, Rejection};
 use attestlog_types::wire::QueryError;
 use attestlog_types::{DecodeError, NodeIndex, VerifyError};
 
+const OPT_OUT_HINT: &str = "min_height=0 still answers, possibly with old data (tools: --min-height 0)";
+
 /// Why one node gave no usable answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NodeError {
@@ -65,13 +67,10 @@ impl From<DecodeError> for NodeError {
 pub enum FreshnessError {
     #[error(
         "verifiers with a stake of {replied_stake} of {total_stake} answered, and a fresh read needs more than \
-         two thirds; min_height=0 still answers, possibly with old data"
+         two thirds; {OPT_OUT_HINT}"
     )]
     NoQuorum { replied_stake: u64, total_stake: u64 },
-    #[error(
-        "height {height} may be final, and no finality certificate for it arrived; min_height=0 still answers, \
-         possibly with old data"
-    )]
+    #[error("height {height} may be final, and no finality certificate for it arrived; {OPT_OUT_HINT}")]
     NotFinal { height: u64 },
     /// A blocking set of verifiers, among them `node`, refused the caller's credentials.
     #[error("{error}")]

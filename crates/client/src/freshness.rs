@@ -67,6 +67,17 @@ struct Replies {
     rejection: Option<(u64, NodeIndex, NodeError)>,
 }
 
+/// Returns the lowest value that is at least that of each member of some quorum. `reports` holds a value and a
+/// stake for each verifier, in ascending order.
+pub fn find_quorum_bound(genesis: &Genesis, reports: &[(u64, u64)]) -> Option<u64> {
+    let mut total_stake = 0;
+    let completes_quorum = |(_, stake): &&(u64, u64)| {
+        total_stake += stake;
+        genesis.is_quorum(total_stake)
+    };
+    reports.iter().find(completes_quorum).map(|(value, _)| *value)
+}
+
 impl Replies {
     fn add_reply(&mut self, verifier: NodeIndex, stake: u64, reply: Result<u64, NodeError>) {
         match reply {
@@ -82,18 +93,8 @@ impl Replies {
         }
     }
 
-    /// Returns the lowest height that is at least the commit height of each member of some quorum.
-    fn find_quorum_height(&self, genesis: &Genesis) -> Option<u64> {
-        let mut total_stake = 0;
-        let completes_quorum = |(_, stake): &&(u64, u64)| {
-            total_stake += stake;
-            genesis.is_quorum(total_stake)
-        };
-        self.heights.iter().find(completes_quorum).map(|(height, _)| *height)
-    }
-
     fn build_error(&self, genesis: &Genesis) -> FreshnessError {
-        match (self.find_quorum_height(genesis), &self.rejection) {
+        match (find_quorum_bound(genesis, &self.heights), &self.rejection) {
             (Some(height), _) => FreshnessError::NotFinal { height },
             (None, Some((stake, node, error))) if genesis.is_blocking(*stake) => {
                 FreshnessError::Rejected { node: *node, error: error.clone() }
@@ -191,7 +192,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                 Some((verifier, reply)) = queries.next() => {
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, genesis.get_stake(verifier), reply);
-                    quorum_height = replies.find_quorum_height(genesis);
+                    quorum_height = find_quorum_bound(genesis, &replies.heights);
                 }
                 () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
                     self.confirmed.send_if_modified(|latest| {

@@ -35,7 +35,7 @@ mod submitter;
 pub use attestlog_types::receipt::UnknownReason;
 pub use clock::{generate_id, get_unix_time_us};
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
-pub use freshness::{FreshnessRounds, RoundTransport};
+pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, Reader, VerifiedManifest};
 pub use stored_operations::{deserialize_operations, serialize_operations};

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::record::Record;
+use attestlog_types::record::{DiskCondition, Record, RecoveredState};
 use attestlog_types::{Certificate, Hash};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::handover::get_lock_rank;
 use crate::rules::{Rank, VoteRecord};
-use crate::{Certificates, HandoverCertificate, Proposal};
+use crate::{Certificates, Core, HandoverCertificate, Proposal};
 
 const VOTES_KEY: u8 = 0;
 const LOCK_KEY: u8 = 1;
@@ -93,6 +93,16 @@ impl SafetyWriter {
             records.insert(index, encode_record(VOTES_KEY, &votes));
             self.votes = Some(votes);
         }
+    }
+}
+
+impl Core {
+    /// Like [`Core::get_commit_height`], from a verifier's disk. A disk on which it has never held a lock gives
+    /// `None`: it may be an unused copy of the first disk.
+    pub fn read_stored_commit_height(state: &RecoveredState) -> Option<u64> {
+        let stored = StoredSafety::decode(&state.safety).ok()?;
+        let is_trusted = state.disk == DiskCondition::Intact && !stored.votes.record.is_amnesiac;
+        stored.lock.filter(|_| is_trusted).map(|lock| lock.vote.height)
     }
 }
 

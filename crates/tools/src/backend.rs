@@ -14,7 +14,7 @@ use attestlog_types::{
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
 
-use crate::connection::{ClusterArguments, SubmitArguments};
+use crate::connection::{ClusterArguments, ClusterReadArguments, SubmitArguments};
 use crate::cutoff::parse_time_us;
 use crate::output::OutputArguments;
 
@@ -132,7 +132,7 @@ pub struct FreezeArguments {
 #[derive(Args, Debug)]
 pub struct ReadArguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    cluster: ClusterReadArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -291,17 +291,8 @@ async fn find_signer_index(cluster: &ClusterArguments, signer: &str) -> Result<S
     signer.parse().ok().with_context(|| format!("signer {signer:?} is neither a public key nor an index"))
 }
 
-impl ReadArguments {
-    /// A new process has seen no height, so it first learns one that includes every earlier receipt.
-    async fn create_current_reader(&self) -> Result<attestlog_client::Reader> {
-        let reader = self.cluster.create_reader()?;
-        reader.read_latest_finality().await?;
-        Ok(reader)
-    }
-}
-
 async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
-    let state = IdState::from(arguments.create_current_reader().await?.lookup_id(id).await?);
+    let state = IdState::from(arguments.cluster.create_reader()?.lookup_id(id).await?);
     ensure!(
         !matches!(state, IdState::Unavailable),
         "too few verifiers that hold the log at the time of id {id} answered"
@@ -311,7 +302,7 @@ async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
 }
 
 async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
-    let read = arguments.create_current_reader().await?.read_account(id).await?;
+    let read = arguments.cluster.create_reader()?.read_account(id).await?;
     let proof = read
         .build_proof()
         .with_context(|| format!("account {id} does not exist at height {}", read.height))?;
@@ -325,7 +316,7 @@ async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
 async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
     ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
-    let reader = arguments.common.create_current_reader().await?;
+    let reader = arguments.common.cluster.create_reader()?;
     let page =
         reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?;
     let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();

@@ -42,7 +42,8 @@ struct Comparison {
 }
 
 pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
-    let reader = arguments.cluster.create_reader()?;
+    // It must describe a cluster without a quorum too, and it fails unless every node answers.
+    let reader = arguments.cluster.create_reader()?.with_min_height(0);
     let height = match arguments.height {
         Some(height) => height,
         None => reader.read_latest_finality().await?.header.height,

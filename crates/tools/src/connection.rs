@@ -25,6 +25,23 @@ impl ClusterArguments {
 }
 
 #[derive(Args, Debug)]
+pub struct ClusterReadArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Wait for this height, instead of asking a quorum for the latest one. 0 reads what the reachable nodes
+    /// hold, which may be stale.
+    #[arg(long, value_name = "HEIGHT")]
+    min_height: Option<u64>,
+}
+
+impl ClusterReadArguments {
+    pub fn create_reader(&self) -> Result<Reader> {
+        let reader = self.cluster.create_reader()?;
+        Ok(self.min_height.map(|height| reader.with_min_height(height)).unwrap_or(reader))
+    }
+}
+
+#[derive(Args, Debug)]
 pub struct SubmitArguments {
     #[command(flatten)]
     pub cluster: ClusterArguments,

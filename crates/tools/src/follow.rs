@@ -10,14 +10,14 @@ use attestlog_types::wire::{BlockSelector, LoggedEntry, QueryError};
 use attestlog_types::{Block, Currency, CurrencySource, Genesis, Header};
 use clap::Args;
 
-use crate::connection::ClusterArguments;
+use crate::connection::ClusterReadArguments;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Args, Debug)]
 pub struct FollowArguments {
     #[command(flatten)]
-    pub cluster: ClusterArguments,
+    pub cluster: ClusterReadArguments,
     /// Stop after the entries that are final at the start, and fail instead of waiting out an outage.
     #[arg(long)]
     pub once: bool,

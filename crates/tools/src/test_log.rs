@@ -68,7 +68,13 @@ impl TestLog {
 
     pub fn into_source(self, cluster: &TestCluster) -> Source {
         let genesis = cluster.genesis.clone();
-        Source { name: "test".into(), genesis, genesis_path: PathBuf::new(), access: Box::new(self) }
+        Source {
+            name: "test".into(),
+            genesis,
+            genesis_path: PathBuf::new(),
+            access: Box::new(self),
+            min_height: 0,
+        }
     }
 }
 

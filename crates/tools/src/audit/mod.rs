@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use attestlog_types::{Block, Currency, Hash, Header};
 use clap::Args;
 use serde::Serialize;
@@ -40,9 +40,6 @@ pub struct AuditOptions {
     /// Check delta_hash and state_root at every block, instead of the state root periodically.
     #[arg(long, requires = "replay")]
     pub every_root: bool,
-    /// Fail if the log ends below this height. A log that was cut short is otherwise valid.
-    #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "HEIGHT")]
-    pub min_height: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -62,11 +59,12 @@ pub struct AuditReport {
 }
 
 pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
-    let error = match arguments.source.open_source().and_then(|source| audit_log(&source, arguments.options))
-    {
-        Ok(report) => return arguments.output.print_report(&report),
-        Err(error) => error,
-    };
+    let error =
+        match arguments.source.open_audited_source().and_then(|source| audit_log(&source, arguments.options))
+        {
+            Ok(report) => return arguments.output.print_report(&report),
+            Err(error) => error,
+        };
     if let Some(invalid) = error.downcast_ref::<InvalidLog>().filter(|_| arguments.output.is_json()) {
         let report = json!({
             "valid": false,
@@ -99,10 +97,6 @@ pub fn audit_log(source: &Source, options: AuditOptions) -> Result<AuditReport> 
 /// Leaves the report's timing fields at 0.
 fn audit_blocks(source: &Source, options: AuditOptions) -> Result<AuditReport> {
     let head = source.read_head()?;
-    ensure!(
-        head.height >= options.min_height,
-        InvalidLog::new(head.height + 1, format!("the log ends below --min-height {}", options.min_height))
-    );
     let every_root_height = if options.every_root { 0 } else { u64::MAX };
     let mut replayer = options.replay.then(|| Replayer::new(source, &head, every_root_height)).transpose()?;
     let (mut certificate_count, mut envelope_count) = (0, 0);

@@ -5,13 +5,17 @@ use super::*;
 use crate::test_log::{TestLog, create_cluster};
 
 const BLOCK_COUNT: u64 = 12;
-const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false, min_height: 0 };
+const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false };
 const REPLAY: AuditOptions = AuditOptions { replay: true, ..CHAIN_ONLY };
 const EVERY_ROOT: AuditOptions = AuditOptions { every_root: true, ..REPLAY };
 
 /// Returns the height that the audit names, or `None` if it passes.
 fn find_failed_height(cluster: &TestCluster, log: &TestLog, options: AuditOptions) -> Option<u64> {
-    let error = audit_log(&log.clone().into_source(cluster), options).err()?;
+    find_failed_height_of_source(&log.clone().into_source(cluster), options)
+}
+
+fn find_failed_height_of_source(source: &Source, options: AuditOptions) -> Option<u64> {
+    let error = audit_log(source, options).err()?;
     Some(error.downcast_ref::<InvalidLog>().unwrap_or_else(|| panic!("no height in: {error:#}")).height)
 }
 
@@ -89,8 +93,8 @@ fn invalid_certificate_names_its_height() {
 fn removed_block_and_removed_tail_name_their_heights() {
     let cluster = create_cluster();
     let mut log = TestLog::generate(&cluster, BLOCK_COUNT);
-    let options = AuditOptions { min_height: BLOCK_COUNT + 3, ..CHAIN_ONLY };
-    assert_eq!(find_failed_height(&cluster, &log, options), Some(BLOCK_COUNT + 1));
+    let source = Source { min_height: BLOCK_COUNT + 3, ..log.clone().into_source(&cluster) };
+    assert_eq!(find_failed_height_of_source(&source, CHAIN_ONLY), Some(BLOCK_COUNT + 1));
     log.blocks[5] = log.blocks[6].clone();
     assert_eq!(find_failed_height(&cluster, &log, CHAIN_ONLY), Some(6));
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{FinalityProof, Genesis, Header};
@@ -23,11 +23,17 @@ const MAX_SPAN_BLOCKS: u64 = 2048;
 
 pub struct ArchiveAccess {
     reader: LogReader,
+    /// Why the last block must not be taken for the cluster's head.
+    head_error: Option<String>,
 }
 
 impl ArchiveAccess {
     pub fn open(path: &Path, genesis: Arc<Genesis>) -> Result<Self> {
-        Ok(Self { reader: open_archive(path, genesis).map_err(convert_error)? })
+        Ok(Self { reader: open_archive(path, genesis).map_err(convert_error)?, head_error: None })
+    }
+
+    pub fn with_head_error(self, error: String) -> Self {
+        Self { head_error: Some(error), ..self }
     }
 
     pub fn get_final_height(&self) -> u64 {
@@ -77,7 +83,10 @@ impl ArchiveAccess {
     fn find_height(&self, selector: BlockSelector) -> Result<u64> {
         let final_height = self.get_final_height();
         let height = match selector {
-            BlockSelector::Latest => Some(final_height),
+            BlockSelector::Latest => match &self.head_error {
+                Some(error) => bail!("{error}"),
+                None => Some(final_height),
+            },
             BlockSelector::Height(height) => Some(height),
             BlockSelector::Position(position) => self.reader.find_height_by_position(position)?,
             BlockSelector::TimeUs(time_us) => {

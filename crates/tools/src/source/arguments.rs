@@ -1,18 +1,17 @@
 //! Chooses a source from the command line.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::Reader;
 use attestlog_config::files::read_secret;
 use attestlog_config::{ClusterDirectory, load_genesis_file};
-use attestlog_types::Genesis;
 use clap::{ArgGroup, Args};
 
 use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
 use super::http::HttpAccess;
+use super::local::LocalLogs;
 use super::{LogAccess, Source};
 
 const TOKEN_VARIABLE: &str = "ATTESTLOG_TOKEN";
@@ -44,10 +43,24 @@ pub struct SourceArguments {
     /// PEM certificates to trust for --url [default: $CURL_CA_BUNDLE, or the system's authorities].
     #[arg(long, value_name = "FILE", requires = "url")]
     pub ca_file: Option<PathBuf>,
+    /// Fail if the log ends below this height, instead of asking a quorum for the latest one. 0 reads what the
+    /// source holds, which may be stale.
+    #[arg(long, value_name = "HEIGHT")]
+    pub min_height: Option<u64>,
 }
 
 impl SourceArguments {
     pub fn open_source(&self) -> Result<Source> {
+        self.open_with_min_height(self.min_height)
+    }
+
+    /// An audit with `--node` is about that node's copy, which need not be current.
+    pub fn open_audited_source(&self) -> Result<Source> {
+        self.open_with_min_height(self.min_height.or(self.node.as_ref().map(|_| 0)))
+    }
+
+    /// Without `min_height`, the source's head is fresh.
+    fn open_with_min_height(&self, min_height: Option<u64>) -> Result<Source> {
         let directory = self.dir.as_ref().map(ClusterDirectory::open).transpose()?;
         let genesis_path = (self.genesis.clone())
             .or_else(|| directory.as_ref().map(ClusterDirectory::get_genesis_path))
@@ -56,14 +69,21 @@ impl SourceArguments {
         let (name, access) = match (&self.url, &self.archive, &directory, &self.node) {
             (Some(url), ..) => {
                 let token = self.load_token(directory.as_ref())?;
-                (url.clone(), Box::new(HttpAccess::new(url, &token, self.ca_file.as_deref())?) as _)
+                (
+                    url.clone(),
+                    Box::new(HttpAccess::new(url, &token, self.ca_file.as_deref(), min_height)?) as _,
+                )
             }
-            (_, Some(path), ..) => open_archive(path, &genesis)?,
-            (_, _, Some(directory), Some(name)) => open_node(directory, &genesis, name)?,
-            (_, _, Some(directory), None) => open_cluster(directory, &genesis)?,
+            (_, Some(path), ..) => name_archive(path, ArchiveAccess::open(path, genesis.clone())?),
+            (_, _, Some(directory), Some(name)) => {
+                open_node(&LocalLogs { directory, genesis: &genesis }, name, min_height)?
+            }
+            (_, _, Some(directory), None) => {
+                open_cluster(&LocalLogs { directory, genesis: &genesis }, min_height)?
+            }
             _ => bail!("--genesis needs one of --dir, --url and --archive"),
         };
-        Ok(Source { name, genesis, genesis_path, access })
+        Ok(Source { name, genesis, genesis_path, access, min_height: min_height.unwrap_or(0) })
     }
 
     fn load_token(&self, directory: Option<&ClusterDirectory>) -> Result<String> {
@@ -76,48 +96,39 @@ impl SourceArguments {
     }
 }
 
-fn open_archive(path: &Path, genesis: &Arc<Genesis>) -> Result<NamedAccess> {
-    Ok((path.display().to_string(), Box::new(ArchiveAccess::open(path, genesis.clone())?)))
+fn name_archive(path: &Path, archive: ArchiveAccess) -> NamedAccess {
+    (path.display().to_string(), Box::new(archive))
 }
 
-fn create_reader(directory: &ClusterDirectory, genesis: &Arc<Genesis>) -> Result<Reader> {
-    Reader::new(genesis.clone(), &directory.load_addresses()?, &directory.load_token()?)
+fn create_reader(LocalLogs { directory, genesis }: &LocalLogs) -> Result<Reader> {
+    Reader::new((*genesis).clone(), &directory.load_addresses()?, &directory.load_token()?)
 }
 
-fn open_node(directory: &ClusterDirectory, genesis: &Arc<Genesis>, name: &str) -> Result<NamedAccess> {
-    let node = genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
-    let path = directory.get_data_directory(name)?;
-    if path.exists() {
-        return open_archive(&path, genesis);
+fn open_node(logs: &LocalLogs, name: &str, min_height: Option<u64>) -> Result<NamedAccess> {
+    let node =
+        logs.genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
+    let path = logs.directory.get_data_directory(name)?;
+    if !path.exists() {
+        let access = ClusterAccess::new(create_reader(logs)?.with_pinned_node(node), min_height)?;
+        return Ok((name.into(), Box::new(access)));
     }
-    Ok((
-        name.into(),
-        Box::new(ClusterAccess::new(create_reader(directory, genesis)?.with_pinned_node(node))?),
-    ))
+    if min_height.is_some() {
+        return Ok(name_archive(&path, ArchiveAccess::open(&path, logs.genesis.clone())?));
+    }
+    let cluster = ClusterAccess::new(create_reader(logs)?, None)?;
+    Ok(name_archive(&path, logs.open_fresh_log(&path, cluster.has_ready_node()?.then_some(&cluster))?))
 }
 
-fn open_cluster(directory: &ClusterDirectory, genesis: &Arc<Genesis>) -> Result<NamedAccess> {
-    let access = ClusterAccess::new(create_reader(directory, genesis)?)?;
+fn open_cluster(logs: &LocalLogs, min_height: Option<u64>) -> Result<NamedAccess> {
+    let access = ClusterAccess::new(create_reader(logs)?, min_height)?;
     if access.has_ready_node()? {
         return Ok(("cluster".into(), Box::new(access)));
     }
-    let path = find_longest_log(directory, genesis)?;
+    let path = logs.find_longest_log()?;
     tracing::warn!("no node is ready; reading {}, the longest log on this machine", path.display());
-    open_archive(&path, genesis)
-}
-
-/// Fails if any local log is damaged, because that one may be the longest.
-fn find_longest_log(directory: &ClusterDirectory, genesis: &Arc<Genesis>) -> Result<PathBuf> {
-    let mut candidates = Vec::new();
-    for node in &genesis.nodes {
-        let path = directory.get_data_directory(&node.name)?;
-        if path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-            let access = ArchiveAccess::open(&path, genesis.clone())
-                .with_context(|| format!("cannot read {}; --node selects another node", node.name))?;
-            candidates.push((access.is_complete(), access.get_final_height(), path));
-        }
-    }
-    // Of equal logs, `max_by_key` returns the last, which is the first in the genesis after reversal.
-    let best = candidates.into_iter().rev().max_by_key(|(is_complete, height, _)| (*is_complete, *height));
-    best.map(|(.., path)| path).context("no node is ready, and this machine holds no data directory")
+    let archive = match min_height {
+        Some(_) => ArchiveAccess::open(&path, logs.genesis.clone())?,
+        None => logs.open_fresh_log(&path, None)?,
+    };
+    Ok(name_archive(&path, archive))
 }

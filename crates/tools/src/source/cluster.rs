@@ -14,12 +14,15 @@ use crate::connection::create_runtime;
 
 pub struct ClusterAccess {
     reader: Reader,
+    min_height: Option<u64>,
     runtime: Runtime,
 }
 
 impl ClusterAccess {
-    pub fn new(reader: Reader) -> Result<Self> {
-        Ok(Self { reader, runtime: create_runtime()? })
+    /// With `min_height`, no read needs a quorum.
+    pub fn new(reader: Reader, min_height: Option<u64>) -> Result<Self> {
+        let reader = if min_height.is_some() { reader.with_min_height(0) } else { reader };
+        Ok(Self { reader, min_height, runtime: create_runtime()? })
     }
 
     /// Returns whether any node answers reads. Fails if none does and one refused the connection.
@@ -41,22 +44,32 @@ impl ClusterAccess {
         })
     }
 
+    /// Waits for `min_height`, and returns a lower head if it is not reached, so that the caller can name it.
+    async fn read_head(&self) -> Result<FinalityProof, ReadError> {
+        if let Some(min_height) = self.min_height.filter(|height| *height > 0) {
+            self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest).await.ok();
+        }
+        self.reader.read_latest_finality().await
+    }
+
     /// Prefers observers, because serving a state costs its node memory and CPU, and they do not vote.
     async fn read_manifest(&self) -> Result<VerifiedManifest, ReadError> {
+        // Any state at or above the floor height will do, which includes the caller's cut-off.
+        let reader = self.reader.with_min_height(0);
         for observer in self.reader.get_genesis().get_observers() {
-            let reader = self.reader.with_pinned_node(observer).with_timeout(Duration::from_secs(1));
+            let reader = reader.with_pinned_node(observer).with_timeout(Duration::from_secs(1));
             if let Ok(manifest) = reader.read_manifest(None).await {
                 return Ok(manifest);
             }
         }
-        self.reader.read_manifest(None).await
+        reader.read_manifest(None).await
     }
 }
 
 impl LogAccess for ClusterAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
         Ok(match selector {
-            BlockSelector::Latest => self.runtime.block_on(self.reader.read_latest_finality()),
+            BlockSelector::Latest => self.runtime.block_on(self.read_head()),
             _ => self.runtime.block_on(self.reader.read_finality(selector)),
         }?)
     }

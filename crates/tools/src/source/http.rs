@@ -20,14 +20,17 @@ pub struct HttpAccess {
     agent: Agent,
     query_url: String,
     authorization: String,
+    /// `None` has the server run a freshness round for the head.
+    min_height: Option<u64>,
 }
 
 impl HttpAccess {
-    pub fn new(url: &str, token: &str, ca_path: Option<&Path>) -> Result<Self> {
+    pub fn new(url: &str, token: &str, ca_path: Option<&Path>, min_height: Option<u64>) -> Result<Self> {
         Ok(Self {
             agent: create_agent(url, ca_path)?,
             query_url: format!("{}/v1/query", url.trim_end_matches('/')),
             authorization: format!("Bearer {token}"),
+            min_height,
         })
     }
 
@@ -36,8 +39,16 @@ impl HttpAccess {
     }
 
     fn send_query_at(&self, min_height: u64, query: Query) -> Result<Answer> {
+        self.post_query(&self.query_url, min_height, query)
+    }
+
+    fn send_fresh_query(&self, query: Query) -> Result<Answer> {
+        self.post_query(&format!("{}?fresh=true", self.query_url), 0, query)
+    }
+
+    fn post_query(&self, url: &str, min_height: u64, query: Query) -> Result<Answer> {
         let send_request = || {
-            let request = self.agent.post(&self.query_url).header("Authorization", &self.authorization);
+            let request = self.agent.post(url).header("Authorization", &self.authorization);
             let mut response = request
                 .content_type("application/octet-stream")
                 .send(&encode_frame(&(min_height, query))[..])?;
@@ -53,7 +64,7 @@ impl HttpAccess {
             ensure!(response.status().is_success(), "{}: {}", response.status(), excerpt());
             Ok(borsh::from_slice::<Result<QueryReply, QueryError>>(&body)??.answer)
         };
-        send_request().with_context(|| format!("POST {}", self.query_url))
+        send_request().with_context(|| format!("POST {url}"))
     }
 
     fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
@@ -66,7 +77,18 @@ impl HttpAccess {
 
 impl LogAccess for HttpAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
-        match self.send_query(Query::Finality(selector))? {
+        let query = || Query::Finality(selector);
+        let answer = match (selector, self.min_height) {
+            (BlockSelector::Latest, None) => self.send_fresh_query(query()),
+            // A lower head lets the caller name the height at which the log ends.
+            (BlockSelector::Latest, Some(height)) => {
+                self.send_query_at(height, query()).or_else(|_| self.send_query(query()))
+            }
+            // A final block never changes, so only the answer that it is missing can be stale.
+            (_, None) => self.send_query(query()).or_else(|_| self.send_fresh_query(query())),
+            (_, Some(_)) => self.send_query(query()),
+        };
+        match answer? {
             Answer::Finality(proof) => Ok(*proof),
             _ => bail!("{} did not answer with a proof of finality", self.query_url),
         }

@@ -5,6 +5,7 @@ mod arguments;
 mod cluster;
 mod http;
 mod http_agent;
+mod local;
 
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -56,6 +57,7 @@ pub struct OfferedState<'a> {
 
 /// Access to a log. Only `read_currencies` verifies what it returns.
 pub trait LogAccess: Send + Sync {
+    /// `BlockSelector::Latest` covers every earlier receipt, unless the user has chosen a height or an archive.
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
@@ -96,6 +98,8 @@ pub struct Source {
     pub genesis: Arc<Genesis>,
     pub genesis_path: PathBuf,
     pub access: Box<dyn LogAccess>,
+    /// The lowest head that `read_head` accepts.
+    pub min_height: u64,
 }
 
 impl Deref for Source {
@@ -114,7 +118,10 @@ impl Source {
 
     /// Returns the source's latest header, which is proven final.
     pub fn read_head(&self) -> Result<Header> {
-        self.verify_finality(&self.read_finality(BlockSelector::Latest)?)
+        let head = self.verify_finality(&self.read_finality(BlockSelector::Latest)?)?;
+        let problem = format!("the log ends below --min-height {}", self.min_height);
+        ensure!(head.height >= self.min_height, InvalidLog::new(head.height + 1, problem));
+        Ok(head)
     }
 
     /// Returns the header at `height`, which is proven final.
