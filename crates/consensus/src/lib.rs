@@ -33,7 +33,9 @@ pub use evidence::{Evidence, EvidenceError};
 pub use execution::{ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace};
 pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
-pub use message::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, TrafficClass};
+pub use message::{
+    MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, MessageKind, TrafficClass,
+};
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
 pub use safety_store::{create_recovery_records, read_stored_certificates};
 pub use signed::{Dissent, HandshakeReply, Proposal};

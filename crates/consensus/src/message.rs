@@ -19,7 +19,17 @@ pub const MAX_FINAL_BLOCKS_BYTES: usize = 4 << 20;
 /// The most chain tips in a verifier's report.
 pub const MAX_REPORTED_TIPS: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::EnumDiscriminants,
+)]
+#[strum_discriminants(name(MessageKind), derive(strum::FromRepr))]
 #[strum(serialize_all = "snake_case")]
 pub enum Message {
     /// A retransmission omits `block`, and a node that lacks it fetches it.
@@ -100,7 +110,7 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
     Control,
-    /// Holds one block, or digests of one. A small message of this class may use the control connection.
+    /// Holds one block, or digests of one. A small proposal may use the control connection.
     Bulk,
     Sync,
 }

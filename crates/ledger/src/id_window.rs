@@ -94,6 +94,10 @@ impl IdWindow {
         for bucket in self.buckets.values_mut().filter(|bucket| bucket.get_max_position() >= position) {
             bucket.rebuild(bucket.len(), position, &self.hasher, &mut self.pool);
         }
+        // `release_before` would never reach the buckets of a block with a future timestamp.
+        for (_, bucket) in self.buckets.extract_if(.., |_, bucket| bucket.len() == 0) {
+            self.pool.recycle_bucket(bucket);
+        }
     }
 
     /// Frees the buckets whose ids all have a time below `time_ms`.

@@ -8,6 +8,7 @@ compile_error!("account records are hashed in memory order, which must be little
 pub mod account;
 pub mod account_multiproof;
 pub mod block;
+pub mod budget;
 pub mod certificate;
 mod codec;
 pub mod encoded_block;
@@ -39,6 +40,7 @@ pub use account_multiproof::{AccountMultiproof, ProvenAccounts};
 pub use block::{
     Block, BlockBody, BlockContents, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
 };
+pub use budget::Budget;
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
 pub use encoded_block::{EncodedBlock, EnvelopeEntries};
 pub use entry_currency::{CurrencySource, MissingAccount};

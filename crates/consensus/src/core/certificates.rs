@@ -6,6 +6,7 @@ use attestlog_types::{Certificate, NodeIndex, Phase, Role};
 
 use super::Core;
 use crate::handover::get_view_block;
+use crate::rules::Rank;
 use crate::{Certificates, HandoverCertificate, Message, Recipients};
 
 const MAX_CACHED_CERTIFICATES: usize = 32;
@@ -35,6 +36,11 @@ impl Core {
     /// Returns the highest finality certificate seen, which may be above the final height.
     pub fn get_highest_finality(&self) -> Option<&Certificate> {
         self.certificates.highest.finality.as_ref()
+    }
+
+    /// Returns the view, the lock's rank and the certified height. Only a quorum's signatures can change them.
+    pub fn get_progress(&self) -> (u64, Rank, u64) {
+        (self.rules.get_view(), self.rules.get_lock().get_rank(), self.get_certified_height())
     }
 
     pub(super) fn get_certified_height(&self) -> u64 {
