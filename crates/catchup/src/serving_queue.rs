@@ -8,7 +8,6 @@ use crate::rate_limit::RateLimit;
 
 /// For each priority.
 const MAX_PEER_REQUESTS: usize = 8;
-const MAX_QUEUED_REQUESTS: usize = 256;
 /// Urgent requests may exceed the rate by this much time, which the others then wait for.
 const MAX_URGENT_DEBT_US: u64 = 500_000;
 /// What the smallest reply counts for.
@@ -18,6 +17,8 @@ const MIN_REPLY_COST_BYTES: usize = 16 << 10;
 const MAX_USAGE_LEAD_BYTES: u64 = 1 << 20;
 /// A background reply counts for this multiple of its size in a peer's usage.
 const BACKGROUND_COST_FACTOR: u64 = 8;
+/// The time that a reply took counts as this multiple of it, so the server is busy for at most half of the time.
+const BUSY_TIME_FACTOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -32,6 +33,7 @@ pub struct ServingQueue<T> {
     /// By priority.
     queues: [VecDeque<(NodeIndex, T)>; 3],
     rate_limit: RateLimit,
+    bytes_per_second: u64,
     /// The bytes served to each peer, raised to `min_usage` with each request, so that idle time earns nothing.
     usages: BTreeMap<NodeIndex, u64>,
     /// The lowest usage of a waiting peer at the last `pop_request`.
@@ -45,17 +47,18 @@ impl<T> ServingQueue<T> {
         Self {
             queues: Default::default(),
             rate_limit: RateLimit::new(bytes_per_second),
+            bytes_per_second,
             usages: BTreeMap::new(),
             min_usage: 0,
             current: None,
         }
     }
 
-    /// Returns false, and drops `request`, if the queue or the share of `peer` is full.
+    /// Returns false, and drops `request`, if the share of `peer` is full. A limit shared by all peers would
+    /// let faulty ones exclude the others.
     pub fn push_request(&mut self, peer: NodeIndex, priority: Priority, request: T) -> bool {
         let queue = &mut self.queues[priority as usize];
-        let has_capacity = queue.len() < MAX_QUEUED_REQUESTS
-            && queue.iter().filter(|(sender, _)| *sender == peer).count() < MAX_PEER_REQUESTS;
+        let has_capacity = queue.iter().filter(|(sender, _)| *sender == peer).count() < MAX_PEER_REQUESTS;
         if has_capacity {
             queue.push_back((peer, request));
             let usage = self.usages.entry(peer).or_default();
@@ -77,6 +80,11 @@ impl<T> ServingQueue<T> {
         self.min_usage = self.find_min_usage()?;
         let (queue_index, index) = self.find_next_request()?;
         self.queues[queue_index].remove(index).inspect(|(peer, _)| self.current = Some((*peer, queue_index)))
+    }
+
+    /// Returns what a reply that took `duration_us` to build counts for, if it is smaller.
+    pub fn convert_time_to_bytes(&self, duration_us: u64) -> usize {
+        ((BUSY_TIME_FACTOR * duration_us).saturating_mul(self.bytes_per_second) / 1_000_000) as usize
     }
 
     /// `start_us` is the time of the `pop_request`.

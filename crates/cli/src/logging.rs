@@ -13,6 +13,10 @@ use attestlog_types::health::DROPPED_LOG_LINE_COUNT;
 use clap::ValueEnum;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::log_limit::LogLimit;
 
 /// About 20,000 lines.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -38,8 +42,10 @@ pub fn initialize_logging(format: LogFormat) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| QueueWriter);
     match format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => {
+            builder.with_ansi(io::stderr().is_terminal()).finish().with(LogLimit::new()).init()
+        }
+        LogFormat::Json => builder.json().flatten_event(true).finish().with(LogLimit::new()).init(),
     }
 }
 

@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod demo;
+mod log_limit;
 mod logging;
 mod node;
 mod output;

@@ -61,11 +61,23 @@ impl PeerFrame {
         borsh::object_length(self).expect("a frame's length fits in usize")
     }
 
+    /// Whether the answer is of `FrameClass::Reply`.
+    pub fn expects_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::Consensus(Message::BlockRequest { .. } | Message::FinalBlocksRequest { .. })
+                | Self::Sync(SyncMessage::Request(_))
+        )
+    }
+
     pub fn select_lane(&self) -> Lane {
         match self {
+            Self::Consensus(Message::Proposal { .. }) if self.compute_length() <= MAX_CONTROL_BLOCK_BYTES => {
+                Lane::Control
+            }
             Self::Consensus(message) => match message.get_traffic_class() {
-                TrafficClass::Bulk if self.compute_length() > MAX_CONTROL_BLOCK_BYTES => Lane::Bulk,
-                TrafficClass::Control | TrafficClass::Bulk => Lane::Control,
+                TrafficClass::Control => Lane::Control,
+                TrafficClass::Bulk => Lane::Bulk,
                 TrafficClass::Sync => Lane::Sync,
             },
             Self::Sync(_) => Lane::Sync,

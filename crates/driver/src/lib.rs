@@ -6,6 +6,7 @@
 mod driver;
 mod forwarding;
 mod frame;
+mod frame_policy;
 mod host;
 mod jobs;
 mod peer_sender;
@@ -16,6 +17,7 @@ mod state_probe;
 pub use driver::{Driver, DriverEvent};
 pub use forwarding::{BATCH_INTERVAL_US, poll_forwarded_frames};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
+pub use frame_policy::FrameSummary;
 pub use host::Host;
 pub use jobs::{CatchUpEvent, ExecutionBatch, ExecutionJob, ServerJob};
 pub use routing::{Delivery, route_disconnection, route_frame};

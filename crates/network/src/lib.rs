@@ -11,6 +11,7 @@ mod frame;
 mod handshake;
 mod listener;
 mod peer;
+mod processor_time;
 mod queue;
 mod socket;
 mod tls;
@@ -23,6 +24,10 @@ pub use descriptors::DescriptorBudget;
 pub use dissemination::fuzzing;
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
-pub use peer::{Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route, RoutePolicy, Runtimes};
+pub use peer::{
+    BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route,
+    RoutePolicy, Runtimes, Usage, compute_max_message_bytes,
+};
+pub use processor_time::measure_processor_time;
 pub use socket::open_listener;
 pub use tls::create_tls_provider;

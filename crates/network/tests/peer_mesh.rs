@@ -108,8 +108,15 @@ async fn links_between_verifiers_open_on_demand_and_keep_order() {
     let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
     for lane in Lane::ALL {
         assert!(!nodes[0].network.is_connected(1, lane));
-        let expected: Vec<_> =
-            (0..200).map(|index| (0, lane, Bytes::from(vec![index as u8; index * 200]))).collect();
+        let expected: Vec<_> = (0..200)
+            .map(|index| {
+                (
+                    0,
+                    lane,
+                    Bytes::from(vec![index as u8; index * if lane == Lane::Control { 40 } else { 200 }]),
+                )
+            })
+            .collect();
         assert!(expected.iter().all(|(_, _, frame)| nodes[0].network.send(1, lane, frame.clone())));
         assert_eq!(nodes[1].take_frames(expected.len()).await, expected);
         assert_eq!(nodes[1].network.get_statistics(lane).received_frames, 200);
@@ -119,19 +126,37 @@ async fn links_between_verifiers_open_on_demand_and_keep_order() {
 }
 
 #[tokio::test]
+async fn control_frame_above_the_limit_of_a_verifier_closes_the_connection() {
+    let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
+    assert!(nodes[0].network.send(1, Lane::Control, vec![0; 64 << 10].into()));
+    wait_until(async || nodes[1].recorder.disconnected.lock().contains(&0)).await;
+    assert_eq!(nodes[1].network.get_statistics(Lane::Control).received_frames, 0);
+}
+
+#[tokio::test]
+async fn frames_beyond_the_budget_are_delayed_and_not_lost() {
+    let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
+    // The Sync lane takes 1 MB/s, after 5 MB.
+    assert!((0..2).all(|_| nodes[0].network.send(1, Lane::Sync, vec![0; 5_500_000].into())));
+    let start = std::time::Instant::now();
+    assert_eq!(nodes[1].take_frames(2).await.len(), 2);
+    assert!(start.elapsed().as_millis() >= 490, "{:?}", start.elapsed());
+}
+
+#[tokio::test]
 async fn simultaneous_dials_lose_no_frame_and_report_no_disconnection() {
     let nodes = start_nodes(&create_cluster(6), DisseminationConfig::default()).await;
     let verifiers = &nodes[..6];
-    for _ in 0..20 {
+    for _ in 0..250 {
         for node in verifiers {
             for peer in (0..6).filter(|&peer| peer != node.index) {
-                assert!(node.network.send(peer, Lane::Control, vec![0; 100_000].into()));
+                assert!(node.network.send(peer, Lane::Control, vec![0; 8_000].into()));
             }
         }
         tokio::task::yield_now().await;
     }
     for node in verifiers {
-        assert_eq!(node.take_frames(100).await.len(), 100);
+        assert_eq!(node.take_frames(1250).await.len(), 1250);
         assert!(node.recorder.disconnected.lock().is_empty());
     }
 }

@@ -1,8 +1,12 @@
 //! The consensus thread: passes events and timer expiries to the driver.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use attestlog_consensus::{Input, Message};
 use attestlog_driver::{Driver, DriverEvent};
+use attestlog_network::{Lane, Usage, measure_processor_time};
+use attestlog_types::NodeIndex;
 use tokio::sync::mpsc;
 
 use crate::host::NodeHost;
@@ -36,10 +40,14 @@ pub async fn run_event_loop(
         for event in batch.drain(..) {
             let event = match event {
                 Event::Input(input) => DriverEvent::Input(input),
-                Event::PeerInput(peer) => match shared.take_peer_input(peer) {
-                    Some(input) => DriverEvent::Input(input),
-                    None => continue,
-                },
+                Event::PeerInput(peer) => {
+                    if let Some(input) = shared.take_peer_input(peer) {
+                        shared.metrics.time_stage(Stage::Consensus, || {
+                            handle_peer_input(&mut driver, &mut host, peer, input)
+                        })?;
+                    }
+                    continue;
+                }
                 Event::PoolGrew => DriverEvent::PoolGrew,
                 Event::Shutdown => DriverEvent::Shutdown,
                 Event::Failure(error) => return Err(error),
@@ -52,4 +60,33 @@ pub async fn run_event_loop(
             false => tokio::task::yield_now().await,
         }
     }
+}
+
+/// Charges `peer` for the core's time and answers, unless this node asked for `input` or it advances the log. The
+/// vote that completes a quorum would otherwise pay for the verification of all the others.
+fn handle_peer_input(
+    driver: &mut Driver,
+    host: &mut NodeHost,
+    peer: NodeIndex,
+    input: Input,
+) -> Result<(), Infallible> {
+    match input {
+        Input::Message { message: Message::Block(_) | Message::FinalBlocks { .. }, .. } => {
+            return driver.handle_event(host, DriverEvent::Input(input));
+        }
+        Input::Message { .. } if host.network.is_overdrawn(peer, Lane::Control) => return Ok(()),
+        _ => {}
+    }
+    let get_progress = |driver: &Driver, host: &NodeHost| {
+        (driver.get_status().view, driver.get_status().certified_height, host.broadcast_count)
+    };
+    let (progress, unicast_bytes) = (get_progress(driver, host), host.unicast_bytes);
+    let (result, processor_time) =
+        measure_processor_time(|| driver.handle_event(host, DriverEvent::Input(input)));
+    if get_progress(driver, host) == progress {
+        let usage =
+            Usage { processor_time, received_bytes: 0, answer_bytes: host.unicast_bytes - unicast_bytes };
+        host.network.charge_usage(peer, Lane::Control, usage);
+    }
+    result
 }

@@ -7,6 +7,8 @@ mod clients;
 mod consensus;
 mod disk;
 mod execution;
+mod flood;
+mod relay;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -23,6 +25,8 @@ use serde::Deserialize;
 pub use self::clients::{LyingService, alter_client_frame, censor_frame, is_censored};
 pub use self::consensus::alter_actions;
 pub use self::execution::alter_ledger;
+pub use self::flood::start_flooding;
+pub use self::relay::alter_relayed_shard;
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -40,6 +44,8 @@ struct FaultSettings {
     disk: Option<disk::DiskFault>,
     censored_signer: Option<SignerIndex>,
     client_lie: Option<clients::ClientLie>,
+    flood: Option<flood::Flood>,
+    relay: Option<relay::RelayFault>,
 }
 
 fn get_settings() -> FaultSettings {

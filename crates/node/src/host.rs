@@ -1,6 +1,6 @@
 //! Gives the driver this process's sockets, threads and clocks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +9,7 @@ use attestlog_consensus::{Core, CoreStatus, ExecutionResult, Input, Message, Rep
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, PeerFrame, ServerJob};
 use attestlog_network::{PeerNetwork, Route};
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Hash, NodeIndex};
+use attestlog_types::{Block, Budget, Certificate, Hash, NodeIndex};
 
 use crate::journal::{Completion, Journal};
 use crate::metrics::Stage;
@@ -17,6 +17,10 @@ use crate::shared::Shared;
 use crate::work_queue::WorkQueue;
 
 const MAX_TIMED_BLOCKS: usize = 64;
+/// After a burst of 256, one report of each kind and offender is stored in this time, so that one faulty node
+/// cannot fill the file and displace the evidence against another.
+const REPORT_INTERVAL_SECONDS: u64 = 600;
+const REPORT_BUDGET: Budget = Budget::new(1, 256 * REPORT_INTERVAL_SECONDS * 1_000_000);
 
 /// Encodes `frame` once for all `recipients`, and returns its length times their number.
 pub fn send_frame(
@@ -26,6 +30,9 @@ pub fn send_frame(
 ) -> usize {
     let (lane, bytes) = (frame.select_lane(), frame.encode());
     let send_to = |peer| {
+        if frame.expects_reply() {
+            network.expect_reply(peer);
+        }
         network.send(peer, lane, bytes.clone());
         bytes.len()
     };
@@ -35,7 +42,12 @@ pub fn send_frame(
 pub struct NodeHost {
     pub shared: Arc<Shared>,
     pub journal: Arc<Journal>,
-    network: PeerNetwork,
+    pub network: PeerNetwork,
+    /// The bytes of all frames so far that had a single recipient.
+    pub unicast_bytes: usize,
+    pub broadcast_count: u64,
+    /// By kind and offender.
+    report_budgets: BTreeMap<(&'static str, Option<u64>), Budget>,
     executor: Arc<WorkQueue<ExecutionJob>>,
     /// When each recent block was built or received.
     block_arrivals: VecDeque<(Hash, Instant)>,
@@ -49,7 +61,18 @@ impl NodeHost {
         executor: Arc<WorkQueue<ExecutionJob>>,
     ) -> Self {
         shared.status.lock().vote_heights = vec![0; shared.replica.genesis.get_verifiers().len()];
-        Self { shared, journal, network, executor, block_arrivals: VecDeque::new() }
+        #[cfg(feature = "fault-injection")]
+        crate::faults::start_flooding(&shared, network.clone());
+        Self {
+            shared,
+            journal,
+            network,
+            unicast_bytes: 0,
+            broadcast_count: 0,
+            report_budgets: BTreeMap::new(),
+            executor,
+            block_arrivals: VecDeque::new(),
+        }
     }
 }
 
@@ -62,7 +85,10 @@ impl Host for NodeHost {
     }
 
     fn send_frame(&mut self, recipients: impl Iterator<Item = NodeIndex>, frame: &PeerFrame) {
-        let byte_count = send_frame(&self.network, recipients, frame);
+        let mut recipient_count = 0;
+        let byte_count = send_frame(&self.network, recipients.inspect(|_| recipient_count += 1), frame);
+        self.unicast_bytes += if recipient_count == 1 { byte_count } else { 0 };
+        self.broadcast_count += u64::from(recipient_count > 1);
         if let PeerFrame::Consensus(message) = frame {
             let labels = [("kind", message.into())];
             self.shared.metrics.consensus_sent_bytes.get_or_create(&labels).inc_by(byte_count as u64);
@@ -70,6 +96,7 @@ impl Host for NodeHost {
     }
 
     fn disseminate_frame(&mut self, frame: &PeerFrame) {
+        self.broadcast_count += 1;
         self.network.disseminate(frame.encode());
     }
 
@@ -108,9 +135,13 @@ impl Host for NodeHost {
             Report::InvalidBlock { .. } => "invalid_block",
             Report::Amnesia { .. } => "amnesia",
         };
-        tracing::warn!(report = %fields, "detected a fault");
         self.shared.metrics.reports.get_or_create(&[("kind", kind)]).inc();
-        self.shared.reports.add_report(fields.to_string());
+        let key = (kind, fields["offender"].as_u64());
+        let budget = self.report_budgets.entry(key).or_insert(REPORT_BUDGET);
+        if budget.try_charge(REPORT_INTERVAL_SECONDS, self.shared.get_monotonic_us()) {
+            tracing::warn!(report = %fields, "detected a fault");
+            self.shared.reports.add_report(fields.to_string());
+        }
     }
 
     fn publish_status(&mut self, status: &CoreStatus) {
@@ -151,6 +182,7 @@ impl Host for NodeHost {
 
     fn observe_core(&mut self, core: &Core) {
         self.shared.record_network_statistics(&self.network);
+        self.shared.metrics.peers.record_budgets(&self.shared.replica.genesis, &self.network);
         let mut board = self.shared.status.lock();
         for (height, seen_height) in board.vote_heights.iter_mut().zip(core.get_last_vote_heights()) {
             *height = (*height).max(*seen_height);

@@ -29,6 +29,7 @@ mod journal;
 mod liveness;
 mod metrics;
 mod peer_inbox;
+mod peer_metrics;
 mod peer_receiver;
 mod reports;
 mod service;

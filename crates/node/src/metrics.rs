@@ -9,6 +9,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::peer_metrics::PeerMetrics;
+
 type Labels = [(&'static str, &'static str); 1];
 type FloatGauge = Gauge<f64, AtomicU64>;
 
@@ -85,9 +87,10 @@ pub struct Metrics {
     pub peer_sent_bytes: Family<Labels, Counter>,
     pub consensus_sent_bytes: Family<Labels, Counter>,
     pub peer_dropped_frames: Family<Labels, Counter>,
+    pub peers: PeerMetrics,
 }
 
-fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+pub fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
@@ -161,6 +164,7 @@ impl Metrics {
                 "Bytes of consensus messages, by kind",
             ),
             peer_dropped_frames: register_metric(registry, "peer_dropped_frames", "Frames not sent, by lane"),
+            peers: PeerMetrics::new(registry),
             registry: owned_registry,
         }
     }

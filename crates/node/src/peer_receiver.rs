@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use attestlog_consensus::{Input, Message};
-use attestlog_driver::{Delivery, PeerFrame, route_disconnection, route_frame};
-use attestlog_network::{Lane, PeerHandler};
+use attestlog_driver::{Delivery, FrameSummary, PeerFrame, route_disconnection, route_frame};
+use attestlog_network::{FrameClass, Lane, PeerHandler};
 use attestlog_types::{DecodeError, NodeIndex};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -51,6 +51,11 @@ impl PeerReceiver {
         Ok(())
     }
 
+    fn log_dropped_frame(&self, from: NodeIndex, error: &DecodeError) {
+        let peer = &self.shared.replica.genesis.get_node(from).name;
+        tracing::warn!(peer, %error, "dropped a frame");
+    }
+
     fn deliver(&self, from: NodeIndex, delivery: Delivery, permit: Option<OwnedSemaphorePermit>) {
         let shared = &self.shared;
         match delivery {
@@ -73,6 +78,16 @@ impl PeerReceiver {
 }
 
 impl PeerHandler for PeerReceiver {
+    fn classify_frame(&self, from: NodeIndex, lane: Lane, frame: &[u8]) -> FrameClass {
+        let replica = &self.shared.replica;
+        FrameSummary::from_bytes(frame, lane).classify(&replica.genesis, from, replica.node).unwrap_or_else(
+            |error| {
+                self.log_dropped_frame(from, &error);
+                FrameClass::Forbidden
+            },
+        )
+    }
+
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
         let cost = frame.len().max(MIN_FRAME_COST_BYTES) as u32;
         let budget = &self.queue_budgets[usize::from(from)][lane as usize];
@@ -80,9 +95,13 @@ impl PeerHandler for PeerReceiver {
             return;
         };
         if let Err(error) = self.decode_and_deliver(from, &frame, permit) {
-            let peer = &self.shared.replica.genesis.get_node(from).name;
-            tracing::warn!(peer, %error, "dropped a frame");
+            self.log_dropped_frame(from, &error);
         }
+    }
+
+    #[cfg(feature = "fault-injection")]
+    fn alter_relayed_shard(&self, message: Bytes) -> Option<Bytes> {
+        crate::faults::alter_relayed_shard(message)
     }
 
     fn handle_connected(&self, peer: NodeIndex) {

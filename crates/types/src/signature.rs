@@ -80,11 +80,7 @@ impl PublicKey {
     /// Returns false for bytes that are not a curve point, and for a point of small order, for which
     /// anybody can sign.
     pub fn is_valid(&self) -> bool {
-        // R = identity and s = 0 verifies exactly under the keys of small order.
-        let mut trivial_signature = Signature([0; 64]);
-        trivial_signature.0[0] = 1;
-        VerificationKey::try_from(self.0).is_ok()
-            && self.verify_digest(&Hash::ZERO, &trivial_signature).is_err()
+        self.decompress().point.is_some_and(|point| !point.is_small_order())
     }
 }
 
@@ -185,6 +181,27 @@ mod tests {
     fn add_to_scalar(signature: Signature, addend: Scalar) -> Signature {
         let sum = Scalar::from_bytes_mod_order(*signature.0.last_chunk().unwrap()) + addend;
         Signature([&signature.0[..32], sum.as_bytes()].concat().try_into().unwrap())
+    }
+
+    /// Format 1 defines a valid key by this signature, which verifies exactly under the keys of small order.
+    #[test]
+    fn key_is_valid_exactly_if_it_decodes_and_refuses_the_trivial_signature() {
+        let mut trivial_signature = Signature([0; 64]);
+        trivial_signature.0[0] = 1;
+        // These include every non-canonical encoding: y is at least 2^255 - 19.
+        let extremes = (0..=255).flat_map(|low| {
+            [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)].map(|(fill, high)| {
+                let mut bytes = [fill; 32];
+                (bytes[0], bytes[31]) = (low, high);
+                bytes
+            })
+        });
+        let random = (0..1000u32).map(|index| Domain::BODY.hash_bytes(&index.to_le_bytes()).0);
+        for key in list_special_encodings().into_iter().chain(extremes).chain(random).map(PublicKey) {
+            let expected = VerificationKey::try_from(key.0).is_ok()
+                && key.verify_digest(&Hash::ZERO, &trivial_signature).is_err();
+            assert_eq!(key.is_valid(), expected, "key {key}");
+        }
     }
 
     #[test]

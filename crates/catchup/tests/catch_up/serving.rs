@@ -102,3 +102,26 @@ fn each_peer_retains_one_state_whatever_others_request() {
     (0..20).for_each(|_| cluster.produce_block());
     assert_eq!([is_served(0, 41), is_served(2, 40), is_served(2, 39)], [true, true, false]);
 }
+
+#[test]
+fn peer_whose_small_replies_take_long_gets_a_quarter_of_the_time() {
+    const SLOW_REPLY_US: u64 = 50_000;
+    let (mut queue, mut now_us, mut reply_counts) = (ServingQueue::new(10_000_000), 0, [0; 2]);
+    while now_us < 100 * SECOND_US {
+        while queue.push_request(0, Priority::Urgent, (100, SLOW_REPLY_US)) {}
+        while queue.push_request(1, Priority::Normal, (100_000, 100)) {}
+        now_us = now_us.max(queue.get_ready_us().unwrap());
+        let (peer, (reply_bytes, duration_us)) = queue.pop_request(now_us).unwrap();
+        queue.record_reply(queue.convert_time_to_bytes(duration_us).max(reply_bytes), now_us);
+        now_us += duration_us;
+        reply_counts[usize::from(peer)] += 1;
+    }
+    assert!(reply_counts[0] * SLOW_REPLY_US < 26 * SECOND_US && reply_counts[1] > 4_900, "{reply_counts:?}");
+}
+
+#[test]
+fn full_queues_of_a_hundred_peers_exclude_no_other() {
+    let mut queue = ServingQueue::new(10_000_000);
+    (0..100).for_each(|peer| while queue.push_request(peer, Priority::Normal, ()) {});
+    assert!(queue.push_request(100, Priority::Normal, ()));
+}

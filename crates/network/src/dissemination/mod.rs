@@ -11,6 +11,7 @@ pub mod fuzzing;
 mod groups;
 mod message;
 mod origin;
+mod relay_budget;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,8 @@ pub(crate) use message::MAX_PAYLOAD_BYTES;
 use message::Message;
 pub use message::{MessageError, SessionId};
 use origin::Origin;
+use relay_budget::RelayBudget;
+pub(crate) use relay_budget::compute_relay_bytes_per_second;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -108,12 +111,14 @@ pub struct Disseminator {
     origin: Origin,
     /// One window for each sequencer whose session is known.
     windows: BTreeMap<NodeIndex, AssemblyWindow>,
+    /// By origin. Apart from `windows`, because an origin can begin a new session at any time.
+    relay_budgets: BTreeMap<NodeIndex, RelayBudget>,
 }
 
 impl Disseminator {
     pub fn new(genesis: Arc<Genesis>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
         let origin = Origin::new(genesis.clone(), node, key, session);
-        Self { genesis, node, origin, windows: BTreeMap::new() }
+        Self { genesis, node, origin, windows: BTreeMap::new(), relay_budgets: BTreeMap::new() }
     }
 
     /// Records the session that `peer` stated in an authenticated handshake.
@@ -153,7 +158,7 @@ impl Disseminator {
                     assembly.is_relayed |= must_relay;
                     let delivery = window.add_shard(signed.manifest.id.sequence, index, data, now);
                     if must_relay {
-                        self.relay_shard(signed.manifest.origin, &encoded, actions);
+                        self.relay_shard(signed.manifest.origin, &encoded, now, actions);
                     }
                     actions.extend(delivery);
                 }
@@ -173,7 +178,11 @@ impl Disseminator {
         self.windows.values_mut().filter_map(|window| window.request_overdue_repairs(now, actions)).min()
     }
 
-    fn relay_shard(&self, origin: NodeIndex, encoded: &Bytes, actions: &mut Vec<Action>) {
+    fn relay_shard(&mut self, origin: NodeIndex, encoded: &Bytes, now: Instant, actions: &mut Vec<Action>) {
+        let budget = self.relay_budgets.entry(origin).or_insert_with(|| RelayBudget::new(&self.genesis, now));
+        if !budget.try_charge(encoded.len(), now) {
+            return;
+        }
         let groups = RelayGroups::new(&self.genesis);
         let members = groups.iter_members(groups.get_group(self.node));
         let mut recipients: Vec<_> = members.filter(|&to| to != origin && to != self.node).collect();

@@ -11,7 +11,7 @@ use super::message::{MAX_RELAY_COUNT, Manifest, Message, PayloadId, SessionId, h
 use super::{Action, RelayGroups, Transmission};
 
 /// With fewer relays, stripes would have no recovery shard to spare or save no egress.
-const MIN_CANDIDATE_COUNT: usize = 4;
+pub(super) const MIN_CANDIDATE_COUNT: usize = 4;
 /// A small payload uses fewer relays, because each shard costs every node a message, and the origin one for
 /// each group.
 const PAYLOAD_BYTES_PER_RELAY: usize = 4096;

@@ -11,14 +11,17 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::PeerConfig;
+use super::budgets::{MAX_DEBT, Usage};
 use super::lane::Lane;
 use super::mesh::Mesh;
+use super::reader::deliver_payload;
 use super::route::{Route, RoutePolicy};
 use crate::dissemination::{
     Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId,
     Transmission,
 };
 use crate::frame::{Frame, FrameKind};
+use crate::measure_processor_time;
 use crate::queue::FrameQueue;
 
 pub(super) struct Broadcaster {
@@ -118,7 +121,24 @@ pub(super) fn handle_message(mesh: &Mesh, from: NodeIndex, message: Bytes) {
         tracing::debug!(from, "ignored a dissemination message: {error}");
         mesh.get_counters(Lane::Bulk).invalid_frames.add(1);
     }
+    #[cfg(feature = "fault-injection")]
+    actions.retain_mut(|action| match action {
+        Action::Send { message, .. } if mesh.genesis.is_verifier(mesh.node) => {
+            mesh.handler.alter_relayed_shard(message.clone()).map(|altered| *message = altered).is_some()
+        }
+        _ => true,
+    });
+    let decoding = actions.pop_if(|action| matches!(action, Action::Decode { .. }));
     apply_actions(mesh, actions);
+    // The origin pays for its payload, and not the relay that sent the last shard. Faulty relays can deliver for
+    // an origin whose own connection is not read.
+    if let Some(action @ Action::Decode { origin, .. }) = decoding
+        && mesh.get_debt(origin, Lane::Bulk) <= MAX_DEBT
+    {
+        let ((), time) = measure_processor_time(|| apply_actions(mesh, vec![action]));
+        mesh.budgets.refund_time(from, Lane::Bulk, time);
+        mesh.charge_usage(origin, Lane::Bulk, Usage::from_time(time));
+    }
 }
 
 pub(super) async fn run_repair_timer(mesh: Arc<Mesh>) {
@@ -143,10 +163,13 @@ fn apply_actions(mesh: &Mesh, actions: Vec<Action>) {
             Action::Send { to, message } => {
                 mesh.send_frame(to, Lane::Bulk, Frame { kind: FrameKind::Dissemination, payload: message });
             }
-            Action::Deliver { origin, payload } => mesh.handler.handle_frame(origin, Lane::Bulk, payload),
+            Action::Deliver { origin, payload } => drop(deliver_payload(mesh, origin, Lane::Bulk, payload)),
             Action::Decode { origin, shards } => match shards.decode_payload() {
-                Ok(payload) => mesh.handler.handle_frame(origin, Lane::Bulk, payload),
-                Err(error) => tracing::warn!(origin, "cannot decode a disseminated payload: {error}"),
+                Ok(payload) => drop(deliver_payload(mesh, origin, Lane::Bulk, payload)),
+                Err(error) => {
+                    let peer = &mesh.genesis.get_node(origin).name;
+                    tracing::warn!(peer, "cannot decode a disseminated payload: {error}");
+                }
             },
             Action::ScheduleRepair => mesh.broadcaster.repair_scheduled.notify_one(),
         }

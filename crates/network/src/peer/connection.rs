@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use attestlog_types::NodeIndex;
-use tokio::io::{ReadHalf, WriteHalf};
+use tokio::io::WriteHalf;
 
-use super::broadcast;
 use super::lane::{Lane, LaneCounters};
 use super::mesh::Mesh;
+use super::reader::run_reader;
 use crate::error::ReadError;
-use crate::frame::{Frame, FrameDecoder, FrameKind, write_frames};
+use crate::frame::{Frame, write_frames};
 use crate::handshake::SecureStream;
 use crate::queue::FrameQueue;
 
@@ -54,29 +54,6 @@ impl Future for Connection<'_> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<ReadError> {
         self.transfer.as_mut().poll(context)
-    }
-}
-
-async fn run_reader(
-    mut read_half: ReadHalf<SecureStream>,
-    mesh: &Mesh,
-    peer: NodeIndex,
-    lane: Lane,
-) -> ReadError {
-    let mut decoder = FrameDecoder::new(lane.get_max_frame_bytes());
-    let counters = mesh.get_counters(lane);
-    loop {
-        let frame = match decoder.read_frame(&mut read_half).await {
-            Ok(frame) => frame,
-            Err(error) => return error,
-        };
-        counters.received_frames.add(1);
-        counters.received_bytes.add(frame.get_wire_bytes());
-        match (frame.kind, lane) {
-            (FrameKind::Application, _) => mesh.handler.handle_frame(peer, lane, frame.payload),
-            (FrameKind::Dissemination, Lane::Bulk) => broadcast::handle_message(mesh, peer, frame.payload),
-            (FrameKind::Dissemination, _) => return ReadError::InvalidKind(frame.kind as u8),
-        }
     }
 }
 

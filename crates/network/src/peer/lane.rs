@@ -26,6 +26,7 @@ impl Lane {
         }
     }
 
+    /// The limit on sending. A receiver's limit depends on the sender's role, and is lower.
     pub const fn get_max_frame_bytes(self) -> usize {
         match self {
             Lane::Control => 8 << 20,
@@ -51,7 +52,7 @@ pub struct LaneStatistics {
     pub received_frames: u64,
     /// Frames refused by a full queue, or discarded because a dial failed.
     pub dropped_frames: u64,
-    /// Dissemination messages that failed a check.
+    /// Forbidden frames, replies without a request, and dissemination messages that failed a check.
     pub invalid_frames: u64,
     pub opened_connections: u64,
 }

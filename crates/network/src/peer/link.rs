@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::budgets::Usage;
 use super::connection::Connection;
 use super::lane::Lane;
 use super::mesh::Mesh;
@@ -23,6 +24,8 @@ use crate::queue::FrameQueue;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
+/// What a new connection counts for in the peer's budget.
+const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 
 /// The part of a link that other tasks use.
 pub(super) struct Link {
@@ -88,7 +91,7 @@ impl LinkTask<'_> {
         let is_persistent = self.mesh.is_persistent(self.peer, self.lane);
         tokio::select! {
             biased;
-            () = self.link.stream_offered.notified() => {
+            () = wait_for_offer(self.mesh, self.link, self.peer, self.lane) => {
                 let stream = self.link.offered_stream.lock().take();
                 if let Some(stream) = stream {
                     self.adopt_stream(*stream);
@@ -113,6 +116,7 @@ impl LinkTask<'_> {
     fn adopt_stream(&mut self, stream: SecureStream) {
         let connection = Connection::new(stream, self.mesh, &self.link.queue, self.peer, self.lane);
         self.previous = self.current.replace(connection).inspect(Connection::stop_sending);
+        self.mesh.charge_usage(self.peer, self.lane, Usage::from_time(HANDSHAKE_COST));
         self.redial_delay = MIN_REDIAL_DELAY;
         self.last_dial_error.clear();
         self.link.is_connected.store(true, Relaxed);
@@ -164,6 +168,14 @@ impl LinkTask<'_> {
     fn get_peer_name(&self) -> &str {
         &self.mesh.genesis.nodes[usize::from(self.peer)].name
     }
+}
+
+/// A peer that reconnects again and again waits like one that floods. Cancel safe.
+async fn wait_for_offer(mesh: &Mesh, link: &Link, peer: NodeIndex, lane: Lane) {
+    while link.offered_stream.lock().is_none() {
+        link.stream_offered.notified().await;
+    }
+    mesh.wait_for_budget(peer, lane).await;
 }
 
 async fn wait_if_present<F: Future + Unpin>(future: &mut Option<F>) -> F::Output {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use attestlog_types::{Genesis, NodeIndex, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::broadcast::Broadcaster;
+use super::budgets::{PeerBudgets, Usage};
 use super::lane::{Lane, LaneCounters};
 use super::link::Link;
 use super::{PeerConfig, PeerHandler, Runtimes};
@@ -40,6 +42,8 @@ pub(super) struct Mesh {
     pub handler: Arc<dyn PeerHandler>,
     pub runtimes: Runtimes,
     pub broadcaster: Broadcaster,
+    pub budgets: PeerBudgets,
+    start: Instant,
     session: SessionId,
     /// Indexed by `NodeIndex`. This node's own entry is unused.
     peers: Vec<Peer>,
@@ -65,6 +69,8 @@ impl Mesh {
             .collect();
         Ok(Self {
             broadcaster: Broadcaster::new(&config, session),
+            budgets: PeerBudgets::new(&config.genesis),
+            start: Instant::now(),
             acceptor: create_acceptor(&config.key, DialerKey::Required)?,
             connector: create_connector(Some(&config.key))?,
             genesis: config.genesis,
@@ -88,6 +94,28 @@ impl Mesh {
 
     pub fn get_counters(&self, lane: Lane) -> &LaneCounters {
         &self.counters[lane as usize]
+    }
+
+    pub fn get_monotonic_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    pub fn charge_usage(&self, peer: NodeIndex, lane: Lane, usage: Usage) {
+        self.budgets.charge_usage(peer, lane, usage, self.get_monotonic_us());
+    }
+
+    pub fn get_debt(&self, peer: NodeIndex, lane: Lane) -> Duration {
+        self.budgets.get_debt(peer, lane, self.get_monotonic_us())
+    }
+
+    pub async fn wait_for_budget(&self, peer: NodeIndex, lane: Lane) {
+        while let debt = self.get_debt(peer, lane)
+            && !debt.is_zero()
+        {
+            let peer = &self.genesis.get_node(peer).name;
+            tracing::warn!(peer, lane = lane.get_name(), ?debt, "throttling a peer that exceeded its budget");
+            tokio::time::sleep(debt).await;
+        }
     }
 
     pub fn get_runtime(&self, lane: Lane) -> &Handle {

@@ -1,10 +1,12 @@
 //! The peer mesh: one connection for each pair of nodes and each lane.
 
 mod broadcast;
+mod budgets;
 mod connection;
 mod lane;
 mod link;
 mod mesh;
+mod reader;
 mod route;
 
 use std::net::SocketAddr;
@@ -16,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+pub use budgets::{BudgetStatistics, Usage, compute_max_message_bytes};
 pub use lane::{Lane, LaneStatistics};
 pub use route::{Route, RoutePolicy};
 
@@ -47,8 +50,29 @@ pub struct Runtimes {
     pub background: Handle,
 }
 
+/// What a frame is, judged without decoding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameClass {
+    /// Charged to the sender's budget.
+    Message,
+    /// Delivered only after `PeerNetwork::expect_reply`, and not charged.
+    Reply,
+    Forbidden,
+}
+
 /// Receives frames and link events on the link's own task, so no method may block.
 pub trait PeerHandler: Send + Sync + 'static {
+    /// Called before `handle_frame`. It must take constant time.
+    fn classify_frame(&self, _from: NodeIndex, _lane: Lane, _frame: &[u8]) -> FrameClass {
+        FrameClass::Message
+    }
+
+    /// Lets a test change or withhold a shard that this node relays.
+    #[cfg(feature = "fault-injection")]
+    fn alter_relayed_shard(&self, message: Bytes) -> Option<Bytes> {
+        Some(message)
+    }
+
     /// `from` is authenticated. A disseminated payload arrives from its origin, on Control or Bulk.
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes);
 
@@ -111,6 +135,25 @@ impl PeerNetwork {
     /// Returns how `disseminate` sends a payload of this size.
     pub fn select_route(&self, payload_bytes: usize) -> Route {
         self.mesh.broadcaster.route_policy.select_route(payload_bytes)
+    }
+
+    /// Admits one more frame of `FrameClass::Reply` from `peer`.
+    pub fn expect_reply(&self, peer: NodeIndex) {
+        self.mesh.budgets.expect_reply(peer, self.mesh.get_monotonic_us());
+    }
+
+    /// Charges `peer` for work that its frames caused after `PeerHandler::handle_frame` had returned.
+    pub fn charge_usage(&self, peer: NodeIndex, lane: Lane, usage: Usage) {
+        self.mesh.charge_usage(peer, lane, usage);
+    }
+
+    /// Whether `peer` is so far over its budget that its queued frames should be dropped.
+    pub fn is_overdrawn(&self, peer: NodeIndex, lane: Lane) -> bool {
+        self.mesh.get_debt(peer, lane) > budgets::MAX_DEBT
+    }
+
+    pub fn get_budget_statistics(&self, peer: NodeIndex, lane: Lane) -> BudgetStatistics {
+        self.mesh.budgets.get_statistics(peer, lane)
     }
 
     pub fn is_connected(&self, peer: NodeIndex, lane: Lane) -> bool {

@@ -6,7 +6,7 @@ use super::lane::Lane;
 use crate::dissemination::{DisseminationConfig, MAX_PAYLOAD_BYTES};
 
 /// The largest payload on the Control lane, where it delays the votes behind it.
-const MAX_CONTROL_PAYLOAD_BYTES: usize = 64 << 10;
+pub(super) const MAX_CONTROL_PAYLOAD_BYTES: usize = 64 << 10;
 /// The most that the Control thread encrypts and writes for one payload.
 const MAX_CONTROL_EGRESS_BYTES: usize = 2 << 20;
 

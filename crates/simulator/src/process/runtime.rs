@@ -5,8 +5,8 @@ use std::task::{Context, Poll, Waker};
 
 use attestlog_consensus::{CoreStatus, Input};
 use attestlog_driver::{
-    BATCH_INTERVAL_US, Delivery, Driver, DriverEvent, PeerFrame, poll_forwarded_frames, route_disconnection,
-    route_frame,
+    BATCH_INTERVAL_US, Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, poll_forwarded_frames,
+    route_disconnection, route_frame,
 };
 use attestlog_replica::Replica;
 use attestlog_types::NodeIndex;
@@ -145,7 +145,9 @@ impl NodeRuntime {
             PeerFrame::Forwarded(batch) if machine.drops_envelopes() => batch.envelopes.clear(),
             PeerFrame::Forwarded(_) | PeerFrame::Sync(_) | PeerFrame::CommitHeight(_) => {}
         }
-        match route_frame(&self.replica, from, frame) {
+        let summary = FrameSummary::from_frame(&frame);
+        let permission = summary.classify(&self.replica.genesis, from, self.replica.node);
+        match permission.and_then(|_| route_frame(&self.replica, from, frame)) {
             Ok(delivery) => return self.deliver(machine, world, from, delivery),
             Err(_) if world.checker.is_byzantine(from) => {}
             Err(error) => {

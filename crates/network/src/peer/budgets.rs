@@ -1,0 +1,225 @@
+//! What each peer may use of this node's processor time and bandwidth. This module performs no I/O.
+//!
+//! A lane whose budget is exhausted is not read until it has recovered, so an overrun delays frames and loses none.
+//! `journal/peer-budgets.md` compares the rates with what honest peers use.
+
+use std::time::Duration;
+
+use attestlog_types::{Budget, Genesis, MAX_BLOCK_BYTES, NodeIndex};
+use parking_lot::Mutex;
+
+use super::lane::Lane;
+use super::route::MAX_CONTROL_PAYLOAD_BYTES;
+use crate::dissemination::{MAX_PAYLOAD_BYTES, compute_relay_bytes_per_second};
+
+/// Covers the backlog of a node that was paused for several times as long.
+const BURST_US: u64 = 5_000_000;
+/// Beyond this debt, what a peer has sent already is dropped instead of handled.
+pub(super) const MAX_DEBT: Duration = Duration::from_secs(1);
+/// Three times the blocks of 1,000,000 operations a second, which leaves room for repairs and forwarding.
+const SEQUENCER_BYTES_PER_SECOND: u64 = 200_000_000;
+/// What a peer's messages can make the core send back to it, which is mostly single blocks.
+const ANSWER_BYTES_PER_SECOND: u64 = 16_000_000;
+/// More than the requests that a node has outstanding at one peer.
+const MAX_EXPECTED_REPLIES: u32 = 64;
+/// A late reply is still used, so that a slow link makes progress.
+const REPLY_TIMEOUT_US: u64 = 300_000_000;
+
+/// Returns the size limit of a message without a block. One holds at most four signature lists.
+pub fn compute_max_message_bytes(genesis: &Genesis) -> usize {
+    (8 << 10) + 400 * genesis.get_verifiers().len()
+}
+
+/// Returns the size above which a frame from `peer` closes the connection before it is read.
+pub(super) fn compute_max_received_bytes(genesis: &Genesis, peer: NodeIndex, lane: Lane) -> usize {
+    let message_bytes = compute_max_message_bytes(genesis);
+    match lane {
+        Lane::Control if genesis.is_sequencer(peer) => message_bytes.max(MAX_CONTROL_PAYLOAD_BYTES),
+        Lane::Control => message_bytes,
+        Lane::Bulk if genesis.is_sequencer(peer) => message_bytes + MAX_PAYLOAD_BYTES,
+        Lane::Bulk => message_bytes + MAX_BLOCK_BYTES,
+        // Blocks, and up to 512 certificates.
+        Lane::Sync => (3 * MAX_BLOCK_BYTES + 128 * message_bytes).min(lane.get_max_frame_bytes()),
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub processor_time: Duration,
+    pub received_bytes: usize,
+    pub answer_bytes: usize,
+}
+
+impl Usage {
+    pub fn from_time(processor_time: Duration) -> Self {
+        Self { processor_time, ..Self::default() }
+    }
+
+    fn list_amounts(&self) -> [u64; 3] {
+        [self.processor_time.as_nanos() as u64, self.received_bytes as u64, self.answer_bytes as u64]
+    }
+}
+
+/// Totals of one peer on one lane since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BudgetStatistics {
+    pub processor_time: Duration,
+    /// How long the lane was not read.
+    pub throttled_time: Duration,
+}
+
+struct LaneBudget {
+    /// In the order of `Usage::list_amounts`.
+    budgets: [Budget; 3],
+    processor_time: Duration,
+    throttled_us: u64,
+}
+
+impl LaneBudget {
+    fn new(genesis: &Genesis, peer: NodeIndex, lane: Lane) -> Self {
+        let relay_bytes = genesis.get_sequencers().len() as u64 * compute_relay_bytes_per_second(genesis);
+        let (core_percent, bytes_per_second) = match (lane, genesis.is_sequencer(peer)) {
+            (Lane::Control, true) => (35, SEQUENCER_BYTES_PER_SECOND),
+            (Lane::Control, false) => (5, 50 * compute_max_message_bytes(genesis) as u64),
+            (Lane::Bulk, true) => (60, SEQUENCER_BYTES_PER_SECOND),
+            (Lane::Bulk, false) => (20, 4_000_000 + relay_bytes * u64::from(genesis.is_verifier(peer))),
+            // Only requests count here.
+            (Lane::Sync, _) => (5, 1_000_000),
+        };
+        let rates = [core_percent * 10_000_000, bytes_per_second, ANSWER_BYTES_PER_SECOND];
+        Self {
+            budgets: rates.map(|rate| Budget::new(rate, BURST_US)),
+            processor_time: Duration::ZERO,
+            throttled_us: 0,
+        }
+    }
+
+    fn get_ready_us(&self) -> u64 {
+        self.budgets.iter().map(Budget::get_ready_us).fold(0, u64::max)
+    }
+}
+
+struct PeerBudget {
+    lanes: [Mutex<LaneBudget>; Lane::ALL.len()],
+    /// The number of unanswered requests, and when the last one was sent.
+    expected_replies: Mutex<(u32, u64)>,
+}
+
+/// Every time is monotonic.
+pub(super) struct PeerBudgets(Vec<PeerBudget>);
+
+impl PeerBudgets {
+    pub fn new(genesis: &Genesis) -> Self {
+        let create_budget = |peer| PeerBudget {
+            lanes: Lane::ALL.map(|lane| Mutex::new(LaneBudget::new(genesis, peer, lane))),
+            expected_replies: Mutex::default(),
+        };
+        Self(genesis.get_nodes().map(create_budget).collect())
+    }
+
+    fn get_lane(&self, peer: NodeIndex, lane: Lane) -> &Mutex<LaneBudget> {
+        &self.0[usize::from(peer)].lanes[lane as usize]
+    }
+
+    pub fn charge_usage(&self, peer: NodeIndex, lane: Lane, usage: Usage, now_us: u64) {
+        let mut lane = self.get_lane(peer, lane).lock();
+        let previous_ready_us = lane.get_ready_us().max(now_us);
+        lane.budgets
+            .iter_mut()
+            .zip(usage.list_amounts())
+            .for_each(|(budget, amount)| budget.charge(amount, now_us));
+        lane.processor_time += usage.processor_time;
+        lane.throttled_us += lane.get_ready_us().saturating_sub(previous_ready_us);
+    }
+
+    /// For work that was charged to `peer` but that this node or another one caused.
+    pub fn refund_time(&self, peer: NodeIndex, lane: Lane, processor_time: Duration) {
+        let mut lane = self.get_lane(peer, lane).lock();
+        lane.budgets[0].refund(processor_time.as_nanos() as u64);
+        lane.processor_time = lane.processor_time.saturating_sub(processor_time);
+    }
+
+    /// Returns how long `lane` must not be read.
+    pub fn get_debt(&self, peer: NodeIndex, lane: Lane, now_us: u64) -> Duration {
+        Duration::from_micros(self.get_lane(peer, lane).lock().get_ready_us().saturating_sub(now_us))
+    }
+
+    pub fn get_statistics(&self, peer: NodeIndex, lane: Lane) -> BudgetStatistics {
+        let lane = self.get_lane(peer, lane).lock();
+        BudgetStatistics {
+            processor_time: lane.processor_time,
+            throttled_time: Duration::from_micros(lane.throttled_us),
+        }
+    }
+
+    pub fn expect_reply(&self, peer: NodeIndex, now_us: u64) {
+        let (count, request_us) = &mut *self.0[usize::from(peer)].expected_replies.lock();
+        let unexpired_count = if now_us < *request_us + REPLY_TIMEOUT_US { *count } else { 0 };
+        (*count, *request_us) = (MAX_EXPECTED_REPLIES.min(unexpired_count + 1), now_us);
+    }
+
+    /// Returns whether a request to `peer` is unanswered, and counts it as answered.
+    pub fn take_expected_reply(&self, peer: NodeIndex, now_us: u64) -> bool {
+        let (count, request_us) = &mut *self.0[usize::from(peer)].expected_replies.lock();
+        let is_expected = *count > 0 && now_us < *request_us + REPLY_TIMEOUT_US;
+        *count -= u32::from(is_expected);
+        is_expected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+
+    const SECOND_US: u64 = 1_000_000;
+
+    /// Offers `usage` once a millisecond for 100 s, and returns how many were within the budget.
+    fn count_accepted(budgets: &PeerBudgets, peer: NodeIndex, lane: Lane, usage: Usage) -> usize {
+        let times_us = (0..100 * SECOND_US).step_by(1_000);
+        let accepted = times_us.filter(|now_us| budgets.get_debt(peer, lane, *now_us).is_zero());
+        accepted.inspect(|now_us| budgets.charge_usage(peer, lane, usage, *now_us)).count()
+    }
+
+    #[test]
+    fn each_resource_limits_a_flooding_verifier_and_no_other_peer_or_lane() {
+        let genesis = TestCluster::new(&[1; 31], 4, 1).genesis;
+        for (usage, expected_count) in [
+            (Usage::from_time(Duration::from_millis(1)), 5_250),
+            (Usage { received_bytes: compute_max_message_bytes(&genesis), ..Usage::default() }, 5_250),
+            (Usage { answer_bytes: 4_000_000, ..Usage::default() }, 420),
+        ] {
+            let budgets = PeerBudgets::new(&genesis);
+            let count = count_accepted(&budgets, 0, Lane::Control, usage);
+            assert!(count.abs_diff(expected_count) <= 1, "{count} times {usage:?}");
+            assert!(!budgets.get_statistics(0, Lane::Control).throttled_time.is_zero());
+            assert_eq!(
+                [budgets.get_debt(1, Lane::Control, 0), budgets.get_debt(0, Lane::Bulk, 0)],
+                [Duration::ZERO; 2]
+            );
+        }
+    }
+
+    #[test]
+    fn bytes_of_a_million_operations_a_second_are_within_the_budgets() {
+        for verifier_count in [4, 31, 301] {
+            let genesis = TestCluster::new(&vec![1; verifier_count], 4, 1).genesis;
+            let budgets = PeerBudgets::new(&genesis);
+            // A relay at its own limit for every sequencer, and a leader that also repairs every block.
+            let relay_bytes = 4 * compute_relay_bytes_per_second(&genesis) as usize / 1_000;
+            for (peer, received_bytes) in [(0, relay_bytes), (genesis.get_view_sequencer(0), 130_000)] {
+                let usage = Usage { received_bytes, ..Usage::default() };
+                assert_eq!(count_accepted(&budgets, peer, Lane::Bulk, usage), 100_000);
+            }
+        }
+    }
+
+    #[test]
+    fn each_request_admits_one_reply_until_its_timeout() {
+        let budgets = PeerBudgets::new(&TestCluster::new(&[1; 2], 1, 1).genesis);
+        (0..3).for_each(|_| budgets.expect_reply(0, 0));
+        assert!(!budgets.take_expected_reply(1, 0) && !budgets.take_expected_reply(0, REPLY_TIMEOUT_US));
+        assert_eq!((0..9).filter(|_| budgets.take_expected_reply(0, SECOND_US)).count(), 3);
+    }
+}
