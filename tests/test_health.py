@@ -138,6 +138,12 @@ def test_gateway_whose_key_cannot_transfer_is_not_ready(cluster, tmp_path):
         assert not wait_for_problem(cluster, GATEWAY, "lacks the permission `transfer`")["ready"]
 
 
+def test_gateway_whose_token_cannot_relay_is_not_ready(cluster, tmp_path):
+    (tmp_path / "token").write_text(cluster.run_command("token", "create", "reader", "--scopes=read"))
+    with replace_gateway_file(cluster, "token", tmp_path / "token"):
+        assert not wait_for_problem(cluster, GATEWAY, "relay scope")["ready"]
+
+
 def test_probed_gateway_fails_its_probe_and_still_pays_before_it_stops(cluster):
     wait_until(lambda: probe_readiness(cluster, GATEWAY)[0] == 200, "the gateway is ready", 60)
     os.kill(cluster.get_pids()[GATEWAY], signal.SIGTERM)

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use attestlog_network::{ClientConnection, FrameReader, connect_client};
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, ServerMessage};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, Scopes, ServerMessage};
 use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -21,6 +21,8 @@ pub(crate) struct Cluster {
     /// Client-port addresses, by node index.
     addresses: RwLock<Vec<String>>,
     token: String,
+    /// What each node granted to `token` in its last handshake.
+    pub token_scopes: RwLock<HashMap<NodeIndex, Scopes>>,
     verifier: FinalityVerifier,
     /// The floor height that the caller has restored. Verified proofs raise the floor height above it.
     floor_height: AtomicU64,
@@ -38,6 +40,7 @@ impl Cluster {
             genesis,
             addresses,
             token,
+            token_scopes: Default::default(),
             verifier: Default::default(),
             floor_height: AtomicU64::new(0),
             latest_finality: watch::Sender::new(None),
@@ -52,9 +55,11 @@ impl Cluster {
     pub async fn connect_node(&self, node: NodeIndex) -> Result<ClientConnection, NodeError> {
         let address = &self.addresses.read()[usize::from(node)].clone();
         let node_key = self.genesis.get_node(node).public_key;
-        connect_client(address, node_key, self.genesis.get_cluster_id(), &self.token)
+        let connection = connect_client(address, node_key, self.genesis.get_cluster_id(), &self.token)
             .await
-            .map_err(|error| NodeError::from_connect_error(address, &error))
+            .map_err(|error| NodeError::from_connect_error(address, &error))?;
+        self.token_scopes.write().insert(node, connection.scopes);
+        Ok(connection)
     }
 
     /// Verifies `proof` and raises the floor height to its certified header. Afterwards `proof` holds a valid

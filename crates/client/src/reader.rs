@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use attestlog_config::{Addresses, ClusterDirectory};
-use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply};
+use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply, Scopes};
 use attestlog_types::{Genesis, NodeIndex};
 use tokio::time::{Instant, timeout};
 
@@ -117,6 +117,11 @@ impl Reader {
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
         &self.shared.cluster.genesis
+    }
+
+    /// Returns the scopes that `node` granted to the token in its last handshake, if there was one.
+    pub fn get_token_scopes(&self, node: NodeIndex) -> Option<Scopes> {
+        self.shared.cluster.token_scopes.read().get(&node).copied()
     }
 
     pub fn get_floor_height(&self) -> u64 {

@@ -143,13 +143,19 @@ impl GatewayHealth {
     }
 
     fn find_sequencer_problem(&self, state: &State) -> Option<HealthProblem> {
+        let sequencers = self.reader.get_genesis().get_sequencers();
+        let known_scopes = sequencers.clone().filter_map(|sequencer| self.reader.get_token_scopes(sequencer));
+        if known_scopes.map(|scopes| scopes.relay).max() == Some(false) {
+            let message = "no sequencer grants the relay scope to the token in gateway/token";
+            return Some(HealthProblem::new(ProblemKind::NoSequencer, message));
+        }
         let statistics = self.submitter.get_statistics();
         if statistics.has_accepting_sequencer
             || state.accepting_time.is_some_and(|time| time.elapsed() < MAX_STALL)
         {
             return None;
         }
-        let sequencer_count = self.reader.get_genesis().get_sequencers().len();
+        let sequencer_count = sequencers.len();
         let cause = statistics
             .last_connection_error
             .map(|error| format!(" (last error: {error})"))

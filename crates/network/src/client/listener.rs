@@ -7,11 +7,13 @@ use std::time::Duration;
 use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
 use attestlog_types::{Hash, SigningKey};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::{ClientConnection, ConnectionLimits, open_connection};
+use super::slots::{ConnectionSlots, Slot};
 use crate::descriptors::{MAX_CLIENT_CONNECTIONS, MAX_PENDING_HANDSHAKES};
 use crate::error::{ConnectError, Rejection, StartError};
 use crate::handshake::accept_connection;
@@ -66,7 +68,7 @@ impl ClientListener {
             cluster_id,
             authorize,
             limits,
-            connection_slots: Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS))),
+            connection_slots: ConnectionSlots::new(limits.max_connections),
             output,
         });
         let mut accept_task = JoinSet::new();
@@ -94,16 +96,15 @@ struct Admission {
     cluster_id: Hash,
     authorize: Authorizer,
     limits: ClientLimits,
-    connection_slots: Arc<Semaphore>,
+    connection_slots: Arc<ConnectionSlots>,
     output: mpsc::Sender<ClientConnection>,
 }
 
 /// What an admitted connection holds until it ends.
 struct Grant {
-    token: String,
     scopes: Scopes,
     authorize: Authorizer,
-    _connection_slot: OwnedSemaphorePermit,
+    slot: Slot,
 }
 
 impl Admission {
@@ -120,10 +121,14 @@ impl Admission {
             max_queued_bytes: self.limits.max_queued_bytes,
         };
         let scopes = grant.scopes;
-        let (authorize, token) = (self.authorize.clone(), grant.token.clone());
+        let (authorize, token) = (self.authorize.clone(), grant.slot.token.clone());
+        let activity = grant.slot.activity.clone();
         let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
         let mut connection = open_connection(stream, address, scopes, limits, revoked);
-        connection.reader.is_authorized = Some(Box::new(move || authorize(&token) == Some(scopes)));
+        connection.reader.is_authorized = Some(Box::new(move || {
+            *activity.request_time.lock() = Instant::now();
+            authorize(&token) == Some(scopes)
+        }));
         // If the listener was dropped, so is the connection.
         let _ = self.output.send(connection).await;
         Ok(())
@@ -132,17 +137,17 @@ impl Admission {
     fn create_grant(&self, token: String) -> Result<Grant, Rejection> {
         let scopes = (self.authorize)(&token).ok_or(Rejection::InvalidToken)?;
         let limit = self.limits.max_connections as u64;
-        let slot = self.connection_slots.clone().try_acquire_owned();
-        let slot = slot.map_err(|_| Rejection::TooManyConnections { limit })?;
-        Ok(Grant { token, scopes, authorize: self.authorize.clone(), _connection_slot: slot })
+        let slot =
+            self.connection_slots.acquire_slot(token).ok_or(Rejection::TooManyConnections { limit })?;
+        Ok(Grant { scopes, authorize: self.authorize.clone(), slot })
     }
 }
 
 impl Grant {
+    /// Also returns when another connection has taken the slot.
     async fn wait_until_revoked(self, address: SocketAddr, check_interval: Duration) {
-        loop {
-            tokio::time::sleep(check_interval).await;
-            if (self.authorize)(&self.token) != Some(self.scopes) {
+        while self.slot.activity.evicted.run_until_cancelled(sleep(check_interval)).await.is_some() {
+            if (self.authorize)(&self.slot.token) != Some(self.scopes) {
                 tracing::info!(
                     "closing the client connection from {address}: its token was revoked or changed"
                 );

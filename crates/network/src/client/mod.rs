@@ -2,6 +2,7 @@
 
 mod connection;
 mod listener;
+mod slots;
 
 use std::io;
 

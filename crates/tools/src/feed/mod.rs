@@ -40,7 +40,7 @@ pub struct FeedArguments {
     #[arg(long, value_name = "FILE", requires = "output")]
     cursor: Option<PathBuf>,
     /// Print the entry rate and lag percentiles to standard error at this interval, such as 10s.
-    #[arg(long, value_name = "INTERVAL", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "INTERVAL", value_parser = attestlog_config::parse_timeout)]
     report_lag: Option<Duration>,
 }
 

@@ -1,0 +1,89 @@
+//! The client port's connection limit. Neither one token nor idle connections can keep other clients out.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Clients reconnect at once, so a shorter time would make those above the limit evict each other in a loop.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(5);
+
+pub(super) struct ConnectionSlots {
+    limit: usize,
+    activities_by_token: Mutex<HashMap<String, Vec<Arc<Activity>>>>,
+}
+
+pub(super) struct Activity {
+    pub request_time: Mutex<Instant>,
+    pub evicted: CancellationToken,
+}
+
+/// Dropping it frees the slot.
+pub(super) struct Slot {
+    slots: Arc<ConnectionSlots>,
+    pub token: String,
+    pub activity: Arc<Activity>,
+}
+
+impl ConnectionSlots {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, activities_by_token: Mutex::default() })
+    }
+
+    /// At the limit, takes the least recently used slot of the token that has the most, if that slot is idle or
+    /// that token keeps at least as many as `token` then has.
+    pub fn acquire_slot(self: &Arc<Self>, token: String) -> Option<Slot> {
+        let mut by_token = self.activities_by_token.lock();
+        if by_token.values().map(Vec::len).sum::<usize>() >= self.limit {
+            let own_count = by_token.get(&token).map_or(0, Vec::len);
+            let largest = by_token.values_mut().max_by_key(|activities| activities.len())?;
+            let (request_time, index) =
+                largest.iter().map(|activity| *activity.request_time.lock()).zip(0..).min()?;
+            if largest.len() <= own_count + 1 && request_time.elapsed() < MIN_IDLE_TIME {
+                return None;
+            }
+            largest.swap_remove(index).evicted.cancel();
+        }
+        let activity =
+            Arc::new(Activity { request_time: Instant::now().into(), evicted: CancellationToken::new() });
+        by_token.entry(token.clone()).or_default().push(activity.clone());
+        Some(Slot { slots: self.clone(), token, activity })
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut by_token = self.slots.activities_by_token.lock();
+        let Some(activities) = by_token.get_mut(&self.token) else { return };
+        activities.retain(|activity| !Arc::ptr_eq(activity, &self.activity));
+        if activities.is_empty() {
+            by_token.remove(&self.token);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_port_evicts_the_largest_token_down_to_an_equal_share_and_then_only_idle_connections() {
+        let slots = ConnectionSlots::new(4);
+        let acquire = |token: &str| slots.acquire_slot(token.into());
+        let count_evicted =
+            |held: &[Slot]| held.iter().filter(|slot| slot.activity.evicted.is_cancelled()).count();
+        let first: Vec<_> = std::iter::from_fn(|| acquire("first")).collect();
+        let second: Vec<_> = std::iter::from_fn(|| acquire("second")).collect();
+        assert_eq!((first.len(), second.len(), count_evicted(&first)), (4, 2, 2));
+        assert!(acquire("first").is_none());
+
+        for slot in first.iter().chain(&second) {
+            *slot.activity.request_time.lock() -= MIN_IDLE_TIME;
+        }
+        assert!(acquire("first").is_some());
+        assert_eq!(count_evicted(&first) + count_evicted(&second), 3);
+    }
+}

@@ -1,0 +1,51 @@
+# Health that is true
+
+## Problem
+
+Release 0.1.0 had one `ready` flag and one free-text `problem`. On real processes:
+
+- A gateway said `ready: true` with a revoked key, with its clock 2 minutes off and with every sequencer stopped. Its `ready`
+  meant "the restart fence has passed and some node returned a valid head", and the last head of a stopped log stays valid.
+- With 3 of 7 verifiers stopped, nodes said "verifiers with more than two thirds of the stake are not voting".
+- `NoFinality` was `min(clock - block time) > 5`, so one slow clock silenced it. `Misbehavior` used `increase`, which is 0 for a
+  counter that is already 1 at its first scrape.
+
+## One list of problems
+
+A problem is a kind and a message. The status, both probes and `attestlog_problem{kind}` come from the same list, so they cannot
+disagree, and a new kind gets its metric and an alert without further work. Probes have no token, so they show kinds only.
+
+**Checks in the background, not in the probe.** A probe that asked the cluster would let callers without a token cause work on
+verifiers. The gateway polls the head every 200 ms and its signer every 500 ms instead. The signer comes from `find_signer`, which a
+third of the stake confirms. The proof in the state manifest was rejected because serving a manifest makes a node retain that state.
+
+**`ready` in the gateway's status.** Keeping its old meaning and adding `can_pay` would break nothing, but every script that watches
+`ready` would still be green with a revoked key. So `ready` follows the probe. Reads are still answered, because a backend needs
+lookups most when payments fail.
+
+**A stopped log or a wrong clock?** "Wall clock minus the head's timestamp" is large in both cases. `HeadTracker` separates them
+with the monotonic clock: a stall is the time since the height rose, and each new head gives a lower bound on (log time − monotonic
+time). The maximum of the last 32 bounds keeps running through a stall, and shows a step of the wall clock at once. "Behind" needs one
+sample. "Ahead" needs four and 3 s of slack, because heads can be old: a false alarm here would take every gateway out of its balancer.
+
+**Draining.** Without a delay after SIGTERM, no balancer ever sees the 503. With a fixed delay, every `cluster stop` and every test
+waits 5 s for nothing. The gateway waits only if its readiness was probed in the last minute.
+
+**Wrong guess.** To detect a gateway token without `relay`, the submitter first treated such a connection as failed. That replaced
+the sequencer's refusal, which names the scope, by "no sequencer was accepting" in every tool, and
+`test_client_port_refuses_a_submission_with_a_read_only_token` failed. The client now only records the scopes of each handshake.
+
+## Alerts
+
+A node controls every sample that it exports, including their number and labels.
+
+| Form | Defeated by |
+| --- | --- |
+| `min` or `max` over nodes | One value |
+| `avg` or `quantile` over series | One node that exports the metric many times with extra labels |
+| Any rule that keeps a node's labels | Two series that differ only in `severity`: the evaluation fails, for every node |
+| `changes(x[15s])`, `x > x offset 10s` | A scrape interval of a minute, which looks like a stall |
+
+So each rule first reduces a process to one series, a stall is `idelta` of the block timestamp on half of the nodes, and gateways,
+which verify certificates, are a second source. Five of the six new `promtool` cases fail with the old rules; the sixth checks for
+false alarms. `reports_total` now starts from `reports.jsonl`, since no rule can see a report that a restart erased before a scrape.
