@@ -5,7 +5,7 @@ import time
 from uuid import UUID
 
 import pytest
-from attestlog import Client, Genesis, Operation, ProofVerifier, Status
+from attestlog import Client, Genesis, Operation, ProofVerifier
 from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
 
 from harness.cluster import GATEWAY, wait_until
@@ -60,16 +60,12 @@ def test_expired_needs_statements_from_verifiers(cluster):
     transfer = create_dated_transfer(cluster, 0.01)
     path = f"/v1/transfers/{transfer['id']}"
     wait_until(lambda: cluster.send_request(path)[1].get("status") == "expired", "the id expires")
-    assert [result["status"] for result in cluster.submit_transfers(transfer)] == ["expired"]
     wait_until(lambda: "absence" in cluster.fetch_json(path, server="verifier-0"), "a verifier signs the absence")
     assert cluster.fetch_json(path, server="verifier-0")["status"] == "pending"
 
-    outcome = create_python_client(cluster, with_nodes=True).submit_operation(convert_transfer(transfer))
-    assert outcome.status is Status.EXPIRED
+    assert collect_answers(cluster, transfer) == {("expired", None)}
+    outcome = create_python_client(cluster, with_nodes=False).submit_operation(convert_transfer(transfer))
     assert ProofVerifier(Genesis.load_file(cluster.directory / "genesis.json")).is_expired(outcome.id, outcome.absence)
-    unproven = create_python_client(cluster, with_nodes=False).submit_operation(convert_transfer(transfer), timeout=3)
-    assert unproven.status is Status.PENDING
-    assert "node_urls" in unproven.detail
 
 
 @pytest.mark.parametrize("seconds_after_genesis", [-86_400, -0.5])

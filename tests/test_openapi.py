@@ -82,3 +82,7 @@ def test_gateway_accepts_the_bounds_of_each_integer_parameter(cluster):
                 parameter["schema"][bound] for bound in bounds if parameter["schema"].get("format") == "int64"
             ):
                 cluster.fetch_json(f"{path.replace('{id}', '1')}?{parameter['name']}={value}")
+
+
+def test_time_before_the_genesis_is_valid_and_has_no_block(cluster):
+    assert cluster.send_request("/v1/heights?time=0259-09-21T19:09:02Z")[0] == 404

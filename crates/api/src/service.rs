@@ -98,7 +98,7 @@ pub trait QueryService: Send + Sync + 'static {
         let reply = self.run_query(min_height, Query::Lookup { ids: ids.to_vec() }).await?;
         let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
         let states = collect_id_states(ids, &answer);
-        Ok(LookupReply { height: reply.height, states, absence: answer.absence })
+        Ok(LookupReply { height: reply.height, states, absence: answer.absence, expiry_proof: Vec::new() })
     }
 }
 
@@ -114,6 +114,8 @@ pub struct LookupReply {
     /// One for each requested id, in order.
     pub states: Vec<IdState>,
     pub absence: Option<AbsenceStatement>,
+    /// The statements of a blocking set for the ids that are `IdState::Expired`.
+    pub expiry_proof: Vec<AbsenceStatement>,
 }
 
 #[derive(Clone, Debug)]

@@ -256,6 +256,13 @@ impl QueryService for VerifiedReads {
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
         self.admit_read(min_height).await?;
         let (height, results) = self.read_id_results(ids).await?;
-        Ok(LookupReply { height, states: results.into_iter().map(IdState::from).collect(), absence: None })
+        let expired = ids.iter().zip(&results).filter(|(_, result)| matches!(result, LookupResult::Expired));
+        let expired_ids: Vec<_> = expired.map(|(id, _)| *id).collect();
+        let expiry_proof = match expired_ids.is_empty() {
+            true => Vec::new(),
+            false => self.reader.collect_absence_statements(&expired_ids).await?,
+        };
+        let states = results.into_iter().map(IdState::from).collect();
+        Ok(LookupReply { height, states, absence: None, expiry_proof })
     }
 }

@@ -6,7 +6,7 @@ from dataclasses import replace
 from uuid import UUID
 
 from ._groups import reconcile_group
-from ._transport import Server, get_field, get_hex_field, has_field
+from ._transport import Server, get_field, get_hex_field, get_optional_list, has_field, parse_hex
 from .blocks import Entry, Result
 from .errors import VerificationError
 from .operations import Operation
@@ -41,11 +41,13 @@ class OutcomeCollector:
                 self._add_receipt(get_hex_field(result, "receipt"))
             elif get_field(result, "status", str) == Status.UNKNOWN:
                 self._add_unknown_claim(server, result)
-        for linked in get_field(reply, "linked_entries", list) if has_field(reply, "linked_entries") else ():
+        for linked in get_optional_list(reply, "linked_entries"):
             entries = self._verifier.verify_entries(get_hex_field(linked, "receipt"))
             self._entries_by_position |= {entry.position: entry for entry in entries}
         if has_field(reply, "absence"):
             self._add_statement(self._verifier.verify_absence(get_hex_field(reply, "absence")))
+        for statement in get_optional_list(reply, "expiry_proof"):
+            self._add_statement(self._verifier.verify_absence(parse_hex(statement, "expiry_proof")))
         self._remove_decided_ids()
 
     def accept_unknown_claims(self, gateway_urls: set[str], node_urls: set[str]) -> None:

@@ -1,11 +1,12 @@
 """Submission with safe retries, and lookups."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import TypeVar
 from uuid import UUID
 
 from ._collector import Group, OutcomeCollector, get_id
-from ._transport import Deadline, ServerPool, get_field, has_field
+from ._transport import Deadline, Server, ServerPool, get_field, has_field
 from .errors import AttestlogError, RequestError, UnavailableError
 from .operations import Kind, Operation, check_id, check_operation, iter_groups
 from .signer import Signer
@@ -14,6 +15,7 @@ G = TypeVar("G", bound=Group)
 
 MAX_BATCH_SIZE = 1024  # The server's limit on operations or ids in a request with receipts.
 FRESH_PARAMETER = "fresh=true"
+_ANY_HEIGHT = "min_height=0"
 _SUBMIT_TIMEOUT = 12.0  # A gateway answers `pending` after 10 s.
 _LOOKUP_TIMEOUT = 3.0
 _RECOVERY_TIMEOUT = 6.0  # Unresponsive nodes must not delay the next submission for longer.
@@ -69,18 +71,21 @@ def _pack_groups(groups: Iterable[G]) -> list[list[G]]:
     return batches
 
 
+def _fetch_proofs(server: Server, collector: OutcomeCollector, deadline: Deadline, parameters: str) -> None:
+    body = {"ids": [str(operation_id) for operation_id in collector.pending]}
+    collector.add_reply(server, server.fetch_json(f"/v1/transfers/lookup?receipts=true&{parameters}", deadline, body))
+
+
 def look_up_pending(
-    servers: ServerPool, collector: OutcomeCollector, deadline: Deadline, parameters: str = "min_height=0"
+    servers: ServerPool, collector: OutcomeCollector, deadline: Deadline, parameters: str = _ANY_HEIGHT
 ) -> list[str]:
     """Asks each server once, until no id is pending. Returns descriptions of the failed requests."""
     failures = []
     for server, attempt_deadline in servers.iter_attempts(deadline, _LOOKUP_TIMEOUT):
         if not collector.pending:
             break
-        body = {"ids": [str(operation_id) for operation_id in collector.pending]}
         try:
-            reply = server.fetch_json(f"/v1/transfers/lookup?receipts=true&{parameters}", attempt_deadline, body)
-            collector.add_reply(server, reply)
+            _fetch_proofs(server, collector, attempt_deadline, parameters)
             server.record_success()
         except AttestlogError as error:
             failures.append(server.record_failure(error))
@@ -114,6 +119,10 @@ class Submission:
             try:
                 reply = gateway.fetch_json(path, deadline, body)
                 collector.add_reply(gateway, reply)
+                if collector.pending and any(map(_is_expired, get_field(reply, "results", list))):
+                    # The lookup needs the read scope, and its refusal must not pass for the submission's.
+                    with suppress(RequestError):
+                        _fetch_proofs(gateway, collector, deadline, _ANY_HEIGHT)
                 if collector.pending:
                     raise UnavailableError(_describe_unproven_result(reply))
             except RequestError as error:
@@ -154,12 +163,16 @@ def _format_transfer(transfer: Operation) -> dict[str, object]:
     }
 
 
+def _is_expired(result: object) -> bool:
+    return isinstance(result, dict) and result.get("status") == "expired"
+
+
 def _describe_unproven_result(reply: object) -> str:
     for result in get_field(reply, "results", list):
         if not has_field(result, "receipt"):
+            if _is_expired(result):
+                return "reports expired without proof, which needs the read scope in gateway_token, or node_urls"
             status = get_field(result, "status", str)
-            if status == "expired":
-                return "reports expired without proof, which needs verifiers with a third of the stake in node_urls"
             detail = get_field(result, "detail", str) if has_field(result, "detail") else "no detail"
             return f"reports {status:.20} without a receipt: {detail:.500}"
     return "reply omits a result"

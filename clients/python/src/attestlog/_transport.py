@@ -158,8 +158,16 @@ def has_field(reply: object, name: str) -> bool:
     return isinstance(reply, dict) and reply.get(name) is not None
 
 
+def get_optional_list(reply: object, name: str) -> list[object]:
+    return get_field(reply, name, list) if has_field(reply, name) else []
+
+
 def get_hex_field(reply: object, name: str) -> bytes:
+    return parse_hex(get_field(reply, name, str), name)
+
+
+def parse_hex(value: object, name: str) -> bytes:
     try:
-        return bytes.fromhex(get_field(reply, name, str))
+        return bytes.fromhex(str(value))
     except ValueError as error:
         raise VerificationError(f"field {name!r} is not hexadecimal: {error}") from error

@@ -33,7 +33,7 @@ class Client:
     """Trusts `genesis` and no server. It can be shared by threads, and used after `fork`.
 
     Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
-    `node_urls`. A proof of expiry needs verifiers with a third of the stake among `node_urls`. `timeout` is the
+    `node_urls`. `timeout` is the
     duration of a call in seconds, retries included. `min_height` is the `verified_height` of an earlier client.
 
     `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.

@@ -4,6 +4,7 @@ use attestlog_types::wire::BlockSelector;
 use attestlog_types::{Block, Certificate, FinalityProof, Genesis, Hash, Header};
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -176,6 +177,12 @@ pub(super) async fn find_height(
     State(state): State<ApiState>,
     QueryParameters(HeightParameters { time, min_height, fresh }): QueryParameters<HeightParameters>,
 ) -> Result<Json<FinalBlock>, Problem> {
+    if time.0 < state.get_genesis().timestamp_us {
+        return Err(Problem::new(
+            StatusCode::NOT_FOUND,
+            "time is before the genesis, so no block precedes it",
+        ));
+    }
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let (read_height, proof) = read_finality(&state, min_height, BlockSelector::TimeUs(time.0)).await?;
     Ok(Json(FinalBlock::new(state.get_genesis(), read_height, &proof)))

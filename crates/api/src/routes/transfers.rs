@@ -74,6 +74,10 @@ struct LookupResults {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     absence: Option<Hex>,
+    /// From a gateway, with `receipts=true`: the `AbsenceStatement`s, in hex, that prove the `expired` results.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    expiry_proof: Vec<Hex>,
     /// With `receipts=true`: entries that the log links to those of `results`, and that were not requested.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     linked_entries: Vec<LinkedEntry>,
@@ -102,7 +106,9 @@ impl LookupResults {
         let results = results.map(|(id, state)| builder.describe_state(*id, state, with_receipts)).collect();
         let linked_entries = builder.describe_linked_entries(ids.iter().copied());
         let absence = reply.absence.as_ref().map(Hex::encode_value);
-        Self { height: reply.height, results, absence, linked_entries, unavailable }
+        let expiry_proof =
+            reply.expiry_proof.iter().filter(|_| with_receipts).map(Hex::encode_value).collect();
+        Self { height: reply.height, results, absence, expiry_proof, linked_entries, unavailable }
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::wire::{Answer, LoggedEntry, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
-use attestlog_types::{BlockReceipt, NodeIndex, TransferId};
+use attestlog_types::{AbsenceStatement, BlockReceipt, NodeIndex, TransferId};
 use futures_util::stream::{self, StreamExt};
 
 use super::failover::Verdict;
@@ -49,6 +49,7 @@ struct Evidence {
 struct Survey {
     evidence: HashMap<TransferId, Evidence>,
     answered_nodes: HashSet<NodeIndex>,
+    statements: Vec<AbsenceStatement>,
 }
 
 impl Reader {
@@ -74,6 +75,14 @@ impl Reader {
 
     pub async fn lookup_id(&self, id: TransferId) -> Result<LookupResult, ReadError> {
         Ok(self.lookup_ids(&[id]).await?.remove(0))
+    }
+
+    /// Returns verified statements that let a third party check that `ids`, at most `MAX_LOOKUP_IDS`, have expired.
+    pub async fn collect_absence_statements(
+        &self,
+        ids: &[TransferId],
+    ) -> Result<Vec<AbsenceStatement>, ReadError> {
+        Ok(self.collect_evidence(ids.iter().copied()).await?.statements)
     }
 
     /// Asks one node about each id, and sets the `results` of those that it has receipts for.
@@ -166,13 +175,15 @@ impl Reader {
     }
 
     async fn collect_evidence(&self, ids: impl Iterator<Item = TransferId>) -> Result<Survey, ReadError> {
-        let mut answered_nodes = HashSet::new();
+        let (mut answered_nodes, mut statements) = (HashSet::new(), Vec::new());
         let mut evidence: HashMap<_, _> = ids.map(|id| (id, Evidence::default())).collect();
         let query = Query::Lookup { ids: evidence.keys().copied().collect() };
         let genesis = self.get_genesis();
         let judge = |node, reply: QueryReply| {
             let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
+            let statement = answer.absence.clone();
             self.add_evidence(node, answer, &mut evidence)?;
+            statements.extend(statement);
             answered_nodes.insert(node);
             // Even `pending` needs a blocking set, or one node could hide an outcome.
             let is_complete = evidence.values().all(|evidence| {
@@ -183,7 +194,7 @@ impl Reader {
         };
         match self.query_nodes(self.get_min_height(), query, None, judge).await {
             // One unconfirmed id does not fail the others.
-            Ok(()) | Err(ReadError::Unconfirmed) => Ok(Survey { evidence, answered_nodes }),
+            Ok(()) | Err(ReadError::Unconfirmed) => Ok(Survey { evidence, answered_nodes, statements }),
             Err(error) => Err(error),
         }
     }
