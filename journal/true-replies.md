@@ -59,3 +59,25 @@ own, and the caller waits with a timeout and shuts the socket down. With `http.c
 The follower walks every block, empty ones too, because only the hash chain shows that a block extends the last one. A restored log that is still
 shorter has no block at the cursor's height to compare. But timestamps rise with height, so a certified block that is lower and not older proves the fork,
 and a lagging node cannot produce one. The cursor therefore holds the timestamp as well as the hash.
+
+## Expiry through a gateway
+
+The Python client needed `node_urls` to prove `expired`, so with a gateway alone the documented retry loop never ended. The submitter's own lookups
+batch many callers' ids into each statement, so forwarding those would disclose other callers' ids. The gateway's lookup instead asks once more, for
+the expired ids alone, and returns those statements.
+
+## The API description
+
+Constraints are added by one pass over the generated description, by type and name, so that a later route cannot forget them. Ids and amounts are
+strings with a pattern that matches exactly the `u64` range. Heights and positions stay numbers with a stated maximum of 2^53 - 1, since strings would
+break every client for a value that needs 11,000 years at 25,000 entries/s.
+
+A client from `openapi-typescript` and `openapi-fetch` read account 9007199254740993 and paid that amount exactly, and a number as the id is a compile error.
+Schemathesis 4.32.5 ran 1,201 cases on 16 operations. Requests that the schema allows and the server refused:
+
+| Request | Result |
+| --- | --- |
+| `/v1/heights` with a time before the genesis | Was 400; now 404 |
+| `linked` on the last transfer; over 1,024 transfers with `receipts=true` | JSON Schema cannot express them. The field descriptions state them. |
+| Bytes that are no envelope, or no binary query | Not expressible either |
+| A `min_height` that is not reached | 503, as documented |

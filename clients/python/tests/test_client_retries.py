@@ -44,7 +44,7 @@ def test_unproven_reply_is_pending_and_causes_failover_with_the_same_request(sta
     faulty, honest = start_server(reply), start_server(COMMITTED)
     assert create_client(faulty).submit_operation(TRANSFER, timeout=0.2).status is Status.PENDING
     assert create_client(faulty, honest).submit_operation(TRANSFER).status is Status.COMMITTED
-    assert honest.requests == faulty.requests[-1:]
+    assert honest.requests == [request for request in faulty.requests if "lookup" not in request[0]][-1:]
 
 
 def test_status_and_position_come_from_the_receipt(start_server):
