@@ -11,7 +11,7 @@ use std::time::Duration;
 use attestlog_types::{Genesis, NodeIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{FreshnessError, NodeError};
@@ -22,6 +22,10 @@ const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
 /// A waiting read joins another round this often, because replies get lost and locks get abandoned.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
+// Off until `journal/fresh-reads.md` has measured it: it saves a third of the packets, and waits for the slowest
+// member of one quorum.
+const ASKS_ONE_QUORUM: bool = false;
+const QUORUM_HEDGE_DELAY: Duration = Duration::from_millis(5);
 
 /// How a client or a node reaches the verifiers and learns of finality.
 pub trait RoundTransport: Send + Sync + 'static {
@@ -56,6 +60,7 @@ struct Schedule {
 
 pub(crate) struct Round {
     pub number: u64,
+    pub started: SetOnce<Instant>,
     replies: Mutex<Replies>,
 }
 
@@ -131,7 +136,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         let is_first = schedule.open_round.is_none();
         schedule.round_count += u64::from(is_first);
         let number = schedule.round_count;
-        let create_round = || Arc::new(Round { number, replies: Mutex::default() });
+        let create_round = || Arc::new(Round { number, started: SetOnce::new(), replies: Mutex::default() });
         let round = schedule.open_round.get_or_insert_with(create_round).clone();
         if let Some(due_time) = self.start_round_if_due(&mut schedule).filter(|_| is_first) {
             let rounds = self.clone();
@@ -179,30 +184,47 @@ impl<T: RoundTransport> FreshnessRounds<T> {
 
     async fn run_round(self: Arc<Self>, round: Arc<Round>) {
         let (genesis, transport) = (&self.genesis, &self.transport);
+        let start_time = Instant::now();
+        round.started.set(start_time).ok();
         transport.prefetch_finality();
-        let query_verifier =
-            |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
+        let mut asked_stake = 0;
+        let query_verifier = |verifier| {
+            let is_hedge = ASKS_ONE_QUORUM && genesis.is_quorum(asked_stake);
+            asked_stake += genesis.get_stake(verifier);
+            async move {
+                if is_hedge {
+                    sleep_until(start_time + QUORUM_HEDGE_DELAY).await;
+                }
+                (verifier, transport.query_commit_height(verifier).await)
+            }
+        };
         let mut queries: FuturesUnordered<_> = genesis.get_verifiers().map(query_verifier).collect();
+        let mut quorum_duration = Duration::ZERO;
         let mut confirmed = self.confirmed.subscribe();
         let mut quorum_height = None;
         while quorum_height.is_some() || !queries.is_empty() {
             let height = quorum_height.unwrap_or_default();
             tokio::select! {
-                biased;
-                Some((verifier, reply)) = queries.next() => {
-                    let mut replies = round.replies.lock();
-                    replies.add_reply(verifier, genesis.get_stake(verifier), reply);
-                    quorum_height = find_quorum_bound(genesis, &replies.heights);
-                }
-                () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
-                    self.confirmed.send_if_modified(|latest| {
-                        *latest = (round.number, height).max(*latest);
-                        latest.0 == round.number
-                    });
-                    return;
-                }
-                _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
+                           biased;
+                           Some((verifier, reply)) = queries.next() => {
+                               let mut replies = round.replies.lock();
+                               replies.add_reply(verifier, genesis.get_stake(verifier), reply);
+                               if quorum_height.is_none() {
+            quorum_duration = start_time.elapsed();
             }
+                               quorum_height = find_quorum_bound(genesis, &replies.heights);
+                           }
+                           () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
+                               let (quorum_us, total_us) = (quorum_duration.as_micros(), start_time.elapsed().as_micros());
+                               tracing::debug!(quorum_us, total_us, "confirmed a round");
+                               self.confirmed.send_if_modified(|latest| {
+                                   *latest = (round.number, height).max(*latest);
+                                   latest.0 == round.number
+                               });
+                               return;
+                           }
+                           _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
+                       }
         }
     }
 }
