@@ -200,10 +200,19 @@ fn node_with_damaged_memory_serves_nothing_wrong_and_repairs_itself() {
 #[test]
 fn only_sequencer_finalizes_a_locked_block_on_which_it_diverges() {
     const SEQUENCER: NodeIndex = 4;
+    const HEIGHT: u64 = 6;
     let mut setup = Setup::new(1, &[1; 4], 1);
     setup.core.faults.crash_point =
-        Some(CrashPoint { height: 3, stage: CrashStage::LockCertificate, recipient_count: 4 });
+        Some(CrashPoint { height: HEIGHT, stage: CrashStage::LockCertificate, recipient_count: 4 });
     let mut simulation = start_cluster(setup);
+    // Execution can only diverge on a transfer, so the block at `HEIGHT` gets one.
+    simulation.set_submitting(false);
+    simulation
+        .run_until(RESUME_TIMEOUT_US, "its parent", |it| it.get_published_height() == HEIGHT - 1)
+        .unwrap();
+    simulation.run_for(SECOND / 20).unwrap();
+    let id = TransferId::new((GENESIS_TIMESTAMP_US + simulation.get_now_us()) / 1000, 0);
+    simulation.submit_operations(vec![Operation::new_transfer(id, 1, 2, 5)]);
     simulation
         .run_until(RESUME_TIMEOUT_US, "the crash point", |it| it.get_status(SEQUENCER).is_none())
         .unwrap();
@@ -212,9 +221,10 @@ fn only_sequencer_finalizes_a_locked_block_on_which_it_diverges() {
     simulation.start_node(SEQUENCER, 0);
     let has_diverged = |it: &Simulation| {
         let mut reports = it.get_reports(SEQUENCER).iter();
-        reports.any(|report| matches!(report, Report::Divergence(report) if report.height == 3))
+        reports.any(|report| matches!(report, Report::Divergence(report) if report.height == HEIGHT))
     };
     simulation.run_until(RESUME_TIMEOUT_US, "the sequencer to diverge", has_diverged).unwrap();
     simulation.set_execution_fault(SEQUENCER, None);
+    simulation.set_submitting(true);
     simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
 }
