@@ -110,6 +110,10 @@ impl Engine {
     ) -> Self {
         Self {
             recovery: Recovery::new(genesis.clone()),
+            router: Router::new(
+                forwarder_order,
+                Duration::from_millis(genesis.block_interval_ms.unwrap_or(0).into()),
+            ),
             genesis,
             signer,
             key,
@@ -121,7 +125,6 @@ impl Engine {
             linger: config.linger,
             envelopes: BTreeMap::new(),
             next_request_id: 0,
-            router: Router::new(forwarder_order),
             statistics: Arc::default(),
         }
     }

@@ -8,8 +8,9 @@
 //! is late, a hedge takes the other kind of path, and later ones take every path.
 
 mod channel;
-mod forwarders;
 mod latency;
+mod selector;
+mod sequencer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -18,8 +19,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use channel::Channel;
-use forwarders::{Forwarders, Selection};
 use latency::LatencyEstimator;
+use selector::{PathSelector, Selection};
+use sequencer::Sequencer;
 
 pub(super) type RequestId = u64;
 
@@ -29,8 +31,7 @@ const MAX_SMALL_ENVELOPE_OPERATIONS: usize = 32;
 const TAKEOVER_GRACE: Duration = Duration::from_millis(100);
 /// The longest time after which an unresolved envelope is offered again to the sequencers that lack it.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the traffic that hedges add when the whole cluster is slow. A path that fails loses all its envelopes
-/// to another, so only a few have to find that out.
+/// Bounds the traffic that hedges add when the whole cluster is slow. A few are enough to find a better path.
 const MAX_HEDGED_OPERATIONS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,45 +52,12 @@ pub(super) enum RefusalKind {
 struct Route {
     operation_count: usize,
     start_time: Instant,
-    /// The first path, unless that was direct.
-    forwarder: Option<Selection>,
+    /// The first path, if there was a choice.
+    selection: Option<Selection>,
+    was_overloaded: bool,
     first_hedge_time: Option<Instant>,
     /// Its key in `Router::timers`.
     timer: Instant,
-}
-
-#[derive(Default)]
-struct Sequencer {
-    is_connected: bool,
-    is_accepting: bool,
-    /// Claims to accept, although a successor has done so for `TAKEOVER_GRACE` or a hedge overtook it.
-    is_suspect: bool,
-    superseded_at: Option<Instant>,
-    last_receipt_time: Option<Instant>,
-    /// By `Path`. At most one of them holds or queues an envelope, because a refusal names no path.
-    channels: [Channel; 2],
-}
-
-impl Sequencer {
-    fn is_standby(&self) -> bool {
-        self.is_connected && !self.is_accepting
-    }
-
-    fn find_holding_path(&self, request_id: RequestId) -> Option<Path> {
-        [Path::Direct, Path::Forwarded]
-            .into_iter()
-            .find(|path| self.channels[*path as usize].is_holding(request_id))
-    }
-
-    /// Returns false if that path holds the envelope already.
-    fn queue_envelope(&mut self, path: Path, request_id: RequestId, operation_count: usize) -> bool {
-        if self.channels[path as usize].is_holding(request_id) {
-            return false;
-        }
-        self.channels[1 - path as usize].release_envelope(request_id, operation_count);
-        self.channels[path as usize].queued.insert(request_id);
-        true
-    }
 }
 
 pub(super) struct Router {
@@ -98,7 +66,7 @@ pub(super) struct Router {
     /// Envelopes that go to the next sequencer that starts accepting.
     awaiting_leader: BTreeSet<RequestId>,
     timers: BTreeSet<(Instant, RequestId)>,
-    forwarders: Forwarders,
+    selector: PathSelector,
     latency: LatencyEstimator,
     /// In the routes that have a `first_hedge_time`.
     hedged_operation_count: usize,
@@ -108,14 +76,14 @@ pub(super) struct Router {
 
 impl Router {
     /// `forwarder_order` lists every sequencer index, the preferred forwarder first.
-    pub fn new(forwarder_order: Vec<usize>) -> Self {
+    pub fn new(forwarder_order: Vec<usize>, block_interval: Duration) -> Self {
         Self {
             sequencers: forwarder_order.iter().map(|_| Sequencer::default()).collect(),
             routes: BTreeMap::new(),
             awaiting_leader: BTreeSet::new(),
             timers: BTreeSet::new(),
-            forwarders: Forwarders::new(forwarder_order),
-            latency: LatencyEstimator::new(),
+            selector: PathSelector::new(forwarder_order),
+            latency: LatencyEstimator::new(block_interval),
             hedged_operation_count: 0,
             next_refused_hedge_time: None,
         }
@@ -124,19 +92,28 @@ impl Router {
     pub fn add_envelope(&mut self, request_id: RequestId, operation_count: usize, now: Instant) {
         let timer = now + self.latency.get_hedge_delay();
         self.timers.insert((timer, request_id));
-        let route =
-            Route { operation_count, start_time: now, forwarder: None, first_hedge_time: None, timer };
+        let route = Route {
+            operation_count,
+            start_time: now,
+            selection: None,
+            was_overloaded: false,
+            first_hedge_time: None,
+            timer,
+        };
         self.routes.insert(request_id, route);
-        let is_standby = |index: usize| self.sequencers[index].is_standby();
+        let (has_live_leader, is_standby) =
+            (self.has_live_leader(), |index: usize| self.sequencers[index].is_standby());
         let is_small = operation_count <= MAX_SMALL_ENVELOPE_OPERATIONS;
-        let forwarder = match is_small.then(|| self.forwarders.select_offering(now, is_standby)).flatten() {
-            Some(selection) => {
-                self.sequencers[selection.index].queue_envelope(Path::Forwarded, request_id, operation_count);
-                Some(selection)
+        let selection =
+            is_small.then(|| self.selector.select_path(now, has_live_leader, is_standby)).flatten();
+        let fallback = match selection.and_then(|selection| selection.forwarder) {
+            Some(index) => {
+                self.sequencers[index].queue_envelope(Path::Forwarded, request_id, operation_count);
+                None
             }
             None => self.route_to_leader(request_id),
         };
-        self.routes.get_mut(&request_id).expect("the route was inserted").forwarder = forwarder;
+        self.routes.get_mut(&request_id).expect("the route was inserted").selection = selection.or(fallback);
     }
 
     pub fn remove_envelope(&mut self, request_id: RequestId) {
@@ -153,7 +130,7 @@ impl Router {
 
     /// Removes an envelope whose valid receipt sequencer `index` sent, and judges the paths that it took.
     pub fn handle_receipt(&mut self, index: usize, request_id: RequestId, now: Instant) {
-        let Some(&Route { operation_count, start_time, forwarder, first_hedge_time, .. }) =
+        let Some(&Route { operation_count, start_time, selection, first_hedge_time, .. }) =
             self.routes.get(&request_id)
         else {
             return;
@@ -163,32 +140,23 @@ impl Router {
         if let Some(path) = sender.find_holding_path(request_id) {
             sender.channels[path as usize].record_receipt(operation_count);
         }
-        // The time tells whether the hedge helped. The sender does not: a standby that drops an envelope can
-        // still send its receipt.
-        let rescue_time = first_hedge_time.filter(|time| self.latency.is_usual(now - *time));
-        self.latency.record_receipt(rescue_time.unwrap_or(start_time), now);
-        let is_overtaken = |sequencer: &Sequencer| {
-            first_hedge_time.is_some()
-                && sequencer.is_accepting
+        self.remove_envelope(request_id);
+        // If the hedge was late too, the whole cluster was, and that says nothing about one path.
+        let is_stalled = first_hedge_time.is_some_and(|time| now - time > self.latency.get_hedge_delay());
+        if let Some(selection) = selection.filter(|_| !is_stalled) {
+            self.selector.record_receipt(selection, now - start_time, now);
+        }
+        self.latency.record_receipt(start_time, now);
+        let was_overtaken = |sequencer: &Sequencer| {
+            sequencer.is_accepting
                 && !sequencer.is_suspect
                 && sequencer.last_receipt_time.is_none_or(|time| time < start_time)
         };
-        self.remove_envelope(request_id);
-        match forwarder {
-            Some(selection) if rescue_time.is_some() => {
-                if self.forwarders.record_loss(selection, now) {
-                    self.leave_path(selection.index, Path::Forwarded);
-                }
-            }
-            Some(selection) if selection.index == index && first_hedge_time.is_none() => {
-                self.forwarders.record_receipt(selection, now - start_time, now);
-            }
-            Some(_) => {}
-            None => {
-                while let Some(overtaken) = self.sequencers.iter().position(is_overtaken) {
-                    self.suspect_sequencer(overtaken);
-                }
-            }
+        while first_hedge_time.is_some()
+            && selection.is_none_or(|selection| selection.forwarder.is_none())
+            && let Some(overtaken) = self.sequencers.iter().position(was_overtaken)
+        {
+            self.suspect_sequencer(overtaken);
         }
     }
 
@@ -202,7 +170,7 @@ impl Router {
     }
 
     pub fn handle_offer(&mut self, index: usize, offers_forwarding: bool) {
-        self.forwarders.set_offer(index, offers_forwarding);
+        self.selector.set_offer(index, offers_forwarding);
     }
 
     /// The first call for a connection also says that it is open.
@@ -243,7 +211,7 @@ impl Router {
 
     pub fn handle_disconnect(&mut self, index: usize) {
         let old = mem::take(&mut self.sequencers[index]);
-        self.forwarders.set_offer(index, false);
+        self.selector.set_offer(index, false);
         self.route_envelopes(old.channels.iter().flat_map(Channel::list_envelopes));
     }
 
@@ -259,13 +227,15 @@ impl Router {
         let sequencer = &mut self.sequencers[index];
         let Some(path) = sequencer.find_holding_path(request_id) else { return false };
         let channel = &mut sequencer.channels[path as usize];
-        channel.release_envelope(request_id, self.routes[&request_id].operation_count);
+        let route = self.routes.get_mut(&request_id).expect("a held envelope has a route");
+        channel.release_envelope(request_id, route.operation_count);
         if kind == RefusalKind::Declined {
             self.awaiting_leader.insert(request_id);
             return true;
         }
         if kind == RefusalKind::Overloaded {
             channel.record_overload();
+            route.was_overloaded = true;
         }
         // The overload is the leader's, and direct retries would add to it.
         let stays_with_forwarder = path == Path::Forwarded && kind == RefusalKind::Overloaded;
@@ -328,26 +298,28 @@ impl Router {
     fn handle_late_envelope(&mut self, request_id: RequestId, now: Instant) {
         let is_held = (0..self.sequencers.len()).any(|index| self.is_held(index, request_id));
         let route = self.routes.get_mut(&request_id).expect("a timer has a route");
-        let age = now - route.start_time;
+        let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
         route.timer = now + age.min(RESEND_INTERVAL);
         self.timers.insert((route.timer, request_id));
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let is_permitted = (is_held || self.next_refused_hedge_time.is_none_or(|time| time <= now))
+        let is_unanswered = is_held && !route.was_overloaded;
+        let is_permitted = (is_unanswered || self.next_refused_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted {
-            if age >= RESEND_INTERVAL {
+            if age >= RESEND_INTERVAL || (is_unanswered && age >= 4 * hedge_delay) {
                 self.route_to_leader(request_id);
             }
             return;
         }
-        if !is_held {
-            self.next_refused_hedge_time = Some(now + self.latency.get_hedge_delay());
+        if !is_unanswered {
+            self.next_refused_hedge_time = Some(now + hedge_delay);
         }
         let (operation_count, is_first_hedge) = (route.operation_count, route.first_hedge_time.is_none());
-        let was_forwarded = route.forwarder.is_some();
+        let was_forwarded = route.selection.is_some_and(|selection| selection.forwarder.is_some());
         if is_first_hedge {
             route.first_hedge_time = Some(now);
             self.hedged_operation_count += operation_count;
+            route.selection.inspect(|selection| self.selector.record_lateness(*selection, age));
         }
         let forwarder = self.route_to_leader(request_id);
         self.awaiting_leader.insert(request_id);
@@ -368,13 +340,6 @@ impl Router {
     fn suspect_sequencer(&mut self, index: usize) {
         self.sequencers[index].is_suspect = true;
         self.route_envelopes(self.sequencers[index].channels[Path::Direct as usize].list_envelopes());
-    }
-
-    fn leave_path(&mut self, index: usize, path: Path) {
-        let channel = &mut self.sequencers[index].channels[path as usize];
-        let request_ids = channel.list_envelopes();
-        channel.queued.clear();
-        self.route_envelopes(request_ids);
     }
 
     fn route_envelopes(&mut self, request_ids: impl IntoIterator<Item = RequestId>) {
@@ -402,9 +367,9 @@ impl Router {
     fn route_to_forwarder(&mut self, request_id: RequestId) -> Option<Selection> {
         let is_eligible =
             |index: usize| self.sequencers[index].is_standby() && !self.is_held(index, request_id);
-        let selection = self.forwarders.select_any(is_eligible)?;
+        let selection = self.selector.select_forwarder(is_eligible)?;
         let operation_count = self.routes[&request_id].operation_count;
-        self.sequencers[selection.index].queue_envelope(Path::Forwarded, request_id, operation_count);
+        self.sequencers[selection.forwarder?].queue_envelope(Path::Forwarded, request_id, operation_count);
         Some(selection)
     }
 }

@@ -11,7 +11,8 @@ const MIN_SAMPLE_SPACING: Duration = Duration::from_millis(16);
 /// Applies until there are `MIN_SAMPLE_COUNT` samples, unless those are slower.
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MIN_SAMPLE_COUNT: usize = 4;
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Beyond the block interval. A leader could otherwise be slow at first, and then censor for as long.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Covers the scheduling noise that does not shrink with the latency.
 const SLACK: Duration = Duration::from_millis(5);
 
@@ -24,27 +25,22 @@ pub(super) struct LatencyEstimator {
     samples: VecDeque<Duration>,
     /// The earliest send time of the next sample.
     next_send_time: Option<Instant>,
-    median: Duration,
     hedge_delay: Duration,
+    max_hedge_delay: Duration,
 }
 
 impl LatencyEstimator {
-    pub fn new() -> Self {
+    pub fn new(block_interval: Duration) -> Self {
         Self {
             samples: VecDeque::new(),
             next_send_time: None,
-            median: Duration::ZERO,
             hedge_delay: INITIAL_HEDGE_DELAY,
+            max_hedge_delay: MAX_HEDGE_DELAY + block_interval,
         }
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
         self.hedge_delay
-    }
-
-    /// Returns whether a copy sent `latency` before a receipt may have caused it, without being late itself.
-    pub fn is_usual(&self, latency: Duration) -> bool {
-        (self.median / 2..=self.hedge_delay).contains(&latency)
     }
 
     pub fn record_receipt(&mut self, send_time: Instant, now: Instant) {
@@ -56,9 +52,8 @@ impl LatencyEstimator {
         self.samples.push_front(now - send_time);
         let mut sorted = Vec::from(self.samples.clone());
         sorted.sort_unstable();
-        self.median = sorted[sorted.len() / 2];
         // A quantile, because the few receipts that a lossy link or a liar delays would raise a mean or a maximum.
-        let delay = add_tolerance(sorted[sorted.len() * 9 / 10]).min(MAX_HEDGE_DELAY);
+        let delay = add_tolerance(sorted[sorted.len() * 9 / 10]).min(self.max_hedge_delay);
         self.hedge_delay =
             if sorted.len() < MIN_SAMPLE_COUNT { delay.max(INITIAL_HEDGE_DELAY) } else { delay };
     }

@@ -8,7 +8,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut fixture = Self { router: Router::new(vec![0, 1, 2]), now: Instant::now() };
+        let mut fixture = Self { router: Router::new(vec![0, 1, 2], Duration::ZERO), now: Instant::now() };
         fixture.add_envelope(1);
         assert_eq!(fixture.advance_ms(0), [], "no sequencer accepts yet");
         fixture.set_accepting(0, true);
@@ -19,7 +19,7 @@ impl Fixture {
     /// Sequencer 0 accepts, and the standbys 1 and 2 are connected. The latency has been 20 ms, so the hedge
     /// delay is 35 ms.
     fn with_standbys(offers_forwarding: bool) -> Self {
-        let mut fixture = Self { router: Router::new(vec![0, 1, 2]), now: Instant::now() };
+        let mut fixture = Self { router: Router::new(vec![0, 1, 2], Duration::ZERO), now: Instant::now() };
         for index in 0..3 {
             fixture.router.handle_offer(index, offers_forwarding);
             fixture.set_accepting(index, index == 0);
@@ -209,22 +209,27 @@ fn hedges_of_a_stalled_cluster_are_bounded() {
 #[test]
 fn forwarders_that_drop_envelopes_are_left_although_they_send_receipts() {
     let mut fixture = Fixture::with_standbys(true);
-    for (request_id, forwarder) in [(1, 1), (2, 1), (3, 2), (4, 2)] {
-        assert_eq!(fixture.send_envelope(request_id), [(forwarder, request_id)]);
-        assert_eq!(fixture.advance_ms(35), [(0, request_id)]);
-        fixture.receive_receipt_after_ms(20, forwarder, request_id);
-    }
-    assert_eq!(fixture.send_envelope(5), [(0, 5)]);
+    let mut send_and_answer = |request_id| {
+        let [(index, _)] = fixture.send_envelope(request_id)[..] else { panic!("expected one copy") };
+        if index != 0 {
+            let hedge_delay_ms = fixture.router.latency.get_hedge_delay().as_micros().div_ceil(1000);
+            assert_eq!(fixture.advance_ms(hedge_delay_ms as u64), [(0, request_id)]);
+        }
+        fixture.receive_receipt_after_ms(20, index, request_id);
+        index
+    };
+    let first_paths: Vec<_> = (1..=7).map(&mut send_and_answer).collect();
+    assert_eq!((first_paths[0], &first_paths[4..]), (1, &[0; 3][..]), "{first_paths:?}");
 }
 
 #[test]
-fn stall_of_the_whole_cluster_blames_no_forwarder() {
+fn stall_of_the_whole_cluster_does_not_make_the_client_go_directly() {
     let mut fixture = Fixture::with_standbys(true);
     (1..=4).for_each(|request_id| fixture.add_envelope(request_id));
     fixture.advance_ms(35);
     fixture.advance_ms(200);
     (1..=4).for_each(|request_id| fixture.receive_receipt_after_ms(0, 0, request_id));
-    assert_eq!(fixture.send_envelope(5), [(1, 5)]);
+    assert_ne!(fixture.send_envelope(5), [(0, 5)]);
 }
 
 #[test]

@@ -1,0 +1,132 @@
+//! Chooses an envelope's first path by the latencies of earlier ones. See `journal/client-paths.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::latency::add_tolerance;
+
+/// A trial is one envelope for a path that is not in use. Each bad result quadruples its interval.
+const MIN_TRIAL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(64);
+/// Keeps the trials of a client with little traffic from being most of that traffic.
+const MIN_ENVELOPES_PER_TRIAL: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Selection {
+    /// The standby's index among the sequencers, or `None` for the direct path.
+    pub forwarder: Option<usize>,
+    is_trial: bool,
+}
+
+struct Candidate {
+    forwarder: Option<usize>,
+    offers_forwarding: bool,
+    /// Smoothed. Zero until the first sample, so that every candidate is tried.
+    latency: Duration,
+    next_trial_time: Option<Instant>,
+    trial_interval: Duration,
+}
+
+pub(super) struct PathSelector {
+    /// In order of preference. The standbys' order is random for each client, which spreads the clients over
+    /// them. The direct path is last, because it costs the leader packets.
+    candidates: Vec<Candidate>,
+    envelopes_since_trial: u32,
+}
+
+impl PathSelector {
+    /// `order` lists every sequencer index, the preferred forwarder first.
+    pub fn new(order: impl IntoIterator<Item = usize>) -> Self {
+        let create_candidate = |forwarder| Candidate {
+            forwarder,
+            offers_forwarding: false,
+            latency: Duration::ZERO,
+            next_trial_time: None,
+            trial_interval: MIN_TRIAL_INTERVAL,
+        };
+        let candidates = order.into_iter().map(Some).chain([None]).map(create_candidate).collect();
+        Self { candidates, envelopes_since_trial: 0 }
+    }
+
+    pub fn set_offer(&mut self, index: usize, offers_forwarding: bool) {
+        self.get_candidate(Some(index)).offers_forwarding = offers_forwarding;
+    }
+
+    /// Chooses among the standbys that offer forwarding and the direct path.
+    pub fn select_path(
+        &mut self,
+        now: Instant,
+        has_live_leader: bool,
+        is_standby: impl Fn(usize) -> bool,
+    ) -> Option<Selection> {
+        let is_eligible = |candidate: &Candidate| {
+            candidate
+                .forwarder
+                .map_or(has_live_leader, |index| candidate.offers_forwarding && is_standby(index))
+        };
+        let best = self.find_best(is_eligible)?;
+        self.envelopes_since_trial = self.envelopes_since_trial.saturating_add(1);
+        let is_due = |candidate: &&mut Candidate| {
+            is_eligible(candidate)
+                && candidate.forwarder != best.forwarder
+                && candidate.next_trial_time.is_none_or(|time| time <= now)
+        };
+        if self.envelopes_since_trial >= MIN_ENVELOPES_PER_TRIAL
+            && let Some(candidate) = self.candidates.iter_mut().find(is_due)
+        {
+            self.envelopes_since_trial = 0;
+            // A good result takes this back. A bad one may never arrive.
+            candidate.trial_interval = (candidate.trial_interval * 4).min(MAX_TRIAL_INTERVAL);
+            candidate.next_trial_time = Some(now + candidate.trial_interval);
+            return Some(Selection { forwarder: candidate.forwarder, is_trial: true });
+        }
+        Some(best)
+    }
+
+    /// Chooses a standby for a hedge, or for an envelope that cannot go directly.
+    pub fn select_forwarder(&self, is_standby: impl Fn(usize) -> bool) -> Option<Selection> {
+        self.find_best(|candidate| candidate.forwarder.is_some_and(&is_standby))
+    }
+
+    /// An envelope that took the selected path got its receipt after `latency`, on whichever path. The sender of
+    /// the receipt proves nothing: a standby that drops an envelope can still send its receipt.
+    pub fn record_receipt(&mut self, selection: Selection, latency: Duration, now: Instant) {
+        let best_latency = self.find_lowest_latency(|it| !it.latency.is_zero());
+        let candidate = self.record_latency(selection, latency);
+        if !selection.is_trial {
+            candidate.next_trial_time = candidate.next_trial_time.max(Some(now + MIN_TRIAL_INTERVAL));
+        } else if best_latency.is_none_or(|best| latency <= add_tolerance(best)) {
+            candidate.trial_interval = (candidate.trial_interval / 8).max(MIN_TRIAL_INTERVAL);
+            candidate.next_trial_time = Some(now + candidate.trial_interval);
+        }
+    }
+
+    /// An envelope that took the selected path has had no receipt for `age`, and may never get one.
+    pub fn record_lateness(&mut self, selection: Selection, age: Duration) {
+        self.record_latency(selection, age);
+    }
+
+    fn record_latency(&mut self, selection: Selection, latency: Duration) -> &mut Candidate {
+        let candidate = self.get_candidate(selection.forwarder);
+        // The record of a path that was not in use is old.
+        let is_replaced = selection.is_trial || candidate.latency.is_zero();
+        candidate.latency = if is_replaced { latency } else { (candidate.latency * 3 + latency) / 4 };
+        candidate
+    }
+
+    /// Returns the preferred one among the eligible candidates that are about as fast as the fastest.
+    fn find_best(&self, is_eligible: impl Fn(&Candidate) -> bool) -> Option<Selection> {
+        let max_latency = add_tolerance(self.find_lowest_latency(&is_eligible)?);
+        let best = self.candidates.iter().find(|it| is_eligible(it) && it.latency <= max_latency)?;
+        Some(Selection { forwarder: best.forwarder, is_trial: false })
+    }
+
+    fn find_lowest_latency(&self, is_eligible: impl Fn(&Candidate) -> bool) -> Option<Duration> {
+        self.candidates.iter().filter(|it| is_eligible(it)).map(|candidate| candidate.latency).min()
+    }
+
+    fn get_candidate(&mut self, forwarder: Option<usize>) -> &mut Candidate {
+        self.candidates.iter_mut().find(|it| it.forwarder == forwarder).expect("every path is a candidate")
+    }
+}
