@@ -161,7 +161,13 @@ impl Simulation {
         self.world.network.set_uplink(node.into(), uplink);
     }
 
+    /// Silently drops everything between the sequencer `node` and the production submitters.
+    pub fn cut_off_from_submitters(&mut self, node: NodeIndex) {
+        self.submitters.unreachable_nodes.insert(node);
+    }
+
     pub fn heal_partitions(&mut self) {
+        self.submitters.unreachable_nodes.clear();
         self.world.network.unblock_links();
         self.world.connect_sequencers();
     }

@@ -14,6 +14,7 @@ mod process;
 mod random_run;
 mod setup;
 mod simulation;
+mod submitters;
 mod world;
 
 pub use adversaries::Behavior;
@@ -23,6 +24,7 @@ pub use network::{LinkFaults, Uplink};
 pub use random_run::{RunOptions, RunSummary, run_seed};
 pub use setup::Setup;
 pub use simulation::Simulation;
+pub use submitters::Payment;
 
 /// Virtual time counts microseconds.
 pub const MILLISECOND: u64 = 1_000;

@@ -94,6 +94,8 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     if rng.random_bool(0.5) {
         (setup.probe.min_account_count, setup.probe.min_log_age_us) = (0, 300 * MILLISECOND);
     }
+    setup.submitter_count = choose(rng, &[0, 1, 2]);
+    setup.payment_interval_us = choose(rng, &[50, 200]) * MILLISECOND;
     choose_adversaries(&mut setup, rng);
     setup
 }
@@ -143,6 +145,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: clock jump", RandomRun::set_clock),
     ("fault: partition", RandomRun::partition_network),
     ("fault: unreliable links", RandomRun::degrade_links),
+    ("fault: sequencer cut off from the submitters", RandomRun::cut_off_from_submitters),
     ("fault: connection reset", RandomRun::reset_connections),
 ];
 
@@ -232,6 +235,7 @@ impl RandomRun {
         simulation.run_until(timeout_us, "a new final block", |it| it.get_published_height() > height)?;
         let resume_us = simulation.get_now_us() - start_us;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
+        simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
@@ -368,6 +372,10 @@ impl RandomRun {
         let faults =
             LinkFaults { loss_probability, duplicate_probability, late_probability, max_lateness_us };
         self.simulation.set_link_faults(faults);
+    }
+
+    fn cut_off_from_submitters(&mut self, node: NodeIndex) {
+        self.simulation.cut_off_from_submitters(node);
     }
 
     fn reset_connections(&mut self, node: NodeIndex) {

@@ -39,6 +39,10 @@ pub struct Setup {
     pub max_sync_delay_us: u64,
     /// The mean time between two envelopes of the client.
     pub submission_interval_us: u64,
+    /// Backends that run the production submitter, beside that client. They are spread over the sites.
+    pub submitter_count: usize,
+    /// The mean time between two payments of each.
+    pub payment_interval_us: u64,
     /// Uses Ed25519, and passes every message through its wire encoding.
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
@@ -71,6 +75,8 @@ impl Setup {
             max_execution_delay_us: MILLISECOND,
             max_sync_delay_us: 2 * MILLISECOND,
             submission_interval_us: 100 * MILLISECOND,
+            submitter_count: 0,
+            payment_interval_us: 50 * MILLISECOND,
             uses_real_signatures: false,
             prints_trace: false,
         }

@@ -9,14 +9,16 @@ use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote};
 
 use crate::client::Client;
 use crate::process::Process;
+use crate::submitters::Submitters;
 use crate::world::{Event, World};
-use crate::{Behavior, MILLISECOND, Setup, Violation, ViolationKind};
+use crate::{Behavior, MILLISECOND, Payment, Setup, Violation, ViolationKind};
 
 /// A running cluster under client load. Every method that advances time checks safety after each event.
 pub struct Simulation {
     pub(crate) world: World,
     pub(crate) processes: Vec<Process>,
     pub(crate) client: Client,
+    pub(crate) submitters: Submitters,
 }
 
 impl Simulation {
@@ -25,7 +27,8 @@ impl Simulation {
         let processes = world.network.get_processes().map(|index| Process::new(&mut world, index)).collect();
         world.network.get_processes().for_each(|index| world.schedule_event(0, Event::Start(index)));
         world.schedule_event(0, Event::RunClient);
-        Self { world, processes, client: Client { is_submitting: true, ..Client::default() } }
+        let submitters = Submitters::new(&mut world);
+        Self { world, processes, client: Client { is_submitting: true, ..Client::default() }, submitters }
     }
 
     pub fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
@@ -56,7 +59,7 @@ impl Simulation {
 
     /// Returns false if no event precedes `deadline_us`.
     fn run_event(&mut self, deadline_us: u64) -> Result<bool, Violation> {
-        let Self { world, processes, client } = self;
+        let Self { world, processes, client, submitters } = self;
         let Some(event) = world.pop_event(deadline_us) else { return Ok(false) };
         match event {
             Event::Process { index, boot, task } => {
@@ -71,9 +74,11 @@ impl Simulation {
                     processes[index].run_task(world, task);
                 }
             }
+            Event::Submitter(event) => submitters.handle_event(world, processes, event),
             Event::RunClient => client.run_step(world, processes),
             Event::ResendEnvelopes => client.send_envelopes(world, processes),
         }
+        submitters.deliver_frames(world);
         world.checker.violation.clone().map_or(Ok(true), Err)
     }
 
@@ -125,9 +130,34 @@ impl Simulation {
         self.processes.iter().filter(|process| !self.world.checker.is_byzantine(process.machine.node))
     }
 
-    /// Starts or stops the client's random envelopes. Resending and reading continue.
+    /// Starts or stops the client's random envelopes and the submitters' payments. Resending and reading continue.
     pub fn set_submitting(&mut self, is_submitting: bool) {
-        self.client.is_submitting = is_submitting;
+        (self.client.is_submitting, self.submitters.is_paying) = (is_submitting, is_submitting);
+    }
+
+    /// Returns the payments of the production submitters, in the order of sending.
+    pub fn get_payments(&self) -> &[Payment] {
+        &self.submitters.payments.records
+    }
+
+    /// Returns the sorted latencies of the payments sent from `from_us` on. One without a receipt counts until now.
+    pub fn list_payment_latencies_us(&self, from_us: u64) -> Vec<u64> {
+        let payments = self.get_payments().iter().filter(|payment| payment.sent_us >= from_us);
+        let mut latencies: Vec<_> = payments
+            .map(|payment| payment.receipt_us.unwrap_or(self.world.now_us) - payment.sent_us)
+            .collect();
+        latencies.sort_unstable();
+        latencies
+    }
+
+    /// Runs until every production submitter has a receipt for a payment that it sent after this call.
+    pub fn wait_for_new_payments(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        let first_index = self.get_payments().len();
+        self.run_until(timeout_us, "a receipt for every production submitter", |simulation| {
+            let paid = simulation.get_payments()[first_index..].iter().filter(|it| it.receipt_us.is_some());
+            paid.map(|it| it.submitter).collect::<BTreeSet<_>>().len()
+                == simulation.world.setup.submitter_count
+        })
     }
 
     /// Submits one envelope, and returns its index for `has_receipt`.

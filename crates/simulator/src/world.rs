@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use crate::checks::Checker;
 use crate::network::Network;
 use crate::process::RelayTask;
+use crate::submitters::SubmitterEvent;
 use crate::{MILLISECOND, Setup};
 
 /// Equals the node index, except that the second process of each twin follows the last node.
@@ -25,7 +26,7 @@ pub(crate) type ProcessIndex = usize;
 /// Connection events have one fixed delay, so that they stay in order as they do in the real mesh.
 const CONNECTION_DELAY_US: u64 = MILLISECOND;
 /// On a quiet connection, the next heartbeat exposes a loss.
-const RETRANSMISSION_DELAY_US: u64 = 50 * MILLISECOND;
+pub(crate) const RETRANSMISSION_DELAY_US: u64 = 50 * MILLISECOND;
 
 #[derive(Debug)]
 pub(crate) enum Event {
@@ -39,6 +40,7 @@ pub(crate) enum Event {
     Resume(ProcessIndex),
     RunClient,
     ResendEnvelopes,
+    Submitter(SubmitterEvent),
 }
 
 #[derive(Debug)]

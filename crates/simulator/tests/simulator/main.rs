@@ -3,6 +3,7 @@
 mod availability;
 mod carry_over;
 mod catch_up;
+mod client_paths;
 mod divergence;
 mod random;
 mod restart;

@@ -1,0 +1,264 @@
+//! Wallet backends that run the production submitter, each sending single payments at random times.
+
+mod link;
+mod payments;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use attestlog_client::engine::{Engine, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes};
+use attestlog_client::{LookupResult, NodeError, SubmitterConfig};
+use attestlog_driver::DriverEvent;
+use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
+use attestlog_types::wire::{Answer, ClientRequest, MAX_LOOKUP_IDS, Query, ServerMessage, encode_frame};
+use attestlog_types::{FinalityProof, NodeIndex};
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use self::link::{Link, LinkId, LinkSink, Outbox, Stream, get_process_index};
+pub use self::payments::Payment;
+use self::payments::Payments;
+use crate::MILLISECOND;
+use crate::process::Process;
+use crate::world::{Event, Task, World};
+
+/// How often a frame for a paused sequencer is delivered again.
+const PAUSE_POLL_INTERVAL_US: u64 = 5 * MILLISECOND;
+
+#[derive(Debug)]
+pub(crate) enum SubmitterEvent {
+    Pay(usize),
+    Timer(usize),
+    /// Arrives at the sequencer.
+    Request(LinkId, Bytes),
+    /// Arrive at the submitter.
+    Frames(LinkId, Vec<Bytes>),
+    AnswerLookups(usize),
+}
+
+struct Submitter {
+    engine: Engine,
+    /// By sequencer index.
+    links: Vec<Option<Link>>,
+    lookups: Vec<LookupRequest>,
+    /// The virtual time of the earliest scheduled `SubmitterEvent::Timer`.
+    timer_us: u64,
+}
+
+pub(crate) struct Submitters {
+    pub is_paying: bool,
+    pub payments: Payments,
+    /// The sequencers that no submitter can reach.
+    pub unreachable_nodes: BTreeSet<NodeIndex>,
+    submitters: Vec<Submitter>,
+    outbox: Outbox,
+    link_count: u64,
+    /// Stands for the virtual time 0. Only differences from it are used.
+    origin: Instant,
+}
+
+fn read_clocks(origin: Instant, world: &World) -> Now {
+    Now { instant: (origin + Duration::from_micros(world.now_us)).into(), wall_us: world.get_wall_us() }
+}
+
+impl Submitters {
+    pub fn new(world: &mut World) -> Self {
+        let (origin, cluster, count) = (Instant::now(), world.cluster.clone(), world.setup.submitter_count);
+        let create_submitter = |index| {
+            let mut order = Vec::from_iter(0..world.setup.sequencer_count);
+            order.shuffle(&mut world.rng);
+            let links = order.iter().map(|_| None).collect();
+            let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world));
+            let engine = Engine::new(cluster.genesis.clone(), signer, SubmitterConfig::default(), order, now);
+            schedule_payment(world, index);
+            Submitter { engine, links, lookups: Vec::new(), timer_us: u64::MAX }
+        };
+        Self {
+            is_paying: true,
+            payments: Payments::default(),
+            unreachable_nodes: BTreeSet::new(),
+            submitters: (0..count).map(create_submitter).collect(),
+            outbox: Outbox::default(),
+            link_count: 0,
+            origin,
+        }
+    }
+
+    pub fn handle_event(&mut self, world: &mut World, processes: &mut [Process], event: SubmitterEvent) {
+        let (SubmitterEvent::Pay(index)
+        | SubmitterEvent::Timer(index)
+        | SubmitterEvent::Request(LinkId { submitter: index, .. }, _)
+        | SubmitterEvent::Frames(LinkId { submitter: index, .. }, _)
+        | SubmitterEvent::AnswerLookups(index)) = event;
+        self.submitters[index].engine.set_time(read_clocks(self.origin, world));
+        self.update_links(world, processes, index);
+        let submitter = &mut self.submitters[index];
+        match event {
+            SubmitterEvent::Pay(_) => {
+                if self.is_paying {
+                    let (operation, on_outcome) = self.payments.create_payment(world, index);
+                    submitter.engine.submit_operations(vec![operation], on_outcome);
+                }
+                schedule_payment(world, index);
+            }
+            SubmitterEvent::Timer(_) if world.now_us < submitter.timer_us => {}
+            SubmitterEvent::Timer(_) => submitter.timer_us = u64::MAX,
+            SubmitterEvent::Request(id, frame) => {
+                if let Some(link) = submitter.links[id.sequencer].as_ref().filter(|link| link.id == id) {
+                    let sink = LinkSink { id, outbox: self.outbox.clone() };
+                    admit_request(
+                        world,
+                        &mut processes[id.get_process_index(world)],
+                        link.client,
+                        &sink,
+                        frame,
+                    );
+                }
+            }
+            SubmitterEvent::Frames(id, frames) => submitter.receive_frames(world, id, frames),
+            SubmitterEvent::AnswerLookups(_) => submitter.answer_lookups(world, processes),
+        }
+        submitter.run_due_work(world, index, self.origin);
+        self.payments.check_outcomes(world);
+    }
+
+    /// Puts what the sequencers have written on its way.
+    pub fn deliver_frames(&mut self, world: &mut World) {
+        for (id, frames) in std::mem::take(&mut *self.outbox.lock()) {
+            let link = self.submitters[id.submitter].links[id.sequencer].as_mut();
+            if let Some(link) = link.filter(|link| link.id == id && !link.is_broken) {
+                let byte_count = frames.iter().map(Bytes::len).sum();
+                let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(world), byte_count);
+                let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us);
+                world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Frames(id, frames)));
+            }
+        }
+    }
+
+    /// Closes the links to sequencers that have stopped or are reachable again, and opens the missing ones.
+    fn update_links(&mut self, world: &World, processes: &[Process], index: usize) {
+        let Submitter { engine, links, .. } = &mut self.submitters[index];
+        for (sequencer, slot) in links.iter_mut().enumerate() {
+            let process = &processes[get_process_index(world, sequencer)];
+            let boot = world.network.get_boot(process.machine.index);
+            let is_reachable = !self.unreachable_nodes.contains(&process.machine.node);
+            if slot.take_if(|link| is_reachable && (link.is_broken || Some(link.boot) != boot)).is_some() {
+                engine.handle_disconnect(sequencer, &NodeError::Unreachable("the connection closed".into()));
+            }
+            match (slot.as_mut(), process.runtime.as_ref().zip(boot)) {
+                (Some(link), _) => link.is_broken |= !is_reachable,
+                (None, Some((runtime, boot))) if is_reachable && process.paused_tasks.is_none() => {
+                    self.link_count += 1;
+                    let id = LinkId { submitter: index, sequencer, serial: self.link_count };
+                    let sink = Arc::new(LinkSink { id, outbox: self.outbox.clone() });
+                    *slot = Some(Link {
+                        id,
+                        boot,
+                        client: runtime.replica.submissions.lock().add_client(sink),
+                        decoder: EventDecoder::default(),
+                        is_broken: false,
+                        to_sequencer: Stream::default(),
+                        to_submitter: Stream::default(),
+                    });
+                }
+                (None, _) => {}
+            }
+        }
+    }
+}
+
+fn schedule_payment(world: &mut World, index: usize) {
+    let delay_us = world.rng.random_range(1..=2 * world.setup.payment_interval_us);
+    world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Pay(index)));
+}
+
+/// Does what the client port of `attestlog-node` does with a submission.
+fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sink: &LinkSink, frame: Bytes) {
+    if process.paused_tasks.is_some() {
+        let event = Event::Submitter(SubmitterEvent::Request(sink.id, frame));
+        return world.schedule_event(PAUSE_POLL_INTERVAL_US, event);
+    }
+    let Some(runtime) = process.runtime.as_ref().filter(|_| !process.machine.drops_envelopes()) else {
+        return;
+    };
+    let Ok(ClientRequest::Submit { request_id, may_forward, envelope }) = borsh::from_slice(&frame) else {
+        panic!("a submitter sends only envelopes");
+    };
+    let (submitter, index) = (sink.id.submitter, process.machine.index);
+    world.print_trace(format_args!("process {index} <- submitter {submitter}: {request_id}, {may_forward}"));
+    let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+    let submit =
+        if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
+    let admission = submit(&mut runtime.replica.submissions.lock(), client, request_id, pooled);
+    match admission {
+        // This also starts the sending of a forwarded batch.
+        Ok(_) => process.run_task(world, Task::Driver(Box::new(DriverEvent::PoolGrew))),
+        Err(refusal) => sink.send_frames(vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]),
+    }
+}
+
+impl Submitter {
+    fn receive_frames(&mut self, world: &World, id: LinkId, frames: Vec<Bytes>) {
+        let Some(link) = self.links[id.sequencer].as_mut().filter(|link| link.id == id) else { return };
+        let verify_finality = |proof: &mut FinalityProof| Ok(proof.verify(&world.cluster.genesis)?);
+        let result = frames.iter().try_for_each(|frame| {
+            let message = borsh::from_slice(frame).expect("a sequencer's frame decodes");
+            let event = link.decoder.decode_message(message, verify_finality)?;
+            world.print_trace(format_args!(
+                "submitter {} <- sequencer {}: {event:?}",
+                id.submitter, id.sequencer
+            ));
+            event.map_or(Ok(()), |event| self.engine.handle_event(id.sequencer, event))
+        });
+        result.expect("no simulated sequencer sends a false receipt");
+    }
+
+    fn run_due_work(&mut self, world: &mut World, index: usize, origin: Instant) {
+        let deadline = self.engine.run_due_work(|sequencer, frame| {
+            let Some(link) = &mut self.links[sequencer] else { return false };
+            if !link.is_broken {
+                let delay_us = link.to_sequencer.draw_delay(world, link.id, 0);
+                world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Request(link.id, frame)));
+            }
+            true
+        });
+        while let Some(request) = self.engine.pop_lookup_request() {
+            self.lookups.push(request);
+            let delay_us = world.draw_delay(2 * world.setup.max_network_delay_us);
+            world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::AnswerLookups(index)));
+        }
+        let to_virtual_us = |deadline: Instant| (deadline - origin).as_nanos().div_ceil(1000) as u64;
+        if let Some(due_us) =
+            deadline.map(|it| to_virtual_us(it.into())).filter(|due_us| *due_us < self.timer_us)
+        {
+            self.timer_us = due_us.max(world.now_us);
+            world
+                .schedule_event(self.timer_us - world.now_us, Event::Submitter(SubmitterEvent::Timer(index)));
+        }
+    }
+
+    /// Stands in for the `Reader`: one random node answers, and only its receipts count.
+    fn answer_lookups(&mut self, world: &mut World, processes: &[Process]) {
+        for request in std::mem::take(&mut self.lookups) {
+            let process = processes.choose(&mut world.rng).expect("a cluster has nodes");
+            let is_ready = process.get_status().is_some_and(|status| status.ready);
+            let query = Query::Lookup { ids: request.ids.iter().take(MAX_LOOKUP_IDS).copied().collect() };
+            let runtime = process.runtime.as_ref().filter(|_| is_ready);
+            let receipts: BTreeMap<_, _> =
+                match runtime.map(|it| it.replica.answer_query(&query, 0).map(|it| it.answer)) {
+                    Some(Ok(Answer::Lookup(answer))) => iter_outcomes(answer.receipts).collect(),
+                    _ => BTreeMap::new(),
+                };
+            let find_result =
+                |id| receipts.get(id).cloned().map_or(LookupResult::Unconfirmed, LookupResult::Found);
+            let results = request.ids.iter().map(find_result).collect();
+            self.engine.handle_lookup_report(LookupReport {
+                request,
+                results,
+                revoked_signers: BTreeSet::new(),
+            });
+        }
+    }
+}
