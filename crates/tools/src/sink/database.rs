@@ -163,8 +163,10 @@ impl Database {
                 .zip(build_entry_row(&logged, currency))
                 .for_each(|(array, value)| array.push_value(value));
         }
-        let columns =
-            (1..).zip(ENTRY_TYPES).map(|(number, (sql_type, _))| format!("unnest(${number}::{sql_type}[])"));
+        // A subquery keeps the planner from parsing each array once more for its estimates.
+        let columns = (1..)
+            .zip(ENTRY_TYPES)
+            .map(|(number, (sql_type, _))| format!("unnest((SELECT ${number}::{sql_type}[]))"));
         // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns.
         let statement = format!(
             "WITH moved AS (UPDATE {cursor_table} SET height = {}, chain_head = '{}', end_position = {}

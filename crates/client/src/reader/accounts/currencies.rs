@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 
 use attestlog_types::{Currency, CurrencySource};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::oneshot;
 
+use super::{Batch, FRESH_BATCH_SIZE};
 use crate::{ReadError, Reader};
 
 /// About 40 MB. A full cache is cleared, and the busy accounts return to it at once.
 const MAX_CACHED_SOURCES: usize = 900_000;
-/// Eight full queries.
-const MAX_CONCURRENT_READS: usize = 2048;
+const MAX_CONCURRENT_QUERIES: usize = 16;
 
 impl Reader {
     /// Returns the currency of each of `sources`, in order, from proofs of the accounts. They must be of blocks
@@ -19,44 +20,61 @@ impl Reader {
         &self,
         sources: &[CurrencySource],
     ) -> Result<Vec<Option<Currency>>, ReadError> {
-        let (mut currencies, mut missing_indexes) = (vec![None; sources.len()], Vec::new());
-        for (first_index, chunk) in
-            (0..).step_by(MAX_CONCURRENT_READS).zip(sources.chunks(MAX_CONCURRENT_READS))
-        {
+        let mut currencies = HashMap::new();
+        let mut missing_sources = HashSet::new();
+        // The lock is held for one chunk at a time, since a catch-up passes many thousands of sources.
+        for chunk in sources.chunks(FRESH_BATCH_SIZE) {
             let cache = self.get_cluster().currencies.lock();
-            for (index, source) in (first_index..).zip(chunk) {
+            for source in chunk {
                 match (source, cache.get(source)) {
                     (CurrencySource::Known(currency), _) | (_, Some(currency)) => {
-                        currencies[index] = *currency
+                        currencies.insert(*source, *currency);
                     }
-                    _ => missing_indexes.push(index),
+                    _ => {
+                        missing_sources.insert(*source);
+                    }
                 }
             }
         }
-        let missing_sources: HashSet<_> = missing_indexes.iter().map(|index| sources[*index]).collect();
         let reader = self.without_rounds();
-        let reads = stream::iter(missing_sources).map(|source| reader.read_currency(source));
-        let found: HashMap<_, _> = reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-        for index in missing_indexes {
-            currencies[index] = found[&sources[index]];
+        let queries = stream::iter(missing_sources)
+            .chunks(FRESH_BATCH_SIZE)
+            .map(|chunk| reader.query_currencies(chunk));
+        let mut answers = queries.buffer_unordered(MAX_CONCURRENT_QUERIES);
+        while let Some(answer) = answers.try_next().await? {
+            let mut cache = self.get_cluster().currencies.lock();
+            if cache.len() >= MAX_CACHED_SOURCES {
+                cache.clear();
+            }
+            cache.extend(answer.iter().copied());
+            currencies.extend(answer);
         }
-        Ok(currencies)
+        Ok(sources.iter().map(|source| currencies[source]).collect())
     }
 
-    async fn read_currency(
+    /// Sends one batch at once. The queue of `read_account` would delay it by its timer.
+    async fn query_currencies(
         &self,
-        source: CurrencySource,
-    ) -> Result<(CurrencySource, Option<Currency>), ReadError> {
-        let read = self.read_account(source.get_account().expect("a known currency is not read")).await?;
-        let genesis_count = self.get_genesis().account_count;
-        let is_in_genesis = || read.build_proof().is_some_and(|proof| proof.account.slot < genesis_count);
-        let currency = (source.resolve(read.get_account().map(|account| account.currency), is_in_genesis))
-            .map_err(|error| ReadError::NotFound(error.to_string()))?;
-        let mut cache = self.get_cluster().currencies.lock();
-        if cache.len() == MAX_CACHED_SOURCES {
-            cache.clear();
+        sources: Vec<CurrencySource>,
+    ) -> Result<Vec<(CurrencySource, Option<Currency>)>, ReadError> {
+        let (mut batch, mut receivers) = (Batch::new(), Vec::new());
+        for source in &sources {
+            let (sender, receiver) = oneshot::channel();
+            batch
+                .entry(source.get_account().expect("a known currency is not read"))
+                .or_default()
+                .push(sender);
+            receivers.push(receiver);
         }
-        cache.insert(source, currency);
-        Ok((source, currency))
+        // A task of its own, so that several threads verify the proofs.
+        tokio::spawn(self.clone().answer_batch(batch));
+        let (genesis_count, mut answer) = (self.get_genesis().account_count, Vec::new());
+        for (source, receiver) in sources.into_iter().zip(receivers) {
+            let read = receiver.await.unwrap_or(Err(ReadError::Timeout(self.timeout)))?;
+            let is_in_genesis = || read.build_proof().is_some_and(|proof| proof.account.slot < genesis_count);
+            let currency = source.resolve(read.get_account().map(|account| account.currency), is_in_genesis);
+            answer.push((source, currency.map_err(|error| ReadError::NotFound(error.to_string()))?));
+        }
+        Ok(answer)
     }
 }
