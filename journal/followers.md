@@ -26,7 +26,7 @@ I ran none of the rejected options.
 
 ## The sink without COPY
 
-One of two sinks was cut off in the middle of `COPY`, and the other waited for the cursor's row. I expected
+One of two sinks was cut off in the middle of `COPY`, and the other waited for the cursor's row. The release relied on
 `idle_in_transaction_session_timeout` to end that, but a backend that waits for copy data is active, not idle. The test that
 cuts the stream at the first row waited 60 s on the release without progress.
 
