@@ -74,9 +74,8 @@ def test_lost_quorum_names_the_verifiers_and_the_stake(cluster):
         os.kill(paused_pid, signal.SIGSTOP)
         try:
             texts = ["needs stake 5 of 7", "stake 4 of 7 respond", ": verifier-2, verifier-5, verifier-6)"]
-            for server in ["sequencer-0", "sequencer-1", GATEWAY]:
+            for server in ["sequencer-0", "sequencer-1", "verifier-0", "observer-0", GATEWAY]:
                 wait_for_problem(cluster, server, *texts)
-            wait_for_problem(cluster, "verifier-0", "needs stake 5 of 7")
             expect_not_ready(cluster, "verifier-0", "no_quorum")
             expect_not_ready(cluster, GATEWAY, "no_finality")
             assert not cluster.fetch_status(GATEWAY)["ready"]

@@ -215,7 +215,7 @@ impl fmt::Display for StallReason {
             Self::NoQuorum { view } => {
                 write!(
                     formatter,
-                    "verifiers with more than two thirds of the stake are not voting in view {view}"
+                    "the verifiers that vote in view {view} hold no more than two thirds of the stake"
                 )
             }
         }

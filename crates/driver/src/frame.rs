@@ -4,7 +4,7 @@ use attestlog_catchup::SyncMessage;
 use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
 use attestlog_replica::ForwardedBatch;
-use attestlog_types::DecodeError;
+use attestlog_types::{DecodeError, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -19,6 +19,8 @@ pub enum PeerFrame {
     Sync(SyncMessage),
     Forwarded(ForwardedBatch),
     CommitHeight(CommitHeightMessage),
+    /// From a sequencer that lacks a quorum: the verifiers that it does not hear, in ascending order.
+    SilentVerifiers(Vec<NodeIndex>),
 }
 
 /// `Query::CommitHeight` between nodes, for the freshness rounds that a node runs for its callers.
@@ -53,6 +55,9 @@ impl PeerFrame {
             FrameKind::CommitHeight => borsh::from_slice(payload)
                 .map(Self::CommitHeight)
                 .map_err(|error| DecodeError::new(format!("commit height message: {error}"))),
+            FrameKind::SilentVerifiers => borsh::from_slice(payload)
+                .map(Self::SilentVerifiers)
+                .map_err(|error| DecodeError::new(format!("list of silent verifiers: {error}"))),
         }
     }
 
@@ -82,7 +87,7 @@ impl PeerFrame {
             },
             Self::Sync(_) => Lane::Sync,
             // The recipient's consensus thread would have to decode a frame of the Control lane.
-            Self::Forwarded(_) | Self::CommitHeight(_) => Lane::Bulk,
+            Self::Forwarded(_) | Self::CommitHeight(_) | Self::SilentVerifiers(_) => Lane::Bulk,
         }
     }
 }
@@ -100,6 +105,7 @@ mod tests {
             PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head)),
             PeerFrame::Forwarded(ForwardedBatch::default()),
             PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id: 7 }),
+            PeerFrame::SilentVerifiers(vec![1, 2]),
         ];
         for frame in frames {
             let bytes = frame.encode();

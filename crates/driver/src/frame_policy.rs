@@ -51,6 +51,9 @@ impl FrameSummary {
             }
             (FrameKind::Sync, _, Lane::Sync) if tags[1] == SYNC_REPLY_TAG => return Ok(FrameClass::Reply),
             (FrameKind::Sync, _, Lane::Sync) | (FrameKind::CommitHeight, _, Lane::Bulk) => (true, 0),
+            (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
+                (is_from_sequencer && !genesis.is_sequencer(to), 0)
+            }
             (FrameKind::Forwarded, _, Lane::Bulk) => {
                 (is_from_sequencer && genesis.is_sequencer(to), MAX_BLOCK_BYTES)
             }

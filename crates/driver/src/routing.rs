@@ -23,6 +23,8 @@ pub enum Delivery {
         request_id: u64,
         height: Option<u64>,
     },
+    /// For this node's status. Each is a verifier, and appears once.
+    SilentVerifiers(Vec<NodeIndex>),
 }
 
 /// Fails if `from` may not send `frame` to this node.
@@ -38,6 +40,14 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         }
         PeerFrame::CommitHeight(CommitHeightMessage::Reply { request_id, height }) => {
             Delivery::CommitHeight { request_id, height }
+        }
+        PeerFrame::SilentVerifiers(verifiers) => {
+            if !verifiers.is_sorted_by(|a, b| a < b)
+                || verifiers.iter().any(|node| !replica.genesis.is_verifier(*node))
+            {
+                return Err(DecodeError::new("the silent verifiers are not verifiers in ascending order"));
+            }
+            Delivery::SilentVerifiers(verifiers)
         }
         PeerFrame::Forwarded(batch) => {
             if !replica.genesis.is_sequencer(from) || !replica.genesis.is_sequencer(replica.node) {

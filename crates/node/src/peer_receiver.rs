@@ -66,6 +66,7 @@ impl PeerReceiver {
             Delivery::CommitHeight { request_id, height } => {
                 shared.commit_heights.handle_reply(from, request_id, height)
             }
+            Delivery::SilentVerifiers(verifiers) => shared.record_silent_verifiers(from, verifiers),
             Delivery::Pool { envelope_count, admission } => {
                 shared.metrics.forwarded_envelopes.inc_by(envelope_count as u64);
                 shared.metrics.refusals.inc_by(admission.overloaded_count);

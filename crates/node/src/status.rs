@@ -1,6 +1,7 @@
 //! What a node reports about itself, in its status and its gauges.
 
 mod problems;
+mod quorum;
 
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
@@ -27,6 +28,8 @@ pub struct StatusBoard {
     pub problems: ProblemBoard,
     /// Why the state on disk was unusable, until a downloaded one has replaced it.
     pub state_load_error: Option<String>,
+    /// The last one that this sequencer sent, or that this other node received.
+    silence_report: Option<quorum::SilenceReport>,
     head: HeadTracker,
     housekeeping_monotonic_us: Option<u64>,
 }
@@ -128,6 +131,7 @@ impl Shared {
     /// The driver calls it several times a second.
     pub fn record_network_statistics(&self, network: &PeerNetwork) {
         self.record_housekeeping();
+        self.report_silent_verifiers(network);
         for lane in Lane::ALL {
             let (statistics, labels) = (network.get_statistics(lane), [("lane", lane.get_name())]);
             let totals = [

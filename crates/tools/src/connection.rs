@@ -49,7 +49,7 @@ pub struct SubmitArguments {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// How long to wait for an outcome before reporting it as pending.
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = attestlog_config::parse_timeout)]
     timeout: Duration,
 }
 

@@ -1,7 +1,7 @@
 //! Finds the problems that a node reports.
 
 use attestlog_consensus::{CoreStatus, StallReason, Time};
-use attestlog_types::health::{HealthProblem, PROCESS_PROBLEMS, ProblemKind, format_list};
+use attestlog_types::health::{HealthProblem, PROCESS_PROBLEMS, ProblemKind};
 
 use super::StatusBoard;
 use crate::shared::Shared;
@@ -19,17 +19,23 @@ impl Shared {
         problems.extend(board.head.find_clock_problem(genesis, name, now.monotonic_us, now.wall_us));
         problems.extend(find_driver_problem(board, now));
         problems.extend(match board.core {
-            Some(core) => self.find_core_problem(&core, now),
+            Some(core) => self.find_core_problem(board, &core, now),
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
         });
         problems.sort_by_key(|problem| problem.kind);
         problems
     }
 
-    fn find_core_problem(&self, core: &CoreStatus, now: Time) -> Option<HealthProblem> {
+    fn find_core_problem(&self, board: &StatusBoard, core: &CoreStatus, now: Time) -> Option<HealthProblem> {
         let Some(reason) = core.stall_reason else { return self.find_rejoin_problem(core) };
         let kind = match reason {
             StallReason::AwaitingHandshake { .. } => ProblemKind::Handshake,
+            // The core treats a state that could not be loaded like one that diverged.
+            StallReason::StateSync(_) if let Some(error) = &board.state_load_error => {
+                let message =
+                    format!("downloading the state, because the one on disk cannot be loaded: {error}");
+                return Some(HealthProblem::new(ProblemKind::StateSync, message));
+            }
             StallReason::StateSync(_) => ProblemKind::StateSync,
             StallReason::AwaitingHistory => ProblemKind::AwaitingHistory,
             StallReason::AwaitingBlocks { .. } => ProblemKind::Replay,
@@ -39,7 +45,7 @@ impl Shared {
             StallReason::NoQuorum { view } => {
                 return Some(HealthProblem::new(
                     ProblemKind::NoQuorum,
-                    self.describe_missing_quorum(view, now),
+                    self.describe_missing_quorum(board, view, now.monotonic_us),
                 ));
             }
         };
@@ -63,33 +69,6 @@ impl Shared {
                 format!("this verifier does not vote, {progress}: {cause}"),
             )
         })
-    }
-
-    fn describe_missing_quorum(&self, view: u64, now: Time) -> String {
-        let genesis = &self.replica.genesis;
-        let total_stake = genesis.get_total_stake();
-        let quorum_stake = 2 * u128::from(total_stake) / 3 + 1;
-        let summary = format!(
-            "the log has stopped in view {view}: a quorum needs stake {quorum_stake} of {total_stake}"
-        );
-        if !genesis.is_sequencer(self.replica.node) {
-            return format!("{summary}, and the status of a sequencer names the verifiers that are missing");
-        }
-        let is_silent = |verifier: &_| !self.liveness.is_live(*verifier, true, now.monotonic_us);
-        let silent_verifiers: Vec<_> = genesis.get_verifiers().filter(is_silent).collect();
-        let silent_stake: u64 = silent_verifiers.iter().map(|verifier| genesis.get_stake(*verifier)).sum();
-        let live_stake = total_stake - silent_stake;
-        let mut message =
-            format!("{summary}, and verifiers with stake {live_stake} of {total_stake} respond");
-        if genesis.is_quorum(live_stake) {
-            message += " but do not vote for one block; compare their clocks and their status";
-        }
-        if silent_stake > 0 {
-            let names =
-                format_list(silent_verifiers.iter().map(|verifier| &genesis.get_node(*verifier).name));
-            message += &format!(" (down, cut off or not voting: {names})");
-        }
-        message
     }
 }
 

@@ -143,7 +143,10 @@ impl NodeRuntime {
             PeerFrame::Consensus(message) => machine
                 .run_adversary(world, |adversary, context| adversary.observe_message(context, from, message)),
             PeerFrame::Forwarded(batch) if machine.drops_envelopes() => batch.envelopes.clear(),
-            PeerFrame::Forwarded(_) | PeerFrame::Sync(_) | PeerFrame::CommitHeight(_) => {}
+            PeerFrame::Forwarded(_)
+            | PeerFrame::Sync(_)
+            | PeerFrame::CommitHeight(_)
+            | PeerFrame::SilentVerifiers(_) => {}
         }
         let summary = FrameSummary::from_frame(&frame);
         let permission = summary.classify(&self.replica.genesis, from, self.replica.node);
@@ -176,7 +179,7 @@ impl NodeRuntime {
                 world.record_coverage("forwarded envelope");
                 self.handle_event(machine, world, DriverEvent::PoolGrew)
             }
-            Delivery::Pool { .. } => Ok(()),
+            Delivery::Pool { .. } | Delivery::SilentVerifiers(_) => Ok(()),
             Delivery::Reply(_) | Delivery::CommitHeight { .. } => {
                 unreachable!("no simulated node runs a freshness round")
             }
