@@ -31,11 +31,18 @@ pub struct CoreConfig {
     pub early_rotation_interval_us: u64,
     /// How long a sequencer that is far behind at the start of its view catches up before it declines.
     pub catch_up_wait_us: u64,
+    /// The length of a term in which an envelope is overdue. Verifiers allow two `resend_interval_us` more.
+    pub short_term_us: u64,
+    /// The least time for which an envelope may wait. Three times the latency of finality applies if that is longer.
+    pub min_overdue_timeout_us: u64,
+    /// How long a slow sequencer loses its turns at first. Worse and repeated offences cost up to 32 times as long.
+    pub penalty_us: u64,
     pub progress_timeout_us: u64,
     /// The cap of the exponential backoff of `progress_timeout_us`.
     pub max_progress_timeout_us: u64,
     pub heartbeat_interval_us: u64,
-    /// A sequencer that has sent nothing for this long is skipped.
+    /// A verifier times out of the view of a sequencer that has sent nothing for this long. It complains earlier:
+    /// after three heartbeat intervals, or twice the longest recent pause of a typical sequencer.
     pub silence_timeout_us: u64,
     /// The period of retransmission for everything that the network may have dropped.
     pub resend_interval_us: u64,
@@ -78,9 +85,12 @@ impl Default for CoreConfig {
             min_term_us: 200_000,
             early_rotation_interval_us: 20_000_000,
             catch_up_wait_us: 200_000,
+            short_term_us: 500_000,
+            min_overdue_timeout_us: 100_000,
+            penalty_us: 30_000_000,
             progress_timeout_us: 500_000,
             max_progress_timeout_us: 2_000_000,
-            heartbeat_interval_us: 100_000,
+            heartbeat_interval_us: 50_000,
             silence_timeout_us: 450_000,
             resend_interval_us: 100_000,
             report_wait_us: 20_000,
@@ -110,6 +120,9 @@ impl CoreConfig {
             |default_us: u64, us_per_verifier: u64| default_us.max(us_per_verifier * verifier_count as u64);
         Self {
             min_block_spacing_us: scale(defaults.min_block_spacing_us, 250).min(MAX_SCALED_SPACING_US),
+            heartbeat_interval_us: scale(defaults.heartbeat_interval_us, 333)
+                .min(2 * defaults.heartbeat_interval_us),
+            min_overdue_timeout_us: scale(defaults.min_overdue_timeout_us, 1_000),
             resend_interval_us: scale(defaults.resend_interval_us, 1_000),
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
             ..defaults

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, Hash, Header};
+use attestlog_types::{Block, Envelope, Hash, Header, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+
+/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
+pub const MAX_BLOCK_ENVELOPES: usize = 4096;
 
 /// `Execute` and `Build` first roll the executor back to the named parent, and on success leave it at the
 /// new block. The parent is the final block or a block of an earlier request, which may have failed.
@@ -26,6 +29,8 @@ pub enum ExecutionRequest {
         max_operations: usize,
         /// `Envelope::compute_hash` of the envelopes to drop from the pool. Usually empty.
         quarantined_envelopes: Vec<Hash>,
+        /// Envelopes that verifiers are timing, which go before the pool's. They fit into one block.
+        required_envelopes: Vec<Envelope>,
         /// Set once the plain path has contradicted a block that this node built.
         use_plain_path: bool,
     },
@@ -34,6 +39,20 @@ pub enum ExecutionRequest {
     Trace { block: Arc<Block> },
     /// Reads an unfinalized block of an earlier `Action::Persist`. Answered by `ExecutionResult::Loaded`.
     Load { height: u64, block_hash: Hash },
+    /// Judges an envelope against the executor's latest block. Answered by `ExecutionResult::Checked`.
+    CheckEnvelope(Envelope),
+    /// Looks at the valid envelopes that this standby forwarded and that are not final. Of those that have waited
+    /// since `max_time_us`, it returns one that went to `leader`, and forwards others there. Their wait then starts
+    /// again. Answered by `ExecutionResult::FoundOverdue`.
+    FindOverdueEnvelope {
+        /// `None` while the leader is not to blame, so that the request only dates the new envelopes.
+        leader: Option<NodeIndex>,
+        now_us: u64,
+        max_time_us: u64,
+        /// Chooses among several envelopes. Peers cannot predict it.
+        selector: u64,
+        quarantined_envelopes: Vec<Hash>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +64,17 @@ pub enum ExecutionResult {
     Traced(Option<ExecutionTrace>),
     /// `None` if the block is unreadable or not written yet.
     Loaded(Option<Arc<Block>>),
+    Checked(Envelope, EnvelopeState),
+    FoundOverdue(Option<Envelope>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EnvelopeState {
+    /// An honest sequencer would put it into its next block.
+    Admissible,
+    /// It has no new id, and one of its ids is in a block that is not final.
+    Unfinalized,
+    Inadmissible,
 }
 
 #[derive(Clone, Debug)]

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use attestlog_types::NodeIndex;
+
 use crate::block_tree::BlockId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +19,13 @@ pub(crate) enum Request {
         id: BlockId,
     },
     Load,
+    Check {
+        view: u64,
+        sender: NodeIndex,
+    },
+    Search {
+        view: u64,
+    },
     /// Issued before a state sync, so its result means nothing.
     Abandoned,
 }
@@ -65,6 +74,14 @@ impl ExecutorQueue {
         self.requests.contains(&Request::Load)
     }
 
+    pub fn is_checking(&self) -> bool {
+        self.requests.iter().any(|request| matches!(request, Request::Check { .. }))
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.requests.iter().any(|request| matches!(request, Request::Search { .. }))
+    }
+
     pub fn is_tracing(&self) -> bool {
         self.requests.iter().any(|request| matches!(request, Request::Trace { .. }))
     }
@@ -98,6 +115,14 @@ impl ExecutorQueue {
 
     pub fn push_load(&mut self) {
         self.requests.push_back(Request::Load);
+    }
+
+    pub fn push_check(&mut self, view: u64, sender: NodeIndex) {
+        self.requests.push_back(Request::Check { view, sender });
+    }
+
+    pub fn push_search(&mut self, view: u64) {
+        self.requests.push_back(Request::Search { view });
     }
 
     pub fn pop_request(&mut self) -> Option<Request> {

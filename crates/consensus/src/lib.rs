@@ -6,6 +6,7 @@
 
 mod block_tree;
 mod clock;
+mod complaint;
 mod config;
 mod core;
 mod cutting;
@@ -22,15 +23,20 @@ mod outbox;
 mod peers;
 mod proposal_store;
 mod report;
+mod reputation;
 pub mod rules;
 mod safety_store;
 mod signed;
 mod tally;
 
 pub use self::core::Core;
+pub use complaint::{Complaint, ComplaintReason, SkipCertificate};
 pub use config::{CoreConfig, StateSyncThreshold};
 pub use evidence::{Evidence, EvidenceError};
-pub use execution::{ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace};
+pub use execution::{
+    EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
+    MAX_BLOCK_ENVELOPES,
+};
 pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
 pub use message::{

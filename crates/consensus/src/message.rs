@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use attestlog_types::{
-    Block, Certificate, DecodeError, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
+    Block, Certificate, DecodeError, Envelope, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificates, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal, Timeout, TimeoutSet,
+    Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal,
+    SkipCertificate, Timeout, TimeoutSet,
 };
 
 /// The most blocks in one `Message::FinalBlocks`.
@@ -104,6 +105,21 @@ pub enum Message {
 
     Dissent(Box<Dissent>),
     Evidence(Box<Evidence>),
+
+    /// A verifier measures its round trip to a sequencer.
+    Ping {
+        sent_us: u64,
+    },
+    Pong {
+        sent_us: u64,
+    },
+    Complaint(Complaint),
+    Skip(SkipCertificate),
+    /// From a standby to the verifiers, and from them to the sequencer of `view`.
+    Overdue {
+        view: u64,
+        envelope: Envelope,
+    },
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.

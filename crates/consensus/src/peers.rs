@@ -31,6 +31,10 @@ impl Peers {
         self.peers[usize::from(node)].is_disconnected = true;
     }
 
+    pub fn get_last_heard_us(&self, node: NodeIndex) -> Option<u64> {
+        self.peers[usize::from(node)].last_heard_us
+    }
+
     pub fn is_connected(&self, node: NodeIndex) -> bool {
         let peer = &self.peers[usize::from(node)];
         peer.last_heard_us.is_some() && !peer.is_disconnected

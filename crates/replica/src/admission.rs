@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use attestlog_ledger::Ledger;
-use attestlog_types::{Block, Operation};
+use attestlog_consensus::{EnvelopeState, MAX_BLOCK_ENVELOPES};
+use attestlog_ledger::{Ledger, find_invalid_signatures};
+use attestlog_types::{Block, Envelope, Operation};
 
-/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
-pub(crate) const MAX_BLOCK_ENVELOPES: usize = 4096;
+use crate::Replica;
 
 /// Whether one of `operations` would get an outcome in a child of the ledger's tip that has `timestamp_us`.
 /// Anybody who reads the log can send its envelopes again. Including those would fill the disks.
@@ -14,6 +14,30 @@ pub(crate) fn has_new_id(ledger: &Ledger, timestamp_us: u64, operations: &[Opera
     let admitted_times = ledger.get_genesis().get_admitted_id_times(timestamp_us);
     let mut ids = operations.iter().map(|operation| operation.id);
     ids.any(|id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(id).is_none())
+}
+
+/// Whether one of `operations` has an outcome at `published_end` or above.
+pub(crate) fn has_unpublished_id(ledger: &Ledger, published_end: u64, operations: &[Operation]) -> bool {
+    operations
+        .iter()
+        .any(|operation| ledger.find_id(operation.id).is_some_and(|position| position >= published_end))
+}
+
+/// Applies the builder's checks at the state and the time of the ledger's tip.
+pub(crate) fn check_envelope(replica: &Replica, envelope: &Envelope) -> EnvelopeState {
+    let published_end = replica.chain.get_head().get_end_position();
+    let ledger_guard = replica.ledger.read();
+    let Some(ledger) = ledger_guard.as_ref() else { return EnvelopeState::Inadmissible };
+    if !has_new_id(ledger, ledger.get_tip().timestamp_us, envelope.get_operations()) {
+        let is_unfinalized = has_unpublished_id(ledger, published_end, envelope.get_operations());
+        return if is_unfinalized { EnvelopeState::Unfinalized } else { EnvelopeState::Inadmissible };
+    }
+    let signers = ledger.get_signers();
+    drop(ledger_guard);
+    let get_signature = |_| (envelope.get_signer(), envelope.get_signed_digest(&replica.genesis));
+    let is_valid = signers.get_signer(envelope.get_signer()).is_some_and(|signer| !signer.revoked)
+        && find_invalid_signatures(&signers, 1, get_signature, None).is_empty();
+    if is_valid { EnvelopeState::Admissible } else { EnvelopeState::Inadmissible }
 }
 
 /// Returns why no honest builder would have cut `block`, whose parent is the ledger's tip. A sequencer signs no
@@ -39,9 +63,9 @@ pub(crate) fn find_admission_fault(ledger: &Ledger, block: &Block) -> Option<Str
 #[cfg(test)]
 mod tests {
     use attestlog_ledger::{ExecutionPath, LedgerConfig};
+    use attestlog_types::TransferId;
     use attestlog_types::state::generate_accounts;
     use attestlog_types::testing::{TestCluster, build_unexecuted_block};
-    use attestlog_types::{Envelope, TransferId};
 
     use super::*;
 

@@ -1,10 +1,12 @@
 //! Turns pooled envelopes into a block, leaving out those that a verifier would reject.
 
+use std::collections::BTreeSet;
+
 use attestlog_ledger::{Ledger, find_invalid_signatures, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
-use crate::admission::has_new_id;
+use crate::admission::{has_new_id, has_unpublished_id};
 use crate::duplicate_filter::DuplicateFilter;
 use crate::{Executor, PooledEnvelope, Replica};
 
@@ -18,6 +20,7 @@ pub(crate) struct BlockRequest {
     pub timestamp_us: u64,
     pub max_operations: usize,
     pub quarantined_envelopes: Vec<Hash>,
+    pub required_envelopes: Vec<Envelope>,
 }
 
 #[derive(Default)]
@@ -86,13 +89,21 @@ fn fill_block(
     let mut duplicate_filter = has_backlog.then_some(duplicate_filter);
     let published_end = replica.chain.get_head().get_end_position();
     let mut selection = Selection::default();
+    let mut required_hashes = BTreeSet::new();
+    let required = request
+        .required_envelopes
+        .iter()
+        .map(|envelope| PooledEnvelope { hash: envelope.compute_hash(), envelope: envelope.clone() });
+    let required = required.filter(|pooled| required_hashes.insert(pooled.hash)).collect();
+    select_envelopes(ledger, required, request, published_end, None, &mut selection);
     for _ in 0..MAX_SELECTION_ROUNDS {
-        let candidates = replica.submissions.lock().take_block(
+        let mut candidates = replica.submissions.lock().take_block(
             &selection.included,
             request.max_operations,
             min_id_time_ms,
         );
         let complete_count = selection.included.len() + candidates.len();
+        candidates.retain(|pooled| !required_hashes.contains(&pooled.hash));
         select_envelopes(
             ledger,
             candidates,
@@ -120,12 +131,11 @@ fn select_envelopes(
     let signers = ledger.get_signers();
     let is_logged = |id| ledger.find_id(id).is_some();
     for pooled in candidates {
-        let ids = || pooled.envelope.get_operations().iter().map(|operation| operation.id);
-        let has_new_id = has_new_id(ledger, request.timestamp_us, pooled.envelope.get_operations());
-        let is_unpublished = |id| ledger.find_id(id).is_some_and(|position| position >= published_end);
+        let operations = pooled.envelope.get_operations();
+        let has_new_id = has_new_id(ledger, request.timestamp_us, operations);
         let refusal = match signers.get_signer(pooled.envelope.get_signer()) {
             None => Refusal::UnknownSigner,
-            Some(_) if !has_new_id && ids().any(is_unpublished) => {
+            Some(_) if !has_new_id && has_unpublished_id(ledger, published_end, operations) => {
                 selection.in_ancestors.push(pooled.hash);
                 continue;
             }
@@ -174,6 +184,7 @@ mod tests {
             timestamp_us: now_ms * 1000 + 1,
             max_operations: 100,
             quarantined_envelopes: Vec::new(),
+            required_envelopes: Vec::new(),
         };
         let count_verdicts = |operations: &[Operation], published_end| {
             let envelope = keys.sign_envelope(operations.to_vec());

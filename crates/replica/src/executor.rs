@@ -11,7 +11,7 @@ use attestlog_types::entry_tree::compute_entries_root;
 use rayon::ThreadPool;
 
 use crate::Replica;
-use crate::admission::find_admission_fault;
+use crate::admission::{check_envelope, find_admission_fault};
 use crate::builder::BlockRequest;
 use crate::duplicate_filter::DuplicateFilter;
 
@@ -55,15 +55,38 @@ impl Executor {
                 timestamp_us,
                 max_operations,
                 quarantined_envelopes,
+                required_envelopes,
                 use_plain_path,
             } => {
                 if use_plain_path {
                     self.path = ExecutionPath::Plain;
                 }
-                let request =
-                    BlockRequest { parent_hash, timestamp_us, max_operations, quarantined_envelopes };
+                let request = BlockRequest {
+                    parent_hash,
+                    timestamp_us,
+                    max_operations,
+                    quarantined_envelopes,
+                    required_envelopes,
+                };
                 ExecutionResult::Built(self.build_block(&request).map(Arc::new))
             }
+            ExecutionRequest::CheckEnvelope(envelope) => {
+                let state = check_envelope(&self.replica, &envelope);
+                ExecutionResult::Checked(envelope, state)
+            }
+            ExecutionRequest::FindOverdueEnvelope {
+                leader,
+                now_us,
+                max_time_us,
+                selector,
+                quarantined_envelopes,
+            } => ExecutionResult::FoundOverdue(self.find_overdue_envelope(
+                leader,
+                now_us,
+                max_time_us,
+                selector,
+                &quarantined_envelopes,
+            )),
             ExecutionRequest::Trace { block } => {
                 let ledger = self.replica.ledger.read();
                 ExecutionResult::Traced(

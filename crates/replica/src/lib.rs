@@ -10,6 +10,7 @@ mod duplicate_filter;
 mod executor;
 mod forwarding;
 mod lookup;
+mod overdue;
 mod pool;
 mod queries;
 mod recovery;

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use attestlog_consensus::MAX_BLOCK_ENVELOPES;
 use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::admission::MAX_BLOCK_ENVELOPES;
 
 /// Identifies one client connection.
 pub type ClientId = u64;

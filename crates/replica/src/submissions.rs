@@ -9,6 +9,7 @@ use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
 use bytes::Bytes;
 
 use crate::forwarding::{ForwardedBatch, Outbox};
+use crate::overdue::Watchlist;
 use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
@@ -74,6 +75,7 @@ pub struct Submissions {
     expected_by_height: BTreeMap<u64, Vec<Hash>>,
     /// Separate from `pending`, so that an envelope that another sequencer dropped can still be pooled here.
     forwarded: BTreeMap<Hash, ForwardedRequest>,
+    pub(crate) watchlist: Watchlist,
     outbox: Outbox,
 }
 
@@ -90,6 +92,7 @@ impl Submissions {
             pending: BTreeMap::new(),
             expected_by_height: BTreeMap::new(),
             forwarded: BTreeMap::new(),
+            watchlist: Watchlist::default(),
             outbox: Outbox::default(),
         }
     }
@@ -183,7 +186,10 @@ impl Submissions {
     fn forward_envelope(&mut self, request: Request, pooled: PooledEnvelope) -> Result<(), Refusal> {
         let hash = pooled.hash;
         let is_eligible = self.can_forward && !self.forwarded.contains_key(&hash);
-        let recipient = self.forwarding_target.filter(|_| is_eligible).ok_or(Refusal::NotSequencer)?;
+        let recipient = self.forwarding_target.filter(|_| is_eligible);
+        // A leader that keeps this node too far behind to forward must not escape the watch.
+        self.watchlist.watch_envelope(request.client, &pooled, recipient);
+        let recipient = recipient.ok_or(Refusal::NotSequencer)?;
         if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
             || !self.outbox.push_envelope(recipient, request.client, pooled)
         {
@@ -191,6 +197,11 @@ impl Submissions {
         }
         self.forwarded.insert(hash, ForwardedRequest { request, recipient, is_old: false });
         Ok(())
+    }
+
+    /// Gives a watched envelope to a later leader. No client waits for the answer.
+    pub(crate) fn forward_again(&mut self, recipient: NodeIndex, client: ClientId, pooled: PooledEnvelope) {
+        self.outbox.push_envelope(recipient, client, pooled);
     }
 
     /// Pools the envelopes that the sequencer `from` forwarded, and relays its refusals. Nothing is forwarded twice.
@@ -299,7 +310,7 @@ impl Submissions {
         let mut finality_frame = None;
         let mut frames_by_client = BTreeMap::new();
         for span in block.get_body().get_envelopes() {
-            if self.pending.is_empty() && self.forwarded.is_empty() {
+            if self.pending.is_empty() && self.forwarded.is_empty() && self.watchlist.is_empty() {
                 break;
             }
             let hash = block.get_body().compute_envelope_hash(span);
@@ -322,6 +333,7 @@ impl Submissions {
 
     /// Forgets the envelope `hash`, and returns the requests that need its receipt.
     fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
+        self.watchlist.remove_envelope(hash);
         let pooled = self.take_waiters(hash).into_iter().filter_map(|waiter| match waiter {
             Waiter::Client(request) => Some(request),
             Waiter::Forwarder(_) => None,

@@ -140,6 +140,9 @@ impl Core {
             self.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
             self.record_lock_progress();
+            if lock.view == self.rules.get_view() {
+                self.judge.pace.record_lock(lock.block.height, self.clock.get_now_us());
+            }
             if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {
                 self.verifier.queue_commit(lock);
             }
@@ -157,6 +160,7 @@ impl Core {
             if lock.block.height > self.get_certified_height() {
                 self.certificates.highest.finality = Some(certificate.clone());
                 self.record_finality_progress(lock.view);
+                self.overdue.record_finality(lock.block.height, self.clock.get_now_us());
             }
         }
     }

@@ -52,6 +52,7 @@ pub(super) struct DivergenceState {
     own_dissent: Option<(Box<Dissent>, u64)>,
     /// The latest block that local execution did not reproduce.
     last_mismatch: Option<BlockId>,
+    last_mismatch_us: Option<u64>,
     /// On a sequencer: the latest dissent of each verifier.
     dissents: BTreeMap<NodeIndex, Dissent>,
     investigation: Option<Investigation>,
@@ -118,12 +119,19 @@ impl Core {
             None,
             [(self.node, trace.roots)],
         )));
+        self.divergence.last_mismatch_us = Some(self.clock.get_now_us());
         let is_repeated = self.divergence.last_mismatch.replace(id) == Some(id);
         if self.role == Role::Verifier && !is_repeated {
             let dissent = Box::new(Dissent::sign(&self.genesis, &self.key, id.height, id.hash, trace));
             self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
             self.divergence.own_dissent = Some((dissent, self.rules.get_view()));
         }
+    }
+
+    /// Whether this node's dissent can be the cause of a quarantine that still lasts.
+    pub(super) fn has_recent_mismatch(&self) -> bool {
+        let age_us = self.divergence.last_mismatch_us.map(|time_us| self.clock.get_now_us() - time_us);
+        age_us.is_some_and(|age_us| age_us < self.config.quarantine_us)
     }
 
     /// A sequencer that proposes the block again has missed the dissent.

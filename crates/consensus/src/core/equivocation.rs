@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use attestlog_types::{Hash, NodeIndex, Role, Signature, Vote};
 
 use super::Core;
-use crate::{Evidence, Message, Recipients, Report};
+use crate::{ComplaintReason, Evidence, Message, Recipients, Report};
 
 const MAX_VOTES_PER_VERIFIER: usize = 16;
 
@@ -58,6 +58,12 @@ impl Core {
             return;
         }
         self.equivocation.reported_views.insert(offender, view);
+        // Evidence about an old view proves nothing about a sequencer that has been repaired since.
+        if self.genesis.is_sequencer(offender)
+            && view.saturating_add(self.get_cycle_length()) > self.rules.get_view()
+        {
+            self.record_offence(offender, ComplaintReason::Lying);
+        }
         let evidence = Box::new(evidence);
         // Only sequencers have a link to every node.
         let to = if self.role == Role::Sequencer { Recipients::All } else { Recipients::Sequencers };

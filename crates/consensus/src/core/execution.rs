@@ -10,7 +10,10 @@ use crate::block_tree::{BlockId, RETAINED_DEPTH, Verdict, get_block_id};
 use crate::executor_queue::Request;
 use crate::handover::get_view_block;
 use crate::rules::Rule;
-use crate::{Action, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposal, Report, StateSyncReason};
+use crate::{
+    Action, ComplaintReason, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposal, Report,
+    StateSyncReason,
+};
 
 /// Enough to keep the executor busy during replay, and few enough that a change of fork takes effect soon.
 const MAX_EXECUTION_REQUESTS: usize = 32;
@@ -92,6 +95,14 @@ impl Core {
             (Some(Request::Load), ExecutionResult::Loaded(block)) => {
                 block.into_iter().for_each(|block| self.handle_fetched_block(block))
             }
+            (Some(Request::Check { view, sender }), ExecutionResult::Checked(envelope, state)) => {
+                if view == self.rules.get_view() {
+                    self.handle_envelope_state(sender, envelope, state);
+                }
+            }
+            (Some(Request::Search { view }), ExecutionResult::FoundOverdue(envelope)) => {
+                envelope.into_iter().for_each(|envelope| self.report_overdue_envelope(view, envelope))
+            }
             (request, result) => panic!("the executor answered the request {request:?} with {result:?}"),
         }
     }
@@ -111,6 +122,7 @@ impl Core {
             false => Verdict::Failed,
         };
         let block = node.block.clone();
+        self.judge_block(&block, &outcome);
         match outcome {
             ExecutionOutcome::Matched | ExecutionOutcome::ParentUnavailable => {}
             ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace } => {
@@ -123,6 +135,26 @@ impl Core {
         }
         if !has_matched && was_certified {
             self.start_state_sync(StateSyncReason::Diverged, id.height);
+        }
+    }
+
+    fn judge_block(&mut self, block: &Block, outcome: &ExecutionOutcome) {
+        let proposal = self.proposals.find_proposal(self.rules.get_view(), block.get_height());
+        let is_proposed = proposal.is_some_and(|proposal| proposal.block_hash == block.get_hash())
+            && block.get_height() > self.rules.get_base().height;
+        match outcome {
+            ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. } => {
+                self.record_block_size(block)
+            }
+            ExecutionOutcome::Invalid { .. } if is_proposed => {
+                self.record_offence(self.get_view_sequencer(), ComplaintReason::Lying)
+            }
+            // An honest sequencer's execution, or this node's, can be faulty too.
+            ExecutionOutcome::Mismatched(_) if is_proposed => {
+                self.record_suspicion(ComplaintReason::Lying);
+                self.object_to_view(ComplaintReason::Lying);
+            }
+            _ => {}
         }
     }
 

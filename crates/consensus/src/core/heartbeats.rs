@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, Role};
 
 use super::Core;
 use crate::{Message, Recipients};
 
 /// About this many verifiers answer each heartbeat of a lagging sequencer.
-const INFORMANT_COUNT: u128 = 6;
+const INFORMANT_COUNT: u128 = 4;
 
 /// A heartbeat that was ahead of this node when it arrived.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,13 @@ impl Core {
         if self.genesis.is_sequencer(from) {
             let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
             self.heartbeats.leading.entry(from).or_insert(heartbeat);
+            let (is_leading, now_us) = (from == self.get_view_sequencer(), self.clock.get_now_us());
+            if self.role == Role::Verifier
+                && self.judge.links.record_heartbeat(from, is_leading, now_us)
+                && is_leading
+            {
+                self.overdue.restart_timers(now_us);
+            }
             self.inform_lagging_sequencer(from, view, certified_height);
         }
     }

@@ -3,15 +3,18 @@
 mod blocks;
 mod carry_over;
 mod certificates;
+mod complaints;
 mod divergence;
 mod equivocation;
 mod execution;
 mod fetch;
 mod heartbeats;
 mod history_gate;
+mod overdue;
 mod replay;
 mod restart;
 mod sampler;
+mod skips;
 mod status;
 mod term;
 mod timeouts;
@@ -22,7 +25,7 @@ mod votes;
 use std::sync::Arc;
 
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Genesis, Hash, NodeIndex, Role, SigningKey};
+use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Role, SigningKey};
 
 use crate::block_tree::{BlockId, BlockTree};
 use crate::clock::Clock;
@@ -33,6 +36,8 @@ use crate::peers::Peers;
 use crate::proposal_store::ProposalStore;
 use crate::rules::SigningRules;
 use crate::{Action, CoreConfig, Input, Message, Recipients, Report, StateSyncReason, Time};
+
+const SAMPLER_SEED_DOMAIN: Domain = Domain::new("attestlog/1/sampler-seed");
 
 pub struct Core {
     config: CoreConfig,
@@ -68,6 +73,9 @@ pub struct Core {
     sequencer: term::SequencerState,
     votes: votes::VoteCollector,
     timeouts: timeouts::TimeoutCollector,
+    judge: complaints::Judge,
+    skips: skips::SkippedViews,
+    overdue: overdue::OverdueState,
     divergence: divergence::DivergenceState,
     equivocation: equivocation::EquivocationDetector,
 
@@ -87,6 +95,9 @@ impl Core {
         nonce: [u8; 32],
         now: Time,
     ) -> Self {
+        // Peers see the nonce, but not its signature.
+        let signature = genesis.sign_value(&key, &SAMPLER_SEED_DOMAIN, &nonce);
+        let sampler_secret = SAMPLER_SEED_DOMAIN.hash_bytes(&signature.0);
         let mut core = Self {
             node,
             role: genesis.get_node(node).role,
@@ -95,9 +106,10 @@ impl Core {
             outbox: Outbox::default(),
             peers: Peers::new(genesis.nodes.len(), config.silence_timeout_us),
             heartbeats: Default::default(),
-            sampler: sampler::VerifierSampler::new(u64::from_le_bytes(std::array::from_fn(|index| {
-                nonce[index]
-            }))),
+            sampler: sampler::VerifierSampler::new(sampler_secret),
+            judge: complaints::Judge::new(&config),
+            skips: Default::default(),
+            overdue: Default::default(),
             rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
             certificates: Default::default(),
             view: view::ViewState::new(now.monotonic_us),
@@ -161,7 +173,10 @@ impl Core {
                 self.replay.cancel_request(peer);
             }
             Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
-            Input::Persisted { sequence } => self.outbox.release_messages(sequence),
+            Input::Persisted { sequence } => {
+                self.outbox.release_messages(sequence);
+                self.judge.pace.record_sync(sequence, self.clock.get_now_us());
+            }
             Input::Executed(result) => self.handle_execution_result(result),
             Input::PendingOperations(count) => self.sequencer.pending_operations = count,
             Input::StateInstalled { header, certificate } => self.handle_state_installed(header, certificate),
@@ -202,11 +217,20 @@ impl Core {
                 self.replay.record_unavailable(from, from_height, final_height, self.clock.get_now_us());
             }
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
+            Message::Ping { sent_us } => self.outbox.send(Recipients::Node(from), Message::Pong { sent_us }),
+            Message::Pong { sent_us } => self.judge.links.record_pong(from, sent_us, self.clock.get_now_us()),
+            Message::Skip(certificate) => self.handle_skip_certificate(certificate),
+            Message::Overdue { view, envelope } => self.handle_overdue_envelope(from, view, envelope),
+            Message::Complaint(complaint) if is_to_sequencer => self.handle_complaint(from, complaint),
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, tips } if is_to_sequencer => self.record_report(from, view, tips),
             Message::Dissent(dissent) if is_to_sequencer => self.handle_dissent(from, *dissent),
-            Message::Vote { .. } | Message::Timeout(_) | Message::Tips { .. } | Message::Dissent(_) => {}
+            Message::Vote { .. }
+            | Message::Timeout(_)
+            | Message::Tips { .. }
+            | Message::Dissent(_)
+            | Message::Complaint(_) => {}
         }
     }
 
@@ -223,10 +247,13 @@ impl Core {
             self.advance_investigation();
             self.advance_term();
             self.send_heartbeat();
+            self.search_overdue_envelope();
         }
         self.finalize_blocks();
         self.schedule_execution();
         if self.role == Role::Verifier {
+            self.recheck_relayed_envelopes();
+            self.advance_judge();
             self.advance_verifier();
         }
         self.advance_history_gate();
@@ -243,6 +270,11 @@ impl Core {
 
     fn get_view_sequencer(&self) -> NodeIndex {
         self.genesis.get_view_sequencer(self.rules.get_view())
+    }
+
+    /// Returns the number of views in which every sequencer has one.
+    fn get_cycle_length(&self) -> u64 {
+        self.genesis.get_sequencers().len() as u64
     }
 
     fn sum_stake(&self, verifiers: impl IntoIterator<Item = NodeIndex>) -> u64 {

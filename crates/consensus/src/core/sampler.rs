@@ -1,7 +1,8 @@
 //! Chooses verifiers to ask, so that faulty ones cannot take several turns in a row.
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Domain, Genesis, Hash, NodeIndex};
 
+const SECRET_DOMAIN: Domain = Domain::new("attestlog/1/sampler");
 /// 2^64 divided by the golden ratio. Its multiples are spread evenly, and consecutive ones are over a third apart.
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -10,11 +11,22 @@ const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 pub(super) struct VerifierSampler {
     /// A fraction of the total stake, in units of 2^-64.
     position: u64,
+    secret: Hash,
+}
+
+fn read_number(hash: &Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
 impl VerifierSampler {
-    pub fn new(seed: u64) -> Self {
-        Self { position: seed }
+    pub fn new(secret: Hash) -> Self {
+        Self { position: read_number(&SECRET_DOMAIN.hash_bytes(&secret.0)), secret }
+    }
+
+    /// Peers do not see these draws, which hide the choice of an overdue envelope.
+    pub fn draw_secret(&mut self) -> u64 {
+        self.secret = SECRET_DOMAIN.hash_bytes(&self.secret.0);
+        read_number(&self.secret)
     }
 
     /// Returns each verifier with a frequency in proportion to its stake.
@@ -39,7 +51,7 @@ mod tests {
     #[test]
     fn adjacent_minority_is_never_drawn_twice_in_a_row() {
         let genesis = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).genesis;
-        let mut sampler = VerifierSampler::new(0);
+        let mut sampler = VerifierSampler::new(Hash::ZERO);
         let draws: Vec<_> = (0..1_000).map(|_| sampler.draw_verifier(&genesis)).collect();
         assert!(draws.windows(2).all(|pair| pair.iter().any(|verifier| *verifier >= 30)));
         assert!(genesis.get_verifiers().all(|verifier| draws.contains(&verifier)));

@@ -46,7 +46,7 @@ impl Core {
     /// Returns the first view that can still cut blocks.
     fn find_open_view(&self) -> Option<u64> {
         let is_open = |view: &u64| {
-            self.is_sequencer_live(self.genesis.get_view_sequencer(*view))
+            self.is_view_usable(*view)
                 && !self.is_ending_on_schedule(*view)
                 && !self.has_sequencer_ended(*view)
         };

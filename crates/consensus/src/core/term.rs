@@ -87,13 +87,13 @@ impl Core {
             }
         }
         let view = self.rules.get_view();
-        self.votes.reset_view(view.saturating_sub(self.genesis.get_sequencers().len() as u64));
+        self.votes.reset_view(view.saturating_sub(self.get_cycle_length()));
         if self.get_view_sequencer() != self.node {
             return;
         }
         self.announce_base();
         let base = self.rules.get_base();
-        let follows_scheduled_handover = self.is_ending_on_schedule(view - 1);
+        let follows_scheduled_handover = self.is_ending_on_schedule(self.find_previous_led_view(view));
         self.sequencer.term = Some(Term {
             stage: Stage::Preparing(CarryOver::new(base, follows_scheduled_handover)),
             follows_scheduled_handover,
@@ -130,6 +130,7 @@ impl Core {
         self.rules.get_fence().is_some_and(|fence| view > fence.saturating_add(1))
             && !self.sequencer.is_shutting_down
             && self.state_sync.is_none()
+            && !self.skips.contains(view)
     }
 
     pub(super) fn is_far_behind(&self) -> bool {
@@ -227,7 +228,8 @@ impl Core {
             self.sequencer.early_end_debt_us = debt_end_us + interval_us;
             return true;
         }
-        self.clock.poll_deadline(self.view.entered_us.saturating_add(self.config.term_us))
+        let end_us = self.view.entered_us.saturating_add(self.config.term_us);
+        self.clock.poll_deadline(end_us.min(self.find_short_term_end_us().unwrap_or(u64::MAX)))
     }
 
     fn end_term(&mut self, term: &mut Term) {
@@ -279,15 +281,20 @@ impl Core {
     }
 
     fn cut_block(&mut self, term: &mut Term) {
-        // A running trace may quarantine an envelope that the block would otherwise include.
-        if self.executor.is_building() || self.executor.is_tracing() || !self.is_applied(term.tip) {
+        // A running trace may quarantine an envelope, and a running check may require one.
+        if self.executor.is_building()
+            || self.executor.is_tracing()
+            || self.executor.is_checking()
+            || !self.is_applied(term.tip)
+        {
             return;
         }
         let Some(parent) = self.tree.find_header(term.tip) else { return };
         let pipeline = Pipeline {
             unlocked_blocks: self.count_unlocked_blocks(term),
             unfinalized_blocks: term.tip.height.saturating_sub(self.get_certified_height()),
-            pending_operations: self.sequencer.pending_operations,
+            pending_operations: self.sequencer.pending_operations
+                + usize::from(self.overdue.has_required_envelopes()),
             parent_cut_us: term.tip_cut_us,
             parent_timestamp_us: parent.timestamp_us,
         };
@@ -303,6 +310,7 @@ impl Core {
             timestamp_us: now.wall_us.max(pipeline.parent_timestamp_us.saturating_add(1)),
             max_operations: self.sequencer.operation_limit.current,
             quarantined_envelopes: self.divergence.list_quarantined_envelopes(now.monotonic_us),
+            required_envelopes: self.overdue.take_required_envelopes(self.sequencer.operation_limit.current),
             use_plain_path: self.divergence.has_tuned_path_fault,
         }));
     }

@@ -87,7 +87,11 @@ impl Core {
         // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it.
         let successor = genesis.get_view_sequencer(handover.get_next_view());
         if successor != self.node {
-            let to = if self.is_sequencer_live(successor) { Recipients::Sequencers } else { Recipients::All };
+            let to = if self.is_view_usable(handover.get_next_view()) {
+                Recipients::Sequencers
+            } else {
+                Recipients::All
+            };
             self.outbox.send(to, Message::Handover(handover.clone()));
         }
         self.adopt_handover(handover);

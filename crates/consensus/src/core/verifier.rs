@@ -9,7 +9,9 @@ use super::Core;
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
 use crate::rules::{Chain, Refusal, Rule, SigningRules, ViewBlock};
 use crate::safety_store::{SafetyWriter, StoredVotes};
-use crate::{MAX_REPORTED_TIPS, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature};
+use crate::{
+    ComplaintReason, MAX_REPORTED_TIPS, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature,
+};
 
 #[derive(Debug)]
 pub(super) struct VerifierState {
@@ -152,8 +154,11 @@ impl Core {
 
     /// Returns how far `timestamp_us` is beyond the latest timestamp that this node accepts now.
     pub(super) fn get_timestamp_excess_us(&self, timestamp_us: u64) -> u64 {
-        let max_skew_us = u64::from(self.genesis.max_clock_skew_ms) * 1000;
-        timestamp_us.saturating_sub(self.clock.now.wall_us.saturating_add(max_skew_us))
+        timestamp_us.saturating_sub(self.get_max_timestamp_us())
+    }
+
+    pub(super) fn get_max_timestamp_us(&self) -> u64 {
+        self.clock.now.wall_us.saturating_add(u64::from(self.genesis.max_clock_skew_ms) * 1000)
     }
 
     fn record_tip(&mut self, proposal: Proposal) {
@@ -199,6 +204,7 @@ impl Core {
             || self.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
             || self.has_sequencer_ended(view)
+            || self.skips.contains(view)
             || self.equivocation.has_equivocated(sequencer, view)
             || (!self.is_sequencer_live(sequencer) && self.has_live_sequencer());
         if is_view_hopeless {
@@ -208,9 +214,16 @@ impl Core {
             return self.clock.poll_deadline(self.view.entered_us + delay_us);
         }
         let timeout_us = self.get_progress_timeout_us();
-        self.clock.poll_deadline(
-            self.get_progress_deadline_us(timeout_us).min(self.get_term_deadline_us(timeout_us)),
-        )
+        if self.clock.poll_deadline(self.get_progress_deadline_us(timeout_us)) {
+            self.record_suspicion(ComplaintReason::Stalled);
+            return true;
+        }
+        if self.clock.poll_deadline(self.get_term_deadline_us(timeout_us)) {
+            self.record_suspicion(ComplaintReason::Overrun);
+            return true;
+        }
+        let grace_us = 2 * self.config.resend_interval_us;
+        self.find_short_term_end_us().is_some_and(|end_us| self.clock.poll_deadline(end_us + grace_us))
     }
 
     fn get_progress_timeout_us(&self) -> u64 {
@@ -265,7 +278,12 @@ impl Core {
         if !self.rules.is_enforced(Rule::SyncBeforeVote) {
             self.outbox.append_records(batch.records);
         } else if !batch.records.is_empty() {
-            self.outbox.sync_records(batch.records);
+            let sequence = self.outbox.sync_records(batch.records);
+            if let Some(attested) =
+                self.rules.get_record().last_attested.filter(|it| it.view == self.rules.get_view())
+            {
+                self.judge.pace.record_attestations(attested.block.height, sequence);
+            }
         }
         for (to, message) in batch.messages {
             self.outbox.send_after_sync(to, message);

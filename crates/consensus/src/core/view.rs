@@ -56,12 +56,16 @@ impl Core {
     }
 
     fn enter_view(&mut self, previous_view: u64) {
+        self.judge_ended_view(previous_view);
         let has_failed = !std::mem::take(&mut self.view.has_finality);
         self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
         self.view.entered_us = self.clock.get_now_us();
         self.view.progress_us = self.view.entered_us;
         self.record_lock_progress();
         self.verifier.reset_view();
+        self.overdue.reset_view();
+        self.skips.remove_old_views(self.rules.get_view(), self.get_cycle_length());
+        self.start_judging_view();
         if self.role == Role::Sequencer {
             self.timeouts.reset_view();
             self.count_failed_proposals(previous_view);
@@ -86,13 +90,13 @@ impl Core {
 
     /// Returns how often every sequencer has had a view without finality, since the last view with it.
     pub(super) fn count_failed_cycles(&self) -> u64 {
-        self.view.failed_view_count / self.genesis.get_sequencers().len() as u64
+        self.view.failed_view_count / self.get_cycle_length()
     }
 
     /// Only the highest view of each sequencer's statements is kept. One about a distant view would displace
     /// all later ones, even after the sequencer is repaired. A node that lags this far gets them resent.
     pub(super) fn is_view_distant(&self, view: u64) -> bool {
-        view.saturating_sub(self.rules.get_view()) > self.genesis.get_sequencers().len() as u64
+        view.saturating_sub(self.rules.get_view()) > self.get_cycle_length()
     }
 
     pub(super) fn handle_term_ending(&mut self, from: NodeIndex, view: u64) {
@@ -124,6 +128,11 @@ impl Core {
         self.view.ended_views.get(&self.genesis.get_view_sequencer(view)) == Some(&view)
     }
 
+    /// Whether the sequencer of `view` can be expected to lead it.
+    pub(super) fn is_view_usable(&self, view: u64) -> bool {
+        self.is_sequencer_live(self.genesis.get_view_sequencer(view)) && !self.skips.contains(view)
+    }
+
     pub(super) fn is_sequencer_live(&self, sequencer: NodeIndex) -> bool {
         sequencer == self.node || self.peers.is_live(sequencer, self.clock.get_now_us())
     }
@@ -153,10 +162,14 @@ impl Core {
             return;
         }
         match self.role {
-            Role::Verifier => self.resend_signatures(Recipients::Sequencers),
+            Role::Verifier => {
+                self.resend_signatures(Recipients::Sequencers);
+                self.resend_complaints();
+            }
             Role::Sequencer => {
                 self.resend_term(Recipients::Verifiers);
                 self.relay_blocking_timeouts();
+                self.resend_skip_certificate();
                 // Timeouts carry only locks. With no other sequencer alive, only verifiers can tell a
                 // sequencer that was cut off which blocks are final, and replay needs that.
                 if self.rules.get_lock().block.height > self.get_certified_height() {

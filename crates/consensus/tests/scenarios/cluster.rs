@@ -23,6 +23,8 @@ const STATE_SYNC_US: u64 = 300 * MS;
 /// Returns whether the network delivers a message, given its sender and its recipient.
 pub type Filter = Box<dyn FnMut(NodeIndex, NodeIndex, &Message) -> bool>;
 
+pub type Delay = Box<dyn Fn(NodeIndex, NodeIndex, &Message) -> u64>;
+
 #[expect(clippy::large_enum_variant, reason = "most events are inputs")]
 enum Event {
     Input(Input),
@@ -41,6 +43,8 @@ pub struct Cluster {
     pub filter: Filter,
     pub loss_probability: f64,
     pub max_delay_us: u64,
+    /// Returns the extra delay of a message, given its sender and its recipient.
+    pub get_extra_delay_us: Delay,
     pub execution_us_per_entry: u64,
     /// One transfer is offered to the accepting sequencers at this interval.
     pub load_interval_us: Option<u64>,
@@ -72,6 +76,7 @@ impl Cluster {
             filter: Box::new(|_, _, _| true),
             loss_probability: 0.0,
             max_delay_us: 500,
+            get_extra_delay_us: Box::new(|_, _, _| 0),
             execution_us_per_entry: 1,
             load_interval_us: Some(20 * MS),
             finality_times_us: vec![0],
@@ -180,9 +185,14 @@ impl Cluster {
         self.submission_times_us.len() as u64
     }
 
-    pub fn submit_transfer(&mut self) {
+    pub fn reserve_amount(&mut self) -> u64 {
         self.submission_times_us.push(self.now_us);
-        self.resend_transfer(self.get_next_amount() - 1);
+        self.get_next_amount() - 1
+    }
+
+    pub fn submit_transfer(&mut self) {
+        let amount = self.reserve_amount();
+        self.resend_transfer(amount);
     }
 
     pub fn resend_transfer(&mut self, amount: u64) {
@@ -404,12 +414,16 @@ impl Cluster {
         }
     }
 
-    /// Each link keeps its order.
+    /// Each link keeps its order, apart from `get_extra_delay_us`.
     fn schedule_link_event(&mut self, from: NodeIndex, to: NodeIndex, input: Input) {
         let arrival_us = self.now_us + self.random.random_range(100..=self.max_delay_us);
         let link_free_us = self.link_free_us.entry((from, to)).or_default();
         *link_free_us = arrival_us.max(*link_free_us);
-        let arrival_us = *link_free_us;
+        let arrival_us = *link_free_us
+            + match &input {
+                Input::Message { message, .. } => (self.get_extra_delay_us)(from, to, message),
+                _ => 0,
+            };
         self.schedule_event(arrival_us, to, Event::Input(input));
     }
 

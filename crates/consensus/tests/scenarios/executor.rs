@@ -1,9 +1,11 @@
 //! An executor whose state is a hash of the operations so far.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use attestlog_consensus::{ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionTrace};
+use attestlog_consensus::{
+    EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionTrace,
+};
 use attestlog_types::record::Record;
 use attestlog_types::{Block, BlockBody, Domain, Envelope, Genesis, Hash, Header, ResultCode};
 
@@ -24,11 +26,18 @@ pub struct Executor {
     pub fault: Option<ExecutionFault>,
     /// Any value but 0 models damaged state: every state root differs.
     pub state_salt: u64,
+    executed_amounts: BTreeSet<u64>,
 }
 
 impl Executor {
     pub fn new(final_header: Header) -> Self {
-        Self { chain: vec![final_header], pool: VecDeque::new(), fault: None, state_salt: 0 }
+        Self {
+            chain: vec![final_header],
+            pool: VecDeque::new(),
+            fault: None,
+            state_salt: 0,
+            executed_amounts: BTreeSet::new(),
+        }
     }
 
     pub fn finalize_block(&mut self, block: &Block) {
@@ -53,14 +62,17 @@ impl Executor {
                 timestamp_us,
                 max_operations,
                 quarantined_envelopes,
+                required_envelopes,
                 use_plain_path,
             } => {
                 let parent = self.roll_back(parent_hash).expect("the parent of a build is applied");
                 self.pool.retain(|envelope| !quarantined_envelopes.contains(&envelope.compute_hash()));
-                let envelopes: Vec<_> = self.pool.drain(..max_operations.min(self.pool.len())).collect();
+                self.pool.retain(|envelope| !required_envelopes.contains(envelope));
+                let mut envelopes = required_envelopes;
+                envelopes.extend(self.pool.drain(..max_operations.min(self.pool.len())));
                 let body = BlockBody::from_envelopes(&envelopes).unwrap();
                 let (block, _) = self.compute_block(&parent, timestamp_us, body, use_plain_path);
-                self.chain.push(*block.get_header());
+                self.apply_block(&block);
                 ExecutionResult::Built(Some(Arc::new(block)))
             }
             ExecutionRequest::Load { block_hash, .. } => {
@@ -69,12 +81,25 @@ impl Executor {
                     _ => None,
                 }))
             }
+            ExecutionRequest::CheckEnvelope(envelope) => {
+                let is_executed = self.executed_amounts.contains(&envelope.get_operations()[0].amount);
+                let state = if is_executed { EnvelopeState::Inadmissible } else { EnvelopeState::Admissible };
+                ExecutionResult::Checked(envelope, state)
+            }
+            // This cluster's clients send to the leader alone.
+            ExecutionRequest::FindOverdueEnvelope { .. } => ExecutionResult::FoundOverdue(None),
             ExecutionRequest::Trace { block } => {
                 let mut headers = self.chain.iter().chain(final_headers.iter().rev());
                 let parent = headers.find(|header| header.compute_hash() == block.get_header().parent_hash);
                 ExecutionResult::Traced(parent.map(|parent| self.trace_block(parent, &block, true)))
             }
         }
+    }
+
+    fn apply_block(&mut self, block: &Block) {
+        self.chain.push(*block.get_header());
+        self.executed_amounts
+            .extend(block.get_body().get_operations().iter().map(|operation| operation.amount));
     }
 
     fn roll_back(&mut self, parent_hash: Hash) -> Option<Header> {
@@ -109,7 +134,7 @@ impl Executor {
             }
             ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace }
         };
-        self.chain.push(*block.get_header());
+        self.apply_block(block);
         outcome
     }
 

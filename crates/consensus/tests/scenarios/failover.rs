@@ -23,7 +23,7 @@ fn killed_sequencers_cost_no_timer() {
 }
 
 #[test]
-fn paused_or_partitioned_sequencers_cost_one_progress_timeout() {
+fn paused_or_partitioned_sequencers_cost_three_heartbeat_intervals() {
     for count in [1, 3] {
         let paused_us =
             measure_gap_us(count, |cluster, nodes| nodes.iter().for_each(|node| cluster.pause_node(*node)));
@@ -32,7 +32,7 @@ fn paused_or_partitioned_sequencers_cost_one_progress_timeout() {
             cluster.filter = Box::new(move |from, to, _| !nodes.contains(&from) && !nodes.contains(&to));
         });
         assert!(
-            paused_us.max(partitioned_us) < 600 * MS,
+            paused_us.max(partitioned_us) < 250 * MS,
             "{count} sequencers: {paused_us} and {partitioned_us} us"
         );
     }

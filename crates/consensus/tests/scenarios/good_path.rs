@@ -41,7 +41,7 @@ fn good_path_needs_no_recovery_message_and_two_syncs_for_each_block() {
             | Message::EndTerm { .. }
             | Message::Timeout(_)
             | Message::Handover(_) => {}
-            Message::Heartbeat { .. } => {}
+            Message::Heartbeat { .. } | Message::Ping { .. } | Message::Pong { .. } => {}
             _ => recorded_messages.borrow_mut().push(message.clone()),
         }
         true

@@ -228,7 +228,7 @@ fn late_first_finality_does_not_extend_a_term() {
     cluster.filter = Box::new(move |_, to, message| to != liar || !matches!(message, Message::Vote { .. }));
     cluster.wait_until(3 * SECOND, |cluster| cluster.get_view() == view);
     let start_us = cluster.now_us;
-    cluster.run_for(300 * MS);
+    cluster.run_for(80 * MS);
     cluster.filter = Box::new(|_, _, _| true);
     cluster.wait_until(3 * SECOND, |cluster| cluster.get_view() > view);
     assert!((2 * SECOND..2_050 * MS).contains(&(cluster.now_us - start_us)));

@@ -13,5 +13,6 @@ mod good_path;
 mod lying_sequencers;
 mod node;
 mod random_faults;
+mod reputation;
 mod restart;
 mod view_changes;

@@ -1,0 +1,254 @@
+//! A verifier judges the sequencers, and complains about the views that it wants skipped.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::{NodeIndex, Role};
+
+use super::Core;
+use crate::reputation::{LinkMonitor, PaceMonitor, Penalties};
+use crate::{Complaint, ComplaintReason, CoreConfig, Message, Recipients};
+
+const PING_INTERVAL_HEARTBEATS: u64 = 5;
+/// After this many terms in a row with an overdue envelope, the listed sequencers may be the only honest ones.
+const MAX_OVERDUE_TERMS: u64 = 2;
+
+#[derive(Debug, Default)]
+struct ViewJudgement {
+    /// The leader was sending when the view began, and the view was not skipped in advance.
+    has_turn: bool,
+    /// Why to end the view now.
+    objection: Option<ComplaintReason>,
+    has_suspicion: bool,
+    is_midterm_judged: bool,
+    /// By view, the complaints that were sent during this view.
+    complaints: BTreeMap<u64, Complaint>,
+}
+
+#[derive(Debug)]
+pub(super) struct Judge {
+    pub links: LinkMonitor,
+    pub pace: PaceMonitor,
+    penalties: Penalties,
+    view: ViewJudgement,
+    overdue_term_count: u64,
+    ping_us: u64,
+}
+
+impl Judge {
+    pub fn new(config: &CoreConfig) -> Self {
+        Self {
+            links: LinkMonitor::new(config.heartbeat_interval_us),
+            pace: PaceMonitor::default(),
+            penalties: Penalties::new(config.penalty_us),
+            view: ViewJudgement::default(),
+            overdue_term_count: 0,
+            ping_us: 0,
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn advance_judge(&mut self) {
+        let now_us = self.clock.get_now_us();
+        let interval_us = PING_INTERVAL_HEARTBEATS * self.config.heartbeat_interval_us;
+        if self.clock.poll_periodic(&mut self.judge.ping_us, interval_us) {
+            self.judge.links.judge_links(|sequencer| self.peers.is_live(sequencer, now_us), now_us);
+            for sequencer in self.genesis.get_sequencers().filter(|node| self.peers.is_live(*node, now_us)) {
+                if self.judge.links.start_ping(sequencer, now_us) {
+                    self.outbox.send(Recipients::Node(sequencer), Message::Ping { sent_us: now_us });
+                }
+            }
+        }
+        if self.can_judge() {
+            self.judge_leader();
+        }
+        self.send_complaints();
+    }
+
+    /// A verifier that is catching up would blame the leader for its own delays.
+    fn can_judge(&self) -> bool {
+        self.role == Role::Verifier && self.judge.view.has_turn && self.is_ready() && !self.has_long_backlog()
+    }
+
+    fn judge_leader(&mut self) {
+        let (leader, now_us) = (self.get_view_sequencer(), self.clock.get_now_us());
+        let (tree, max_timestamp_us) = (&self.tree, self.get_max_timestamp_us());
+        let is_available = |id| {
+            tree.find_missing_ancestor(id).is_none()
+                && tree.find_header(id).is_none_or(|header| header.timestamp_us <= max_timestamp_us)
+        };
+        self.judge.pace.update_availability(is_available, now_us);
+        if !self.judge.view.is_midterm_judged && now_us >= self.view.entered_us + self.config.term_us / 2 {
+            self.judge.view.is_midterm_judged = true;
+            self.judge_pace(leader);
+        }
+        if self.judge.view.objection.is_some() || self.rules.has_timed_out() {
+            return;
+        }
+        if self.peers.is_connected(leader) && self.poll_silence(leader) {
+            self.record_suspicion(ComplaintReason::Stalled);
+            self.judge.view.objection = Some(ComplaintReason::Silent);
+        } else if self.trusts_reputation() {
+            self.judge_progress(leader);
+        }
+    }
+
+    fn judge_progress(&mut self, leader: NodeIndex) {
+        let (is_on_probation, now_us) =
+            (self.judge.penalties.is_on_probation(leader), self.clock.get_now_us());
+        let probation_deadline_us =
+            self.view.progress_us + self.config.max_block_spacing_us + self.get_overdue_timeout_us();
+        if self.judge.pace.find_stall_deadline_us(now_us).is_some_and(|it| self.clock.poll_deadline(it)) {
+            self.judge.pace.record_stall(leader, now_us);
+            self.judge.view.objection = Some(ComplaintReason::Slow);
+        } else if is_on_probation && self.judge.pace.has_slow_streak() {
+            self.record_offence(leader, ComplaintReason::Slow);
+        } else if is_on_probation && !self.is_overloaded() && self.clock.poll_deadline(probation_deadline_us)
+        {
+            self.record_offence(leader, ComplaintReason::Stalled);
+        }
+    }
+
+    /// Returns whether the term of `leader` is slow so far.
+    fn judge_pace(&mut self, leader: NodeIndex) -> Option<bool> {
+        let is_slow = self.judge.pace.judge_term(leader)?;
+        for sequencer in self.judge.pace.take_slow_sequencers(leader) {
+            self.judge.penalties.record_offence(sequencer, ComplaintReason::Slow, self.clock.get_now_us());
+        }
+        Some(is_slow)
+    }
+
+    /// Whether `sequencer` has been silent for much longer than the others ever are, while one of them is heard.
+    fn poll_silence(&mut self, sequencer: NodeIndex) -> bool {
+        let (timeout_us, now_us) = (self.get_quick_silence_timeout_us(), self.clock.get_now_us());
+        let get_deadline_us =
+            |node| self.peers.get_last_heard_us(node).map_or(0, |time_us| time_us + timeout_us);
+        self.clock.poll_deadline(get_deadline_us(sequencer))
+            && self.genesis.get_sequencers().any(|other| get_deadline_us(other) > now_us)
+    }
+
+    fn get_quick_silence_timeout_us(&self) -> u64 {
+        let timeout_us =
+            (2 * self.judge.links.get_typical_gap_us()).max(3 * self.config.heartbeat_interval_us);
+        timeout_us.min(self.config.silence_timeout_us)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.has_recent_full_block()
+            || self.judge.pace.get_last_local_us() > self.config.progress_timeout_us / 8
+    }
+
+    /// Blames the current leader for something that it may not have caused.
+    pub(super) fn record_suspicion(&mut self, reason: ComplaintReason) {
+        self.suspect_leader(self.get_view_sequencer(), reason);
+    }
+
+    fn suspect_leader(&mut self, leader: NodeIndex, reason: ComplaintReason) {
+        if self.can_judge()
+            && !self.is_overloaded()
+            && !std::mem::replace(&mut self.judge.view.has_suspicion, true)
+        {
+            self.judge.penalties.record_suspicion(leader, reason, self.clock.get_now_us());
+        }
+    }
+
+    /// Lists `sequencer`, and objects to the current view if it leads that.
+    pub(super) fn record_offence(&mut self, sequencer: NodeIndex, reason: ComplaintReason) {
+        self.judge.penalties.record_offence(sequencer, reason, self.clock.get_now_us());
+        if sequencer == self.get_view_sequencer() {
+            self.object_to_view(reason);
+        }
+    }
+
+    pub(super) fn object_to_view(&mut self, reason: ComplaintReason) {
+        self.judge.view.objection.get_or_insert(reason);
+    }
+
+    /// Call it before the state of `ended_view` is reset.
+    pub(super) fn judge_ended_view(&mut self, ended_view: u64) {
+        let (leader, now_us) = (self.genesis.get_view_sequencer(ended_view), self.clock.get_now_us());
+        if self.has_overdue_envelope() {
+            self.judge.overdue_term_count += 1;
+        } else if self.view.has_finality {
+            self.judge.overdue_term_count = 0;
+        }
+        if !self.can_judge() {
+            return;
+        }
+        let (is_slow, duration_us) = (self.judge_pace(leader), now_us - self.view.entered_us);
+        let has_objection = self.judge.view.objection.is_some();
+        if self.view.has_finality {
+            let is_complete = duration_us >= self.config.term_us / 2 && !self.has_overdue_envelope();
+            if is_complete && is_slow == Some(false) && !has_objection && !self.judge.view.has_suspicion {
+                self.judge.penalties.record_good_term(leader, now_us);
+            }
+        } else if is_slow.is_some() && duration_us >= self.config.progress_timeout_us && !self.is_overloaded()
+        {
+            // Several blocks got locks, so a quorum was voting and the leader had the commits.
+            self.judge.penalties.record_offence(leader, ComplaintReason::Lying, now_us);
+        } else if duration_us >= self.get_quick_silence_timeout_us() {
+            self.suspect_leader(leader, ComplaintReason::Stalled);
+        }
+    }
+
+    pub(super) fn start_judging_view(&mut self) {
+        // With no finality under any sequencer, the fault is not theirs.
+        if self.count_failed_cycles() > 0 {
+            self.judge.penalties.clear();
+        }
+        let (leader, view) = (self.get_view_sequencer(), self.rules.get_view());
+        let has_turn = self.is_view_usable(view);
+        self.judge.view = ViewJudgement { has_turn, ..Default::default() };
+        self.judge.pace.start_term(leader);
+    }
+
+    /// Faulty verifiers can slow an honest leader's locks, and a link can be bad, so a listed sequencer may be the
+    /// only honest one. It gets its turn whenever the others do not serve payments.
+    fn trusts_reputation(&self) -> bool {
+        self.judge.overdue_term_count < MAX_OVERDUE_TERMS && self.count_failed_cycles() == 0
+    }
+
+    fn find_listing(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {
+        let reason = self.judge.penalties.find_reason(sequencer, self.clock.get_now_us());
+        self.judge.links.find_fault(sequencer).or(reason)
+    }
+
+    /// Complains about the listed sequencers that follow the current one, so that their certificates are ready when
+    /// its term ends. A view that has begun ends only for what happens in it.
+    fn send_complaints(&mut self) {
+        let (view, objection) = (self.rules.get_view(), self.judge.view.objection);
+        let mut complaints = Vec::from_iter(objection.map(|reason| (view, reason)));
+        let mut has_alternative = objection.is_none() && self.judge.view.has_turn;
+        for next_view in (view..=u64::MAX).skip(1).take(self.get_cycle_length() as usize - 1) {
+            let sequencer = self.genesis.get_view_sequencer(next_view);
+            if !self.is_sequencer_live(sequencer) {
+                continue;
+            }
+            if objection.is_some() && self.poll_silence(sequencer) {
+                complaints.push((next_view, ComplaintReason::Silent));
+            } else if let Some(reason) = self.find_listing(sequencer).filter(|_| self.trusts_reputation()) {
+                complaints.push((next_view, reason));
+            } else {
+                has_alternative = true;
+                break;
+            }
+        }
+        // If every live sequencer is listed, the first of them gets its turn.
+        let spared_index = complaints.iter().position(|(next_view, reason)| {
+            !has_alternative && *next_view > view && *reason != ComplaintReason::Silent
+        });
+        for (view, reason) in complaints.into_iter().take(spared_index.unwrap_or(usize::MAX)) {
+            if !self.skips.contains(view) && !self.judge.view.complaints.contains_key(&view) {
+                let complaint = Complaint::sign(&self.genesis, &self.key, view, reason);
+                self.judge.view.complaints.insert(view, complaint);
+                self.outbox.send(Recipients::Sequencers, Message::Complaint(complaint));
+            }
+        }
+    }
+
+    pub(super) fn resend_complaints(&mut self) {
+        for complaint in self.judge.view.complaints.values().filter(|it| !self.skips.contains(it.view)) {
+            self.outbox.send(Recipients::Sequencers, Message::Complaint(*complaint));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Sequencers turn complaints into skip certificates, and every node learns which views are skipped.
+
+use std::collections::BTreeMap;
+
+use attestlog_types::NodeIndex;
+
+use super::Core;
+use crate::tally::Tally;
+use crate::{Complaint, ComplaintReason, Message, Recipients, SkipCertificate};
+
+/// Both maps are keyed by view, and cover about one cycle on either side of the current view.
+#[derive(Debug, Default)]
+pub(super) struct SkippedViews {
+    tallies: BTreeMap<u64, Tally<Complaint>>,
+    certificates: BTreeMap<u64, SkipCertificate>,
+}
+
+impl SkippedViews {
+    pub fn contains(&self, view: u64) -> bool {
+        self.certificates.contains_key(&view)
+    }
+
+    pub fn remove_old_views(&mut self, view: u64, cycle_length: u64) {
+        self.tallies = self.tallies.split_off(&view);
+        self.certificates = self.certificates.split_off(&view.saturating_sub(cycle_length));
+    }
+}
+
+impl Core {
+    /// Returns the sequencers whose last or next turn is skipped on the complaints of a quorum.
+    pub fn list_skipped_sequencers(&self) -> BTreeMap<NodeIndex, ComplaintReason> {
+        let first_view = self.rules.get_view().saturating_sub(self.get_cycle_length() - 1);
+        let certificates = self.skips.certificates.range(first_view..);
+        certificates
+            .map(|(view, certificate)| (self.genesis.get_view_sequencer(*view), certificate.reason))
+            .collect()
+    }
+
+    fn can_skip(&self, view: u64) -> bool {
+        view >= self.rules.get_view() && !self.is_view_distant(view) && !self.skips.contains(view)
+    }
+
+    pub(super) fn handle_complaint(&mut self, from: NodeIndex, complaint: Complaint) {
+        if !self.can_skip(complaint.view) {
+            return;
+        }
+        let (genesis, view) = (&self.genesis, complaint.view);
+        let tally = self.skips.tallies.entry(view).or_default();
+        tally.add_signature(genesis, from, complaint);
+        if genesis.is_quorum(tally.get_stake()) {
+            tally.remove_invalid_signatures(genesis, |verifier, it, batch| {
+                it.add_to_batch(genesis, verifier, batch)
+            });
+        }
+        if !genesis.is_quorum(tally.get_stake()) {
+            return;
+        }
+        let mut stakes = BTreeMap::<ComplaintReason, u64>::new();
+        for (verifier, complaint) in tally.iter_signatures() {
+            *stakes.entry(complaint.reason).or_default() += genesis.get_stake(verifier);
+        }
+        let reason =
+            stakes.into_iter().max_by_key(|(_, stake)| *stake).map_or(complaint.reason, |(reason, _)| reason);
+        let signatures = tally.iter_signatures().map(|(verifier, it)| (verifier, it.signature)).collect();
+        let certificate = SkipCertificate { view, reason, signatures };
+        self.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
+        self.skips.certificates.insert(view, certificate);
+    }
+
+    pub(super) fn handle_skip_certificate(&mut self, certificate: SkipCertificate) {
+        if self.can_skip(certificate.view) && certificate.verify(&self.genesis).is_ok() {
+            self.skips.certificates.insert(certificate.view, certificate);
+        }
+    }
+
+    pub(super) fn resend_skip_certificate(&mut self) {
+        if let Some(certificate) = self.skips.certificates.get(&self.rules.get_view()) {
+            self.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
+        }
+    }
+
+    /// Returns the last view before `view` that was not skipped before it had a lock.
+    pub(super) fn find_previous_led_view(&self, view: u64) -> u64 {
+        let is_led = |view: &u64| *view <= self.rules.get_lock().view || !self.skips.contains(*view);
+        (0..view).rev().find(is_led).unwrap_or(0)
+    }
+}

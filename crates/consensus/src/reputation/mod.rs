@@ -1,0 +1,16 @@
+//! What one verifier thinks of each sequencer. Nothing here needs agreement. See `journal/reputation.md`.
+
+mod links;
+mod pace;
+mod penalties;
+
+pub(crate) use links::LinkMonitor;
+pub(crate) use pace::PaceMonitor;
+pub(crate) use penalties::Penalties;
+
+/// Returns the upper median.
+fn find_median(values: impl IntoIterator<Item = u64>) -> Option<u64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

@@ -1,0 +1,169 @@
+//! Compares how long each leader's blocks wait for their locks.
+//!
+//! The time that this verifier itself needs for a block does not count as waiting, and raises the threshold. So
+//! overload, which slows the verifiers too, does not look like a slow leader.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use attestlog_types::NodeIndex;
+
+use super::find_median;
+use crate::block_tree::{BlockId, MAX_ATTESTED_DEPTH};
+
+const MIN_EXCESS_US: u64 = 15_000;
+const MIN_TERM_SAMPLES: usize = 4;
+const MAX_TERM_SAMPLES: usize = 4096;
+/// One hiccup delays several pipelined blocks, so slow blocks count only if they follow each other for this long.
+const MIN_STREAK_US: u64 = 100_000;
+/// A single block may wait this long, and four times the threshold.
+const MIN_STALL_US: u64 = 200_000;
+
+#[derive(Debug)]
+struct UnlockedBlock {
+    id: BlockId,
+    proposed_us: u64,
+    /// When this verifier had everything that it needs to attest.
+    available_us: Option<u64>,
+    /// The sync that releases the attestation.
+    sync_sequence: Option<u64>,
+    attested_us: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pace {
+    wait_us: u64,
+    local_us: u64,
+}
+
+impl UnlockedBlock {
+    fn measure_pace(&self, now_us: u64) -> Pace {
+        let local_us = self.available_us.map_or(0, |start_us| self.attested_us.unwrap_or(now_us) - start_us);
+        Pace { wait_us: now_us - self.proposed_us - local_us, local_us }
+    }
+}
+
+impl Pace {
+    fn get_threshold_us(&self, typical_wait_us: u64) -> u64 {
+        2 * typical_wait_us + self.local_us + MIN_EXCESS_US
+    }
+
+    fn is_slow(&self, typical_wait_us: u64) -> bool {
+        self.wait_us > self.get_threshold_us(typical_wait_us)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PaceMonitor {
+    unlocked_blocks: VecDeque<UnlockedBlock>,
+    samples: Vec<Pace>,
+    /// The times of the first and the last of the latest consecutive slow samples.
+    slow_streak_us: Option<(u64, u64)>,
+    /// By sequencer, the median of its last term, and whether that was slow and awaits a faster successor.
+    terms: BTreeMap<NodeIndex, (Pace, bool)>,
+    /// The median wait of the sequencers other than the current leader.
+    typical_wait_us: Option<u64>,
+    last_local_us: u64,
+}
+
+impl PaceMonitor {
+    pub fn start_term(&mut self, leader: NodeIndex) {
+        self.unlocked_blocks.clear();
+        self.samples.clear();
+        self.slow_streak_us = None;
+        let others = self.terms.iter().filter(|(sequencer, _)| **sequencer != leader);
+        self.typical_wait_us = find_median(others.map(|(_, (pace, _))| pace.wait_us));
+    }
+
+    /// Returns how long this verifier needed to execute and sync the last locked block.
+    pub fn get_last_local_us(&self) -> u64 {
+        self.last_local_us
+    }
+
+    pub fn record_proposal(&mut self, id: BlockId, proposed_us: u64) {
+        if (self.unlocked_blocks.len() as u64) < MAX_ATTESTED_DEPTH {
+            let block =
+                UnlockedBlock { id, proposed_us, available_us: None, sync_sequence: None, attested_us: None };
+            self.unlocked_blocks.push_back(block);
+        }
+    }
+
+    pub fn update_availability(&mut self, is_available: impl Fn(BlockId) -> bool, now_us: u64) {
+        for block in self.unlocked_blocks.iter_mut().filter(|block| block.available_us.is_none()) {
+            block.available_us = is_available(block.id).then_some(now_us);
+        }
+    }
+
+    pub fn record_attestations(&mut self, max_height: u64, sync_sequence: u64) {
+        for block in self.unlocked_blocks.iter_mut().filter(|block| block.id.height <= max_height) {
+            block.sync_sequence = block.sync_sequence.or(block.available_us.and(Some(sync_sequence)));
+        }
+    }
+
+    pub fn record_sync(&mut self, sync_sequence: u64, now_us: u64) {
+        for block in &mut self.unlocked_blocks {
+            if block.sync_sequence.is_some_and(|sequence| sequence <= sync_sequence) {
+                block.attested_us.get_or_insert(now_us);
+            }
+        }
+    }
+
+    pub fn record_lock(&mut self, height: u64, now_us: u64) {
+        for block in self.unlocked_blocks.iter().filter(|block| block.id.height <= height) {
+            let pace = block.measure_pace(now_us);
+            self.last_local_us = pace.local_us;
+            let is_slow = self.typical_wait_us.is_some_and(|typical_us| pace.is_slow(typical_us));
+            let first_us = self.slow_streak_us.map_or(now_us, |(first_us, _)| first_us);
+            self.slow_streak_us = is_slow.then_some((first_us, now_us));
+            self.samples.extend((self.samples.len() < MAX_TERM_SAMPLES).then_some(pace));
+        }
+        self.unlocked_blocks.retain(|block| block.id.height > height);
+    }
+
+    pub fn has_slow_streak(&self) -> bool {
+        self.slow_streak_us.is_some_and(|(first_us, last_us)| last_us >= first_us + MIN_STREAK_US)
+    }
+
+    /// Returns when the oldest block without a lock will have waited far longer than other leaders' blocks do.
+    pub fn find_stall_deadline_us(&self, now_us: u64) -> Option<u64> {
+        let block = self
+            .unlocked_blocks
+            .front()
+            .filter(|it| it.available_us.is_none() || it.attested_us.is_some())?;
+        let pace = block.measure_pace(now_us);
+        Some(
+            block.proposed_us
+                + pace.local_us
+                + MIN_STALL_US.max(4 * pace.get_threshold_us(self.typical_wait_us?)),
+        )
+    }
+
+    /// Counts the stalled block as the leader's pace. If the cause lies elsewhere, the next leaders then get longer.
+    pub fn record_stall(&mut self, leader: NodeIndex, now_us: u64) {
+        if let Some(block) = self.unlocked_blocks.front() {
+            self.terms.insert(leader, (block.measure_pace(now_us), true));
+            self.samples.clear();
+        }
+    }
+
+    /// Records the term so far. Returns whether it is slow, or `None` if it has too few blocks to tell.
+    pub fn judge_term(&mut self, leader: NodeIndex) -> Option<bool> {
+        let samples = Some(&self.samples).filter(|samples| samples.len() >= MIN_TERM_SAMPLES)?;
+        let pace = Pace {
+            wait_us: find_median(samples.iter().map(|pace| pace.wait_us))?,
+            local_us: find_median(samples.iter().map(|pace| pace.local_us))?,
+        };
+        let is_slow = self.typical_wait_us.is_some_and(|typical_us| pace.is_slow(typical_us));
+        self.terms.insert(leader, (pace, is_slow));
+        Some(is_slow)
+    }
+
+    /// Returns the sequencers whose last terms were slower than both the earlier terms and that of `leader`, which
+    /// `judge_term` has just recorded. A slowdown of the whole cluster would have lasted into this term.
+    pub fn take_slow_sequencers(&mut self, leader: NodeIndex) -> Vec<NodeIndex> {
+        let wait_us = self.terms[&leader].0.wait_us;
+        let slow_terms = self.terms.iter_mut().filter(|(_, (pace, _))| pace.is_slow(wait_us));
+        slow_terms
+            .filter_map(|(sequencer, (_, is_suspect))| std::mem::take(is_suspect).then_some(*sequencer))
+            .collect()
+    }
+}
