@@ -6,15 +6,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use attestlog_types::Budget;
 use attestlog_types::wire::CatchUpProgress;
 use attestlog_types::{Certificate, Genesis, NodeIndex};
 
+use crate::RATE_BURST_US;
 use crate::anchor_search::AnchorSearch;
 use crate::catch_up::{CatchUpError, Resources};
 use crate::history::{HistoryDownload, HistoryPlan, count_bytes};
 use crate::history_guard::HistoryGuard;
 use crate::progress::ProgressMeter;
-use crate::rate_limit::RateLimit;
 use crate::requests::Requests;
 use crate::{SyncReply, SyncRequest};
 
@@ -43,7 +44,7 @@ pub(crate) struct Backfill {
     /// The part of the download that is not imported yet.
     heights: RangeInclusive<u64>,
     meter: ProgressMeter,
-    rate_limit: RateLimit,
+    rate_limit: Budget,
     /// By the last height of the gap.
     failures: BTreeMap<u64, Failure>,
     is_urgent: bool,
@@ -57,7 +58,7 @@ impl Backfill {
             anchor_search: None,
             heights: 0..=0,
             meter: ProgressMeter::new("backfill", 0, 0),
-            rate_limit: RateLimit::new(bytes_per_second),
+            rate_limit: Budget::new(bytes_per_second, RATE_BURST_US),
             failures: BTreeMap::new(),
             is_urgent: false,
             scan_us: 0,
@@ -239,7 +240,7 @@ impl Backfill {
         if let Some(blocks) = &blocks {
             self.anchor_search = None;
             if !self.is_urgent {
-                self.rate_limit.record_bytes(count_bytes(blocks), now_us);
+                self.rate_limit.charge(count_bytes(blocks) as u64, now_us);
             }
         } else if download.is_exhausted(requests) {
             download.import_blocks(resources)?;

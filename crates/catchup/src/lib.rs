@@ -13,7 +13,6 @@ mod history;
 mod history_guard;
 mod message;
 mod progress;
-mod rate_limit;
 mod requests;
 mod server;
 mod serving_queue;
@@ -28,3 +27,6 @@ pub use message::{SyncMessage, SyncReply, SyncRequest};
 pub use server::answer_request;
 pub use serving_queue::{Priority, ServingQueue};
 pub use statements::HoldingStatement;
+
+/// How long unused allowance of a byte rate accumulates, which absorbs the inaccuracy of timers.
+const RATE_BURST_US: u64 = 20_000;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{Budget, NodeIndex};
 
-use crate::rate_limit::RateLimit;
+use crate::RATE_BURST_US;
 
 /// For each priority.
 const MAX_PEER_REQUESTS: usize = 8;
@@ -32,7 +32,7 @@ pub enum Priority {
 pub struct ServingQueue<T> {
     /// By priority.
     queues: [VecDeque<(NodeIndex, T)>; 3],
-    rate_limit: RateLimit,
+    rate_limit: Budget,
     bytes_per_second: u64,
     /// The bytes served to each peer, raised to `min_usage` with each request, so that idle time earns nothing.
     usages: BTreeMap<NodeIndex, u64>,
@@ -46,7 +46,7 @@ impl<T> ServingQueue<T> {
     pub fn new(bytes_per_second: u64) -> Self {
         Self {
             queues: Default::default(),
-            rate_limit: RateLimit::new(bytes_per_second),
+            rate_limit: Budget::new(bytes_per_second, RATE_BURST_US),
             bytes_per_second,
             usages: BTreeMap::new(),
             min_usage: 0,
@@ -90,7 +90,7 @@ impl<T> ServingQueue<T> {
     /// `start_us` is the time of the `pop_request`.
     pub fn record_reply(&mut self, byte_count: usize, start_us: u64) {
         let cost = byte_count.max(MIN_REPLY_COST_BYTES);
-        self.rate_limit.record_bytes(cost, start_us);
+        self.rate_limit.charge(cost as u64, start_us);
         if let Some((peer, queue_index)) = self.current.take() {
             let factor =
                 if queue_index == Priority::Background as usize { BACKGROUND_COST_FACTOR } else { 1 };

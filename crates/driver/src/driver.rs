@@ -72,6 +72,11 @@ impl Driver {
         self.published_status.unwrap_or_else(|| self.core.get_status())
     }
 
+    /// See `Core::get_progress`.
+    pub fn get_progress(&self) -> impl PartialEq + use<> {
+        self.core.get_progress()
+    }
+
     /// Returns when `run_timers` must be called next. The time may have passed.
     pub fn get_next_deadline_us(&self) -> u64 {
         let exit_us = self.shutdown.as_ref().map(|shutdown| shutdown.exit_us);

@@ -77,13 +77,10 @@ fn handle_peer_input(
         Input::Message { .. } if host.network.is_overdrawn(peer, Lane::Control) => return Ok(()),
         _ => {}
     }
-    let get_progress = |driver: &Driver, host: &NodeHost| {
-        (driver.get_status().view, driver.get_status().certified_height, host.broadcast_count)
-    };
-    let (progress, unicast_bytes) = (get_progress(driver, host), host.unicast_bytes);
+    let (progress, unicast_bytes) = (driver.get_progress(), host.unicast_bytes);
     let (result, processor_time) =
         measure_processor_time(|| driver.handle_event(host, DriverEvent::Input(input)));
-    if get_progress(driver, host) == progress {
+    if driver.get_progress() == progress {
         let usage =
             Usage { processor_time, received_bytes: 0, answer_bytes: host.unicast_bytes - unicast_bytes };
         host.network.charge_usage(peer, Lane::Control, usage);

@@ -45,7 +45,6 @@ pub struct NodeHost {
     pub network: PeerNetwork,
     /// The bytes of all frames so far that had a single recipient.
     pub unicast_bytes: usize,
-    pub broadcast_count: u64,
     /// By kind and offender.
     report_budgets: BTreeMap<(&'static str, Option<u64>), Budget>,
     executor: Arc<WorkQueue<ExecutionJob>>,
@@ -68,7 +67,6 @@ impl NodeHost {
             journal,
             network,
             unicast_bytes: 0,
-            broadcast_count: 0,
             report_budgets: BTreeMap::new(),
             executor,
             block_arrivals: VecDeque::new(),
@@ -88,7 +86,6 @@ impl Host for NodeHost {
         let mut recipient_count = 0;
         let byte_count = send_frame(&self.network, recipients.inspect(|_| recipient_count += 1), frame);
         self.unicast_bytes += if recipient_count == 1 { byte_count } else { 0 };
-        self.broadcast_count += u64::from(recipient_count > 1);
         if let PeerFrame::Consensus(message) = frame {
             let labels = [("kind", message.into())];
             self.shared.metrics.consensus_sent_bytes.get_or_create(&labels).inc_by(byte_count as u64);
@@ -96,7 +93,6 @@ impl Host for NodeHost {
     }
 
     fn disseminate_frame(&mut self, frame: &PeerFrame) {
-        self.broadcast_count += 1;
         self.network.disseminate(frame.encode());
     }
 

@@ -27,9 +27,9 @@ fn urgent_requests_overtake_and_exceed_the_rate_by_a_bounded_amount() {
     assert_eq!(queue.pop_request(0), Some((1, Priority::Urgent)));
     queue.record_reply(400_000, 0);
     assert_eq!(queue.pop_request(0), None);
-    assert_eq!(queue.pop_request(300_000), Some((1, Priority::Urgent)));
-    assert_eq!(queue.get_ready_us(), Some(800_000));
-    assert_eq!(queue.pop_request(800_000), Some((1, Priority::Normal)));
+    assert_eq!(queue.pop_request(280_000), Some((1, Priority::Urgent)));
+    assert_eq!(queue.get_ready_us(), Some(780_000));
+    assert_eq!(queue.pop_request(780_000), Some((1, Priority::Normal)));
 }
 
 #[test]
