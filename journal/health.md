@@ -28,6 +28,9 @@ with the monotonic clock: a stall is the time since the height rose, and each ne
 time). The maximum of the last 32 bounds keeps running through a stall, and shows a step of the wall clock at once. "Behind" needs one
 sample. "Ahead" needs four and 3 s of slack, because heads can be old: a false alarm here would take every gateway out of its balancer.
 
+**Who is missing.** Only sequencers receive votes and timeouts. A verifier could ping the others during a stall, but that opens
+n² connections. Instead a sequencer that lacks a quorum sends its list once a second; a lie in it changes only a message.
+
 **Draining.** Without a delay after SIGTERM, no balancer ever sees the 503. With a fixed delay, every `cluster stop` and every test
 waits 5 s for nothing. The gateway waits only if its readiness was probed in the last minute.
 

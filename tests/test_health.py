@@ -143,6 +143,16 @@ def test_gateway_whose_token_cannot_relay_is_not_ready(cluster, tmp_path):
         assert not wait_for_problem(cluster, GATEWAY, "relay scope")["ready"]
 
 
+def test_state_that_cannot_be_loaded_is_not_called_a_divergence(tmp_path):
+    (tmp_path / "accounts.csv").write_text("id,currency,balance,kind\n1,KES,0,wallet\n")
+    with start_cluster(tmp_path, "--sequencers=1", "--verifiers=1", "--accounts-file=accounts.csv") as cluster:
+        cluster.run_command("cluster", "down")
+        (cluster.directory / "genesis-accounts.bin").unlink()
+        for name in cluster.node_names:
+            cluster.run_command("cluster", "start", name)
+        assert "diverge" not in wait_for_problem(cluster, "verifier-0", "genesis-accounts.bin")["problem"]
+
+
 def test_probed_gateway_fails_its_probe_and_still_pays_before_it_stops(cluster):
     wait_until(lambda: probe_readiness(cluster, GATEWAY)[0] == 200, "the gateway is ready", 60)
     os.kill(cluster.get_pids()[GATEWAY], signal.SIGTERM)

@@ -125,7 +125,9 @@ impl Shared {
             .core
             .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
         board.head.record_head(&head, is_latest, now_us);
-        board.state_load_error.take_if(|_| is_latest);
+        // The core is ready for a moment before it learns of the failed load.
+        let has_ledger = || self.replica.ledger.try_read().is_some_and(|ledger| ledger.is_some());
+        board.state_load_error.take_if(|_| is_latest && has_ledger());
     }
 
     /// The driver calls it several times a second.
