@@ -126,7 +126,7 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
     Control,
-    /// Holds one block, or digests of one. A small proposal may use the control connection.
+    /// Holds one block, digests of one, or an envelope. A small proposal may use the control connection.
     Bulk,
     Sync,
 }
@@ -146,7 +146,10 @@ impl Message {
 
     pub fn get_traffic_class(&self) -> TrafficClass {
         match self {
-            Self::Proposal { block: Some(_), .. } | Self::Block(_) | Self::Dissent(_) => TrafficClass::Bulk,
+            Self::Proposal { block: Some(_), .. }
+            | Self::Block(_)
+            | Self::Dissent(_)
+            | Self::Overdue { .. } => TrafficClass::Bulk,
             Self::FinalBlocks { .. } => TrafficClass::Sync,
             _ => TrafficClass::Control,
         }

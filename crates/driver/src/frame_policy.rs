@@ -2,7 +2,9 @@
 
 use attestlog_consensus::MessageKind;
 use attestlog_network::{FrameClass, Lane, compute_max_message_bytes};
-use attestlog_types::{DecodeError, Genesis, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
+use attestlog_types::{
+    DecodeError, Genesis, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENVELOPE_BYTES, NodeIndex,
+};
 use borsh::BorshSerialize;
 
 use crate::{FrameKind, PeerFrame};
@@ -60,10 +62,21 @@ impl FrameSummary {
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
             (_, None | Some(MessageKind::Block | MessageKind::FinalBlocks | MessageKind::Dissent), _)
             | (_, _, Lane::Sync) => (false, 0),
-            (_, Some(MessageKind::Proposal), _) => (is_from_sequencer, MAX_BLOCK_BYTES),
-            (_, Some(MessageKind::Vote | MessageKind::Timeout | MessageKind::Tips), _) => {
-                (is_verifier_to_sequencer && lane == Lane::Control, 0)
+            (_, Some(MessageKind::Overdue), _) => {
+                (is_from_sequencer || is_verifier_to_sequencer, MAX_ENVELOPE_BYTES)
             }
+            (_, Some(MessageKind::Proposal), _) => (is_from_sequencer, MAX_BLOCK_BYTES),
+            (
+                _,
+                Some(
+                    MessageKind::Vote
+                    | MessageKind::Timeout
+                    | MessageKind::Tips
+                    | MessageKind::Complaint
+                    | MessageKind::Ping,
+                ),
+                _,
+            ) => (is_verifier_to_sequencer && lane == Lane::Control, 0),
             // A sequencer's broadcast arrives on Bulk if it is relayed.
             (_, Some(_), _) => (lane == Lane::Control || is_from_sequencer, 0),
         };
@@ -101,6 +114,7 @@ mod tests {
         assert_eq!(classify(MessageKind::Proposal, 200, Lane::Bulk, verifier), None);
         assert_eq!(classify(MessageKind::Vote, 200, Lane::Control, verifier), Some(FrameClass::Message));
         assert_eq!(classify(MessageKind::Vote, 200, Lane::Control, sequencer), None);
+        assert!(classify(MessageKind::Overdue, MAX_ENVELOPE_BYTES + 16, Lane::Bulk, verifier).is_some());
         assert_eq!(classify(MessageKind::Certificate, 1 << 20, Lane::Bulk, sequencer), None);
         assert_eq!(
             classify(MessageKind::FinalBlocks, 8 << 20, Lane::Sync, verifier),

@@ -1,25 +1,24 @@
 //! A naive model of `docs/ledger.md` that shares no code with the ledger. It copies the state for every group.
 
-use std::collections::BTreeMap;
-
 use attestlog_types::ResultCode::{self, *};
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root};
 use attestlog_types::{
     Account, Domain, Envelope, Genesis, Hash, Operation, OperationKind, Signer, TransferId,
 };
+use rpds::RedBlackTreeMap;
 
 #[derive(Clone)]
 pub struct Model {
     pub accounts: Vec<Account>,
     pub signers: Vec<Signer>,
-    /// The position of every outcome. Nothing is ever released.
-    pub outcomes: BTreeMap<TransferId, u64>,
+    /// The position of every outcome. Nothing is ever released, so the copies share their structure.
+    pub outcomes: RedBlackTreeMap<TransferId, u64>,
     next_position: u64,
 }
 
 impl Model {
     pub fn new(accounts: Vec<Account>, signers: Vec<Signer>) -> Self {
-        Self { accounts, signers, outcomes: BTreeMap::new(), next_position: 0 }
+        Self { accounts, signers, outcomes: RedBlackTreeMap::new(), next_position: 0 }
     }
 
     pub fn execute_block(
@@ -51,7 +50,7 @@ impl Model {
         if self.outcomes.contains_key(&id) {
             return Some(Duplicate);
         }
-        self.outcomes.insert(id, self.next_position - 1);
+        self.outcomes.insert_mut(id, self.next_position - 1);
         None
     }
 

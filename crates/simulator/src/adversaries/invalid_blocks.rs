@@ -34,7 +34,7 @@ impl Defect {
                 let envelope =
                     chain.iter_ancestors(parent_hash).find_map(|(_, it)| it.list_envelopes().pop())?;
                 let mut state = chain.compute_state(parent_hash).ok()?.as_ref().clone();
-                state.outcomes.clear();
+                state.outcomes = Default::default();
                 Some(chain.assemble_block(parent, &state, timestamp_us, &[envelope]).0)
             }
         }
