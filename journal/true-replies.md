@@ -56,6 +56,15 @@ Socket timeouts restart with every byte and do not cover name resolution, and ur
 own, and the caller waits with a timeout and shuts the socket down. With `http.client` and a deque for each process id, the pool holds no lock that a
 `fork` could inherit, and urllib3 is no longer needed.
 
+The thread costs about 0.5 ms of CPU for each request. `benchmark.py`, three alternating runs, 4 verifiers and 1,000 accounts, on a 32-core
+machine with a load average near 30, so only indicative:
+
+| Wall time | Release 0.1.0's client | Now |
+| --- | --- | --- |
+| `read_account` | 1.3 to 1.6 ms | 2.1 to 2.2 ms |
+| Submit 20,000 | 1.93 to 2.02 s | 1.89 to 2.13 s |
+| Follow 60,000 | 1.24 to 1.33 s | 1.27 to 1.38 s |
+
 The follower walks every block, empty ones too, because only the hash chain shows that a block extends the last one. A restored log that is still
 shorter has no block at the cursor's height to compare. But timestamps rise with height, so a certified block that is lower and not older proves the fork,
 and a lagging node cannot produce one. The cursor therefore holds the timestamp as well as the hash.
