@@ -78,6 +78,12 @@ def test_errors_never_show_the_password(cluster, text):
     assert result.returncode and result.stderr and PASSWORD not in result.stdout + result.stderr
 
 
+def test_server_never_quotes_a_password_after_a_wrong_separator(cluster, postgres_server):
+    for suffix in ["&password=", ";Password=", "?user=postgres?password="]:
+        message = cluster.run_failing_command("sink", "--once", "--database", postgres_server.url + suffix + PASSWORD)
+        assert "separator" in message and PASSWORD not in message
+
+
 def test_libpq_variables_password_file_and_ssl_modes(cluster, postgres_server, tmp_path, monkeypatch):
     clear_network_variables(monkeypatch)
     server, data = postgres_server, postgres_server.directory / "data"

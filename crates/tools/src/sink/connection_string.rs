@@ -56,6 +56,12 @@ impl Parameters {
         let names = PARAMETERS.map(|(name, _)| name);
         let name = (names.iter().find(|known| **known == name))
             .with_context(|| format!("a parameter is not one of {}", names.join(", ")))?;
+        // After a wrong separator the server would quote it, as the name of a database or a user.
+        let has_stray_password = *name != "password" && value.to_lowercase().contains("password=");
+        ensure!(
+            !has_stray_password,
+            "the value of {name} contains \"password=\"; check the separator before it"
+        );
         self.0.insert(name, value);
         Ok(())
     }
