@@ -52,6 +52,8 @@ pub(crate) struct HistoryDownload {
     next_hash: Hash,
     /// The peers that lack the block at `next_height`, or were suspended while it was needed.
     failed_peers: BTreeSet<NodeIndex>,
+    /// Those that lack the block. The others are asked again when their suspension ends.
+    lacking_peers: BTreeSet<NodeIndex>,
     /// By last height.
     batches: BTreeMap<u64, Batch>,
     /// The range length that fills one reply, judged from the last verified blocks.
@@ -74,6 +76,7 @@ impl HistoryDownload {
             next_height,
             next_hash,
             failed_peers: BTreeSet::new(),
+            lacking_peers: BTreeSet::new(),
             batches: BTreeMap::new(),
             range_length: INITIAL_RANGE_LENGTH,
             blocks: Vec::new(),
@@ -122,7 +125,10 @@ impl HistoryDownload {
                     self.batches.pop_first();
                 }
             }
-            SyncReply::Unavailable if last_height == self.next_height => drop(self.failed_peers.insert(peer)),
+            SyncReply::Unavailable if last_height == self.next_height => {
+                self.failed_peers.insert(peer);
+                self.lacking_peers.insert(peer);
+            }
             SyncReply::Unavailable => {}
             _ => requests.record_invalid_reply(peer, format_args!("the reply does not answer {request:?}")),
         }
@@ -159,6 +165,7 @@ impl HistoryDownload {
             self.plan.heights = first_header.height..=*self.plan.heights.end();
         }
         self.failed_peers.clear();
+        self.lacking_peers.clear();
         // A range that overflows its reply leaves a short remainder, so aim below the limit.
         let range_length = MAX_REPLY_BYTES * 3 / 4 * blocks.len() / count_bytes(blocks);
         self.range_length = (range_length as u64).clamp(1, MAX_REPLY_BLOCKS);
@@ -232,7 +239,7 @@ impl HistoryDownload {
         let request = SyncRequest::Blocks { first_height, last_height, is_backfill: self.plan.is_backfill };
         let max_requests = divide_requests(self.plan.max_batches, self.plan.peers.len());
         let choose_peer = |peers: &[NodeIndex], max_requests| {
-            let candidates = peers.iter().copied().filter(|peer| !self.failed_peers.contains(peer));
+            let candidates = peers.iter().copied().filter(|peer| !self.lacking_peers.contains(peer));
             requests.choose_peer(candidates, request, max_requests)
         };
         let peer = choose_peer(&self.plan.peers, max_requests).or_else(|| {

@@ -69,6 +69,7 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
         state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
+        has_history_gate: true,
         ..defaults
     }
 }

@@ -162,3 +162,14 @@ fn backfill_exceeds_its_rate_only_while_too_few_hold_the_gap() {
     cluster.run_until(Cluster::is_log_complete);
     cluster.run_until(|cluster| cluster.catch_up.get_ranges_at_risk() == Some(&[]));
 }
+
+/// Found by random seeds: a disconnection excluded the only source until the silent peers had timed out.
+#[test]
+fn source_that_reconnects_is_asked_again_while_the_others_are_silent() {
+    let mut cluster = create_cluster_with_gap(100);
+    cluster.restart_catch_up(CatchUpConfig::default());
+    cluster.filter = Box::new(|peer, _, reply| (peer == 1).then_some(reply));
+    cluster.catch_up.handle_disconnection(1, cluster.now_us);
+    cluster.run_for(5 * SECOND_US);
+    assert!(cluster.is_log_complete());
+}

@@ -18,6 +18,8 @@ const CLOSED_VALUE: &[u8] = &[0];
 pub(super) enum HistoryGate {
     /// The disk lost data, and its record still says that the gate is open.
     Revoking,
+    /// Awaits the handshake and, on a verifier, the end of its amnesia. Operators empty the next disk once
+    /// this node is ready, and a third of the stake in amnesia would stop the log.
     AwaitingHandshake,
     /// The log must reach `min_height`, or it would not show which blocks the node has lost.
     AwaitingBlocks {
@@ -69,7 +71,10 @@ impl Core {
             self.outbox.sync_records(vec![create_record(CLOSED_VALUE)]);
             self.history_gate = HistoryGate::AwaitingHandshake;
         }
-        if self.history_gate == HistoryGate::AwaitingHandshake && self.handshake.is_complete() {
+        if self.history_gate == HistoryGate::AwaitingHandshake
+            && self.handshake.is_complete()
+            && !has_lost_data
+        {
             // Not the height of the lock, whose finality may need this node's vote.
             self.history_gate = HistoryGate::AwaitingBlocks { min_height: self.get_certified_height() };
         }

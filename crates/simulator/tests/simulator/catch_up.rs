@@ -75,7 +75,7 @@ fn state_sync_survives_a_crash_at_each_disk_operation() {
                 !is_syncing(it) || it.get_now_us() > end_us
             })
             .unwrap();
-        let has_finished = simulation.get_status(NODE).is_some_and(|status| status.ready);
+        let has_finished = simulation.get_status(NODE).is_some() && !is_syncing(&simulation);
         simulation.crash_node(NODE, CrashMode::TearUnsynced);
         simulation.start_node(NODE, 0);
         require_recovery(simulation);
