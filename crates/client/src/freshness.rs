@@ -11,7 +11,7 @@ use std::time::Duration;
 use attestlog_types::{Genesis, NodeIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{FreshnessError, NodeError};
@@ -19,13 +19,12 @@ use crate::{FreshnessError, NodeError};
 /// Limits one caller to about 16,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
 const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(64);
 const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
+/// The spacing grows to half of the time that a quorum took to reply, up to this. A saturated caller then spends
+/// less on rounds, and so does a distant one, whose reads gain little from frequent rounds.
+const MAX_ADAPTED_SPACING: Duration = Duration::from_millis(8);
 /// A waiting read joins another round this often, because replies get lost and locks get abandoned.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
-// Off until `journal/fresh-reads.md` has measured it: it saves a third of the packets, and waits for the slowest
-// member of one quorum.
-const ASKS_ONE_QUORUM: bool = false;
-const QUORUM_HEDGE_DELAY: Duration = Duration::from_millis(5);
 
 /// How a client or a node reaches the verifiers and learns of finality.
 pub trait RoundTransport: Send + Sync + 'static {
@@ -44,7 +43,7 @@ pub trait RoundTransport: Send + Sync + 'static {
 pub struct FreshnessRounds<T> {
     genesis: Arc<Genesis>,
     transport: T,
-    spacing: Duration,
+    min_spacing: Duration,
     schedule: Mutex<Schedule>,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
@@ -55,12 +54,12 @@ struct Schedule {
     /// The round that reads join. It has not started.
     open_round: Option<Arc<Round>>,
     round_count: u64,
-    last_start_time: Option<Instant>,
+    next_start_time: Option<Instant>,
+    last_quorum_duration: Duration,
 }
 
 pub(crate) struct Round {
     pub number: u64,
-    pub started: SetOnce<Instant>,
     replies: Mutex<Replies>,
 }
 
@@ -118,7 +117,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         Arc::new(Self {
             genesis,
             transport,
-            spacing: spacing.max(MIN_ROUND_SPACING),
+            min_spacing: spacing.max(MIN_ROUND_SPACING),
             schedule: Mutex::default(),
             confirmed: watch::Sender::new((0, 0)),
         })
@@ -136,7 +135,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         let is_first = schedule.open_round.is_none();
         schedule.round_count += u64::from(is_first);
         let number = schedule.round_count;
-        let create_round = || Arc::new(Round { number, started: SetOnce::new(), replies: Mutex::default() });
+        let create_round = || Arc::new(Round { number, replies: Mutex::default() });
         let round = schedule.open_round.get_or_insert_with(create_round).clone();
         if let Some(due_time) = self.start_round_if_due(&mut schedule).filter(|_| is_first) {
             let rounds = self.clone();
@@ -174,9 +173,10 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     /// Returns the time at which the open round is due, if that is in the future.
     fn start_round_if_due(self: &Arc<Self>, schedule: &mut Schedule) -> Option<Instant> {
         let now = Instant::now();
-        let due_time = schedule.last_start_time.map(|time| time + self.spacing).filter(|time| now < *time);
+        let due_time = schedule.next_start_time.filter(|time| now < *time);
         if let Some(round) = schedule.open_round.take_if(|_| due_time.is_none()) {
-            schedule.last_start_time = Some(now);
+            let spacing = (schedule.last_quorum_duration / 2).min(MAX_ADAPTED_SPACING).max(self.min_spacing);
+            schedule.next_start_time = Some(now + spacing);
             tokio::spawn(timeout(MAX_ROUND_DURATION, self.clone().run_round(round)));
         }
         due_time
@@ -185,46 +185,34 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     async fn run_round(self: Arc<Self>, round: Arc<Round>) {
         let (genesis, transport) = (&self.genesis, &self.transport);
         let start_time = Instant::now();
-        round.started.set(start_time).ok();
         transport.prefetch_finality();
-        let mut asked_stake = 0;
-        let query_verifier = |verifier| {
-            let is_hedge = ASKS_ONE_QUORUM && genesis.is_quorum(asked_stake);
-            asked_stake += genesis.get_stake(verifier);
-            async move {
-                if is_hedge {
-                    sleep_until(start_time + QUORUM_HEDGE_DELAY).await;
-                }
-                (verifier, transport.query_commit_height(verifier).await)
-            }
-        };
+        let query_verifier =
+            |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
         let mut queries: FuturesUnordered<_> = genesis.get_verifiers().map(query_verifier).collect();
-        let mut quorum_duration = Duration::ZERO;
         let mut confirmed = self.confirmed.subscribe();
         let mut quorum_height = None;
         while quorum_height.is_some() || !queries.is_empty() {
             let height = quorum_height.unwrap_or_default();
             tokio::select! {
-                           biased;
-                           Some((verifier, reply)) = queries.next() => {
-                               let mut replies = round.replies.lock();
-                               replies.add_reply(verifier, genesis.get_stake(verifier), reply);
-                               if quorum_height.is_none() {
-            quorum_duration = start_time.elapsed();
+                biased;
+                Some((verifier, reply)) = queries.next() => {
+                    let mut replies = round.replies.lock();
+                    replies.add_reply(verifier, genesis.get_stake(verifier), reply);
+                    let had_quorum = quorum_height.is_some();
+                    quorum_height = find_quorum_bound(genesis, &replies.heights);
+                    if !had_quorum && quorum_height.is_some() {
+                        self.schedule.lock().last_quorum_duration = start_time.elapsed();
+                    }
+                }
+                () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
+                    self.confirmed.send_if_modified(|latest| {
+                        *latest = (round.number, height).max(*latest);
+                        latest.0 == round.number
+                    });
+                    return;
+                }
+                _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
             }
-                               quorum_height = find_quorum_bound(genesis, &replies.heights);
-                           }
-                           () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
-                               let (quorum_us, total_us) = (quorum_duration.as_micros(), start_time.elapsed().as_micros());
-                               tracing::debug!(quorum_us, total_us, "confirmed a round");
-                               self.confirmed.send_if_modified(|latest| {
-                                   *latest = (round.number, height).max(*latest);
-                                   latest.0 == round.number
-                               });
-                               return;
-                           }
-                           _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
-                       }
         }
     }
 }

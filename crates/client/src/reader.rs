@@ -58,6 +58,8 @@ struct Shared {
     connections: Arc<[NodeConnection]>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
+    /// Makes processes send the fresh balance reads of one height to different nodes.
+    server_offset: usize,
     /// When every node was last asked for its height because an answer looked stale.
     last_refresh: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -76,6 +78,7 @@ impl Reader {
             rounds: FreshnessRounds::new(cluster.genesis.clone(), transport),
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
+            server_offset: rand::random::<u16>().into(),
             last_refresh: Default::default(),
         };
         Ok(Self {

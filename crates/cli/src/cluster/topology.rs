@@ -87,8 +87,9 @@ fn build_plan(topology: &TopologyArguments) -> Result<ClusterPlan> {
             nodes.push(NodePlan { worker_threads, ..NodePlan::new(&name, role, stake, HOST, first_port) });
         }
     }
-    let gateway =
-        GatewayPlan { worker_threads: NonZeroUsize::new(front_threads), ..GatewayPlan::new(HOST, base_port) };
+    // 50,000 fresh reads a second keep four threads nearly busy, and then queue. See `journal/fresh-reads.md`.
+    let gateway_threads = NonZeroUsize::new(front_threads.max(core_count / 4));
+    let gateway = GatewayPlan { worker_threads: gateway_threads, ..GatewayPlan::new(HOST, base_port) };
     Ok(ClusterPlan { shares_cores: node_count >= core_count, ..ClusterPlan::new(nodes, gateway) })
 }
 

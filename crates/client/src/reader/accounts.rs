@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
-use attestlog_types::{Account, FinalityProof, ProvenAccounts};
+use attestlog_types::{Account, FinalityProof, NodeIndex, ProvenAccounts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,14 +20,9 @@ use crate::{NodeError, ReadError};
 
 /// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// The reads of one round are split into queries of this size, which nodes prove in parallel and without
-/// handing them to another thread.
+/// The reads of one round are split into queries of this size, which a node proves without handing them to
+/// another thread.
 const FRESH_BATCH_SIZE: usize = 64;
-// Both are off until `journal/fresh-reads.md` has measured them. The first reads during the round, and again if
-// the round asks for a later height. The second sends the queries of one block to one node, which then checks
-// its certificate once.
-const OVERLAPS_ROUND: bool = false;
-const PREFERS_ONE_NODE: bool = false;
 
 /// An account at a final height.
 #[derive(Clone, Debug)]
@@ -125,35 +120,17 @@ impl Reader {
     }
 
     async fn answer_after_round(self, joined: JoinedRound) {
-        joined.round.started.wait().await;
+        let result = self.wait_for_round(&joined).await;
         let batch = self.account_queue.lock().round_batches.remove(&joined.round.number);
         let mut batch = batch.unwrap_or_default();
-        let (mut early_batch, mut early_reads) = (Batch::new(), Vec::new());
-        for id in batch.keys().filter(|_| OVERLAPS_ROUND) {
-            let (sender, receiver) = oneshot::channel();
-            early_batch.insert(*id, vec![sender]);
-            early_reads.push((*id, receiver));
+        if let Err(error) = result {
+            return send_to_all(batch.into_values().flatten(), Err(error));
         }
-        let early_height = self.get_floor_height();
-        self.spawn_queries(early_batch);
-        let height = match self.wait_for_round(&joined).await {
-            Ok(height) => height,
-            Err(error) => return send_to_all(batch.into_values().flatten(), Err(error)),
-        };
-        for (id, receiver) in early_reads.into_iter().filter(|_| early_height >= height) {
-            if let Ok(result) = receiver.await {
-                send_to_all(batch.remove(&id).unwrap_or_default(), result);
-            }
-        }
-        self.spawn_queries(batch);
-    }
-
-    fn spawn_queries(&self, mut batch: Batch) {
-        while !batch.is_empty() {
-            let split_id = batch.keys().nth(FRESH_BATCH_SIZE).copied();
-            let remainder = split_id.map(|id| batch.split_off(&id)).unwrap_or_default();
+        while let Some(&id) = batch.keys().nth(FRESH_BATCH_SIZE) {
+            let remainder = batch.split_off(&id);
             tokio::spawn(self.clone().answer_batch(mem::replace(&mut batch, remainder)));
         }
+        self.answer_batch(batch).await;
     }
 
     /// Timers have a resolution of 1 ms, so under load it is the next read that sends a batch on time.
@@ -217,9 +194,16 @@ impl Reader {
             send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
             Ok(Verdict::Accept(()))
         };
-        let verifier_count = u64::from(self.get_genesis().get_verifiers().end);
-        let first_choice = PREFERS_ONE_NODE.then_some((min_height % verifier_count) as u16);
-        self.query_nodes(min_height, query, first_choice, judge).await
+        self.query_nodes(min_height, query, self.select_account_server(min_height), judge).await
+    }
+
+    /// Fresh reads name a certificate that is new to most nodes, so those of one height go to one node, which
+    /// checks it once.
+    fn select_account_server(&self, height: u64) -> Option<NodeIndex> {
+        let genesis = self.get_genesis();
+        let mut nodes = genesis.get_verifiers().chain(genesis.get_observers());
+        let index = (height as usize).wrapping_add(self.shared.server_offset) % nodes.clone().count();
+        nodes.nth(index).filter(|_| self.is_fresh())
     }
 
     /// Verifies `reply`, which may prove only accounts of `batch`.
