@@ -41,6 +41,8 @@ pub(crate) struct TreeNode {
     pub verdict: Verdict,
     pub is_persisted: bool,
     pub is_built_locally: bool,
+    /// The block was not too old when this verifier first considered attesting it.
+    pub is_timely: bool,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,7 @@ impl BlockTree {
             verdict: Verdict::Unexecuted,
             is_persisted: false,
             is_built_locally: false,
+            is_timely: false,
         }))
     }
 

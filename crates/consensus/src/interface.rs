@@ -13,7 +13,7 @@ use crate::{ExecutionRequest, ExecutionResult, Message, Report};
 pub struct Time {
     /// Drives every timer. It must not decrease.
     pub monotonic_us: u64,
-    /// Microseconds since the Unix epoch, for block timestamps only.
+    /// The cluster's time in microseconds since the Unix epoch, for block timestamps only.
     pub wall_us: u64,
 }
 

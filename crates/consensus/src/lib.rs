@@ -29,7 +29,7 @@ mod safety_store;
 mod signed;
 mod tally;
 
-pub use self::core::Core;
+pub use self::core::{Core, compute_max_block_age_us};
 pub use complaint::{Complaint, ComplaintReason, SkipCertificate};
 pub use config::{CoreConfig, StateSyncThreshold};
 pub use evidence::{Evidence, EvidenceError};

@@ -168,7 +168,7 @@ impl Core {
             && !failures.has_blocking_dissent
             && failures.failed_view_count < MAX_FAILED_VIEWS
             && node.block.get_height() <= self.get_certified_height() + MAX_ATTESTED_DEPTH
-            && self.get_timestamp_excess_us(node.block.get_header().timestamp_us) == 0
+            && self.is_timestamp_current(node)
     }
 
     /// Counts a failure against each block of `ended_view`, if that view's sequencer is up and got no lock.

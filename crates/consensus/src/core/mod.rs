@@ -1,5 +1,6 @@
 //! The state machine. An input updates the state, and `Core::advance` then does whatever the state permits.
 
+mod block_time;
 mod blocks;
 mod carry_over;
 mod certificates;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Role, SigningKey};
 
+pub use self::block_time::compute_max_block_age_us;
 use crate::block_tree::{BlockId, BlockTree};
 use crate::clock::Clock;
 use crate::executor_queue::ExecutorQueue;

@@ -143,24 +143,6 @@ impl Core {
         }
     }
 
-    /// A4: returns whether the block's timestamp is within the clock skew, and otherwise waits for that.
-    /// The base is exempt, because a quorum has accepted its timestamp.
-    fn poll_timestamp(&mut self, id: BlockId) -> bool {
-        let Some(header) = self.tree.find_header(id) else { return false };
-        let wait_us = self.get_timestamp_excess_us(header.timestamp_us);
-        id == self.rules.get_base()
-            || self.clock.poll_deadline(self.clock.get_now_us().saturating_add(wait_us))
-    }
-
-    /// Returns how far `timestamp_us` is beyond the latest timestamp that this node accepts now.
-    pub(super) fn get_timestamp_excess_us(&self, timestamp_us: u64) -> u64 {
-        timestamp_us.saturating_sub(self.get_max_timestamp_us())
-    }
-
-    pub(super) fn get_max_timestamp_us(&self) -> u64 {
-        self.clock.now.wall_us.saturating_add(u64::from(self.genesis.max_clock_skew_ms) * 1000)
-    }
-
     fn record_tip(&mut self, proposal: Proposal) {
         let tips = &mut self.verifier.tips;
         tips.retain(|tip| {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use attestlog_consensus::Message;
 use attestlog_types::{Hash, NodeIndex, Phase};
 
+use crate::block_time::advance_clocks;
 use crate::cluster::{Cluster, MS, SECOND};
 
 const VERIFIER_COUNT: NodeIndex = 7;
@@ -86,6 +87,21 @@ fn withheld_block_is_passed_over() {
     cluster.wait_until_healthy(300 * MS);
     assert_ne!(cluster.final_headers[height].compute_hash(), block_hash);
     assert_eq!(cluster.get_view(), view + 1);
+}
+
+#[test]
+fn old_block_is_passed_over_unless_it_is_the_base() {
+    for (last_message, is_kept) in
+        [(LastMessage::Proposal, false), (LastMessage::Certificate(Phase::Attest), true)]
+    {
+        let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+        let (height, block_hash) = kill_during_block(&mut cluster, last_message, 3);
+        let (view, nodes) = (cluster.get_view(), cluster.genesis.get_nodes());
+        advance_clocks(&mut cluster, nodes, 30 * SECOND);
+        cluster.wait_until_healthy(300 * MS);
+        assert_eq!(cluster.final_headers[height].compute_hash() == block_hash, is_kept);
+        assert_eq!(cluster.get_view(), view + 1);
+    }
 }
 
 #[test]

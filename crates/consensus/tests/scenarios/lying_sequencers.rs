@@ -27,7 +27,7 @@ fn send_message(cluster: &mut Cluster, from: NodeIndex, nodes: Range<NodeIndex>,
 }
 
 /// Runs while the paused `liar` keeps sending heartbeats.
-fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64) {
+pub fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64) {
     for _ in 0..duration_us.div_ceil(10 * MS) {
         let nodes = cluster.genesis.get_nodes();
         send_message(cluster, liar, nodes, Message::Heartbeat { view: 0, certified_height: 0 });
@@ -35,7 +35,12 @@ fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64)
     }
 }
 
-fn build_block(cluster: &mut Cluster, parent: &Header, offset_us: u64, envelopes: &[Envelope]) -> Arc<Block> {
+pub fn build_block(
+    cluster: &mut Cluster,
+    parent: &Header,
+    offset_us: u64,
+    envelopes: &[Envelope],
+) -> Arc<Block> {
     let body = BlockBody::from_envelopes(envelopes).unwrap();
     let timestamp_us = cluster.get_time(0).wall_us.max(parent.timestamp_us + 1) + offset_us;
     Arc::new(cluster.get_process(0).executor.compute_block(parent, timestamp_us, body, true).0)
@@ -46,7 +51,7 @@ fn sign_proposal(cluster: &Cluster, view: u64, height: u64, block_hash: Hash) ->
     Proposal::sign(&cluster.genesis, key, view, height, block_hash)
 }
 
-fn propose_block(cluster: &mut Cluster, view: u64, block: Arc<Block>) {
+pub fn propose_block(cluster: &mut Cluster, view: u64, block: Arc<Block>) {
     let proposal = sign_proposal(cluster, view, block.get_height(), block.get_hash());
     let (from, verifiers) = (cluster.genesis.get_view_sequencer(view), cluster.genesis.get_verifiers());
     send_message(cluster, from, verifiers, Message::Proposal { proposal, block: Some(block) });

@@ -2,6 +2,7 @@
 //!
 //! Durations in assertions are virtual, so they do not depend on the machine.
 
+mod block_time;
 mod byzantine;
 mod carry_over;
 mod catch_up;
