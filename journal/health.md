@@ -34,6 +34,10 @@ n² connections. Instead a sequencer that lacks a quorum sends its list once a s
 **Draining.** Without a delay after SIGTERM, no balancer ever sees the 503. With a fixed delay, every `cluster stop` and every test
 waits 5 s for nothing. The gateway waits only if its readiness was probed in the last minute.
 
+**False alarms.** On a busy 32-core machine, 7 verifiers and 4 sequencers took 5,000 transfers/s through the gateway, for 8 s each with
+no fault, two verifiers paused, one sequencer paused, and no fault again. All 575 probes of each of the gateway, a verifier and a
+sequencer gave 200. Overload was not tried.
+
 **Wrong guess.** To detect a gateway token without `relay`, the submitter first treated such a connection as failed. That replaced
 the sequencer's refusal, which names the scope, by "no sequencer was accepting" in every tool, and
 `test_client_port_refuses_a_submission_with_a_read_only_token` failed. The client now only records the scopes of each handshake.

@@ -101,6 +101,16 @@ async fn revoked_token_loses_its_open_connection() {
 }
 
 #[tokio::test]
+async fn request_after_a_revocation_is_not_delivered_even_before_the_periodic_check() {
+    let limits = ClientLimits { token_check_interval: Duration::from_secs(3600), ..ClientLimits::default() };
+    let mut server = Server::start(limits);
+    let (client, mut node) = server.connect().await;
+    server.is_revoked.store(true, Ordering::SeqCst);
+    client.sender.send(Bytes::from_static(b"request")).unwrap();
+    assert!(matches!(with_timeout(node.reader.read_frame()).await, Err(ReadError::Closed)));
+}
+
+#[tokio::test]
 async fn connection_limit_frees_the_slot_of_a_closed_connection() {
     let mut server = Server::start(ClientLimits { max_connections: 1, ..ClientLimits::default() });
     let first = server.connect().await;
