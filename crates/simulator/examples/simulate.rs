@@ -23,6 +23,9 @@ struct Arguments {
     /// Remove a safety rule: A2, A3, A4, C1, C3, SyncBeforeVote or RestartFence
     #[arg(long, global = true, value_parser = parse_rule)]
     disable_rule: Option<Rule>,
+    /// Remove the check that a wiped node makes before it is ready
+    #[arg(long, global = true)]
+    disable_history_gate: bool,
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
     };
     let options = RunOptions {
         disabled_rule: arguments.disable_rule,
+        disables_history_gate: arguments.disable_history_gate,
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };

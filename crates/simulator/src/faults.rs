@@ -56,12 +56,11 @@ impl Nondeterminism {
 }
 
 /// Returns an empty disk if `disk` is too damaged for a backup.
-fn restore_backup(disk: &MemoryFileSystem, genesis: Arc<Genesis>, seed: u64) -> MemoryFileSystem {
+fn restore_backup(disk: &MemoryFileSystem, genesis: Arc<Genesis>, config: StorageConfig) -> MemoryFileSystem {
     let (data_directory, backup_directory) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
-    let restored = MemoryFileSystem::new(seed);
+    let restored = MemoryFileSystem::new(config.seed[0]);
     let write_backup = || {
         // A backup seals the journal's blocks under a random key, so they are sealed beforehand.
-        let config = StorageConfig::new_small(seed);
         open_store(Arc::new(disk.clone()), data_directory, genesis.clone(), config)?
             .maintenance
             .seal_all()?;
@@ -130,7 +129,8 @@ impl Simulation {
             DiskLoss::Empty => *disk = MemoryFileSystem::new(rng.random()),
             DiskLoss::Old(copy) => *disk = copy,
             DiskLoss::Restored => {
-                *disk = restore_backup(disk, self.world.cluster.genesis.clone(), rng.random())
+                let config = self.world.setup.create_storage_config(rng.random());
+                *disk = restore_backup(disk, self.world.cluster.genesis.clone(), config)
             }
             DiskLoss::FlippedBits(file_count) => {
                 let files = disk.list_all_files();
@@ -140,6 +140,7 @@ impl Simulation {
                 }
             }
         }
+        self.check_history();
     }
 
     /// Silently drops everything between `nodes` and the others, in both directions.

@@ -9,6 +9,7 @@ mod adversaries;
 mod checks;
 mod client;
 mod faults;
+mod history;
 mod network;
 mod process;
 mod random_run;

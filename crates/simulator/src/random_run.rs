@@ -24,12 +24,16 @@ use crate::{
 const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
 /// The time from then on until every honest node has rejoined, and again until every id is resolved.
 const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
+/// Successive wipes end if other faults keep a wiped node from being ready for this long.
+const WIPE_TIMEOUT_US: u64 = 5 * SECOND;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RunOptions {
     /// Removes a safety rule from every node, to show that a check then fails.
     pub disabled_rule: Option<Rule>,
+    /// Lets a wiped node be ready whoever holds the blocks that it lacks, to show that blocks are then lost.
+    pub disables_history_gate: bool,
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
 }
@@ -137,6 +141,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: failing disk", RandomRun::plan_disk_fault),
     ("fault: power cut of all nodes", RandomRun::cut_power),
     ("fault: lost disk", RandomRun::lose_disk),
+    ("fault: successive wipes", RandomRun::wipe_nodes_in_turn),
     ("fault: nondeterministic execution", RandomRun::perturb_execution),
     ("fault: damaged memory", RandomRun::damage_memory),
     ("fault: shutdown", RandomRun::shut_down_node),
@@ -159,6 +164,7 @@ impl RandomRun {
     fn new(seed: u64, options: RunOptions) -> Self {
         let mut rng = SmallRng::seed_from_u64(!seed);
         let mut setup = generate_setup(seed, &mut rng);
+        setup.core.has_history_gate = !options.disables_history_gate;
         setup.core.faults.disabled_rule = options.disabled_rule;
         (setup.uses_real_signatures, setup.prints_trace) =
             (options.uses_real_signatures, options.prints_trace);
@@ -203,6 +209,7 @@ impl RandomRun {
     fn remove_faults(&mut self) {
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
+        simulation.world.setup.backfill_delay_us = 0;
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
         let sequencers = simulation.get_genesis().get_sequencers();
@@ -239,6 +246,8 @@ impl RandomRun {
         simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
+        simulation.check_history();
+        simulation.run_for(0)?;
         Ok(resume_us)
     }
 
@@ -296,6 +305,31 @@ impl RandomRun {
         self.simulation.lose_disk(node, loss);
         let delay_us = self.draw_duration();
         self.simulation.start_node(node, delay_us);
+    }
+
+    /// Wipes every honest node that the fault budget allows, singly or in groups, each as soon as the last is
+    /// ready. A violation stays recorded, so the next event reports it.
+    fn wipe_nodes_in_turn(&mut self, _node: NodeIndex) {
+        let simulation = &mut self.simulation;
+        if simulation.grow_log().is_err() {
+            return;
+        }
+        simulation.world.setup.backfill_delay_us = choose(&mut self.rng, &[0, 8 * SECOND, 8 * SECOND]);
+        let mut nodes: Vec<_> = simulation.get_genesis().get_nodes().collect();
+        nodes.retain(|node| !simulation.world.checker.is_byzantine(*node));
+        nodes.shuffle(&mut self.rng);
+        let max_group_size = self.rng.random_range(1..=4);
+        while !nodes.is_empty() {
+            let has_rejoined = |node| simulation.has_rejoined(node);
+            let is_allowed =
+                |group: &[NodeIndex]| simulation.world.checker.can_all_become_faulty(group, has_rejoined);
+            let size = (1..=max_group_size.min(nodes.len())).rfind(|size| is_allowed(&nodes[..*size]));
+            let group: Vec<_> = nodes.drain(..size.unwrap_or(1)).collect();
+            if size.is_some() && !simulation.wipe_and_wait(&group, WIPE_TIMEOUT_US).unwrap_or(false) {
+                return;
+            }
+        }
+        simulation.world.record_coverage("complete round of wipes");
     }
 
     fn perturb_execution(&mut self, node: NodeIndex) {

@@ -1,10 +1,12 @@
 //! What is fixed for the whole of one simulation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use attestlog_config::TuningConfig;
 use attestlog_consensus::CoreConfig;
 use attestlog_driver::{NodeSettings, ProbeSettings};
+use attestlog_storage::{RetentionConfig, StorageConfig};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{Genesis, GenesisNode, NodeIndex, Role};
 
@@ -37,6 +39,8 @@ pub struct Setup {
     pub site_delay_us: u64,
     pub max_execution_delay_us: u64,
     pub max_sync_delay_us: u64,
+    /// Delays each request of a background backfill, which stands for a log that takes hours to download.
+    pub backfill_delay_us: u64,
     /// The mean time between two envelopes of the client.
     pub submission_interval_us: u64,
     /// Backends that run the production submitter, beside that client. They are spread over the sites.
@@ -74,6 +78,7 @@ impl Setup {
             site_delay_us: 0,
             max_execution_delay_us: MILLISECOND,
             max_sync_delay_us: 2 * MILLISECOND,
+            backfill_delay_us: 0,
             submission_interval_us: 100 * MILLISECOND,
             submitter_count: 0,
             payment_interval_us: 50 * MILLISECOND,
@@ -88,6 +93,12 @@ impl Setup {
             probe: self.probe,
             ..NodeSettings::new(&self.tuning, genesis)
         }
+    }
+
+    pub(crate) fn create_storage_config(&self, seed: u64) -> StorageConfig {
+        let create_retention =
+            |age_us| RetentionConfig { max_age: Duration::from_micros(age_us), archive_directory: None };
+        StorageConfig { retention: self.retention_us.map(create_retention), ..StorageConfig::new_small(seed) }
     }
 
     pub(crate) fn list_byzantine_nodes(&self) -> BTreeSet<NodeIndex> {

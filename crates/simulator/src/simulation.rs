@@ -60,7 +60,9 @@ impl Simulation {
     /// Returns false if no event precedes `deadline_us`.
     fn run_event(&mut self, deadline_us: u64) -> Result<bool, Violation> {
         let Self { world, processes, client, submitters } = self;
-        let Some(event) = world.pop_event(deadline_us) else { return Ok(false) };
+        let Some(event) = world.pop_event(deadline_us) else {
+            return world.checker.violation.clone().map_or(Ok(false), Err);
+        };
         match event {
             Event::Process { index, boot, task } => {
                 if boot.is_none() || boot == world.network.get_boot(index) {

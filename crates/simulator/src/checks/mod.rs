@@ -30,6 +30,8 @@ pub enum ViolationKind {
     WrongAnswer,
     /// A node became readable at a lower height than before.
     StaleRead,
+    /// No honest node holds a final block that is within the retention.
+    LostHistory,
     NoProgress,
     /// Production code panicked, or failed without an injected fault.
     UnexpectedFailure,
@@ -117,9 +119,20 @@ impl Checker {
 
     /// Returns whether less than a third of the stake is faulty even if `node` becomes faulty too.
     pub fn can_become_faulty(&self, node: NodeIndex) -> bool {
-        let faulty_nodes =
-            self.byzantine_nodes.iter().chain(&self.diverging_nodes).chain(self.lost_records.keys());
-        let faulty_nodes: BTreeSet<_> = faulty_nodes.copied().chain([node]).collect();
+        self.can_all_become_faulty(&[node], |_| false)
+    }
+
+    /// A verifier whose loss of data is visible does not count if `has_rejoined`.
+    pub fn can_all_become_faulty(
+        &self,
+        nodes: &[NodeIndex],
+        has_rejoined: impl Fn(NodeIndex) -> bool,
+    ) -> bool {
+        let lost_records =
+            self.lost_records.iter().filter(|(node, lost)| lost.is_hidden || !has_rejoined(**node));
+        let faulty_nodes = self.byzantine_nodes.iter().chain(&self.diverging_nodes).chain(nodes);
+        let faulty_nodes: BTreeSet<_> =
+            faulty_nodes.chain(lost_records.map(|(node, _)| node)).copied().collect();
         !self.cluster.genesis.is_blocking(self.sum_stake(faulty_nodes))
     }
 

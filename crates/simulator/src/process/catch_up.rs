@@ -1,6 +1,6 @@
 //! The node's threads that download and serve states and old blocks.
 
-use attestlog_catchup::{Output, SyncMessage};
+use attestlog_catchup::{Output, SyncMessage, SyncRequest};
 use attestlog_consensus::Input;
 use attestlog_driver::{CatchUpEvent, PeerFrame, ServerJob};
 use attestlog_types::NodeIndex;
@@ -53,6 +53,12 @@ impl NodeRuntime {
         for output in outputs {
             machine.begin_action(world, &output)?;
             match output {
+                Output::Request { to, request: request @ SyncRequest::Blocks { is_backfill: true, .. } }
+                    if world.setup.backfill_delay_us > 0 =>
+                {
+                    let delay_us = world.setup.backfill_delay_us;
+                    world.send_sync_message(machine.index, to, SyncMessage::Request(request), delay_us);
+                }
                 Output::Request { to, request } => {
                     machine.send_frame(world, to, PeerFrame::Sync(SyncMessage::Request(request)));
                 }

@@ -1,14 +1,13 @@
 //! Opens the store and recovers the state, in the order of `attestlog-node`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use attestlog_catchup::{CatchUp, Resources, ServingQueue};
 use attestlog_consensus::Input;
 use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, NodeSettings, StateProbe};
 use attestlog_ledger::LedgerConfig;
 use attestlog_replica::{Executor, Replica, Snapshotter, recover_ledger};
-use attestlog_storage::{RetentionConfig, SnapshotStore, StorageConfig, open_store};
+use attestlog_storage::{SnapshotStore, open_store};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::state::generate_accounts;
 use rand::Rng;
@@ -30,15 +29,6 @@ pub(super) struct Startup {
     snapshots: SnapshotStore,
 }
 
-fn create_storage_config(world: &mut World) -> StorageConfig {
-    let create_retention =
-        |age_us| RetentionConfig { max_age: Duration::from_micros(age_us), archive_directory: None };
-    StorageConfig {
-        retention: world.setup.retention_us.map(create_retention),
-        ..StorageConfig::new_small(world.rng.random())
-    }
-}
-
 fn create_settings(machine: &Machine, world: &World) -> NodeSettings {
     let mut settings = world.setup.create_node_settings(&world.cluster.genesis);
     if machine.adversary.as_ref().is_some_and(|adversary| adversary.ignores_term_limit()) {
@@ -52,7 +42,8 @@ impl NodeRuntime {
         let (genesis, node) = (world.cluster.genesis.clone(), machine.node);
         let key = world.cluster.node_keys[usize::from(node)].clone();
         let disk = Arc::new(machine.disk.clone());
-        let store = open_store(disk, DATA_DIRECTORY.as_ref(), genesis.clone(), create_storage_config(world))?;
+        let config = world.setup.create_storage_config(world.rng.random());
+        let store = open_store(disk, DATA_DIRECTORY.as_ref(), genesis.clone(), config)?;
         let recovered = store.recovered;
         world.print_trace(format_args!(
             "  recovered {:?}, height {}",

@@ -5,6 +5,7 @@ mod carry_over;
 mod catch_up;
 mod client_paths;
 mod divergence;
+mod history;
 mod random;
 mod restart;
 

@@ -1,7 +1,7 @@
 //! Random seeds, and the proof that their checks can fail.
 
 use attestlog_consensus::rules::Rule;
-use attestlog_simulator::ViolationKind::{self, Equivocation, Fork, InvalidBlock, StaleRead};
+use attestlog_simulator::ViolationKind::{self, Equivocation, Fork, InvalidBlock, LostHistory, StaleRead};
 use attestlog_simulator::{RunOptions, run_seed};
 
 const QUICK_SEED_COUNT: u64 = 200;
@@ -41,14 +41,22 @@ fn same_seed_gives_same_run() {
     assert!(summaries.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
 
-/// Searches for a seed that breaks safety without `rule`, and passes with it.
 fn require_detection(rule: Rule, expected_kinds: &[ViolationKind]) {
-    let options = RunOptions { disabled_rule: Some(rule), ..RunOptions::default() };
+    require_violation(RunOptions { disabled_rule: Some(rule), ..RunOptions::default() }, expected_kinds);
+}
+
+/// Searches for a seed that breaks safety with `options`, and passes without them.
+fn require_violation(options: RunOptions, expected_kinds: &[ViolationKind]) {
     let is_detected =
         |seed: &u64| run_seed(*seed, options).is_err_and(|it| expected_kinds.contains(&it.kind));
     let seed = (0..MAX_SEARCHED_SEEDS).find(is_detected).expect("a seed detects the missing rule");
-    println!("seed {seed} detects the absence of {rule:?}");
+    println!("seed {seed} fails with {options:?}");
     require_passes([seed], RunOptions::default());
+}
+
+#[test]
+fn removing_the_history_gate_loses_final_blocks() {
+    require_violation(RunOptions { disables_history_gate: true, ..RunOptions::default() }, &[LostHistory]);
 }
 
 #[test]
