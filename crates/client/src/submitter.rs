@@ -149,6 +149,7 @@ impl Submitter {
         let signer = self.resolve_signer(envelope.get_signer()).await?;
         let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
         signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;
+        envelope.check_added_signers(signer.permissions).map_err(|error| SubmitError::Invalid(error.0))?;
         self.collect_outcomes(Content::Signed(envelope)).await
     }
 

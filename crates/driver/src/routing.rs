@@ -54,7 +54,7 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
                 return Err(DecodeError::new("only sequencers exchange forwarded batches"));
             }
             let envelope_count = batch.envelopes.len();
-            Delivery::Pool { envelope_count, admission: replica.submissions.lock().admit_batch(from, batch) }
+            Delivery::Pool { envelope_count, admission: replica.admit_batch(from, batch) }
         }
     })
 }

@@ -70,7 +70,7 @@ pub(crate) struct EnvelopeRequest {
 
 impl EnvelopeRequest {
     pub fn into_envelope(self) -> Result<Envelope, Problem> {
-        Envelope::decode(self.envelope.0.into())
+        Envelope::decode_without_key_checks(self.envelope.0.into())
             .map_err(|error| Problem::unprocessable(error.to_string()).with_field("envelope"))
     }
 }

@@ -1,5 +1,6 @@
 //! Verifies the envelope signatures of a block.
 
+use attestlog_types::operation::check_signer_keys;
 use attestlog_types::{Block, Genesis, Hash, Signature, SignatureBatch, SignerIndex};
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -9,7 +10,8 @@ use crate::{ExecutionError, SignerTable};
 /// A smaller batch costs more for each signature and does not repay waking a thread.
 const MIN_TASK_ENVELOPE_COUNT: usize = 16;
 
-/// Checks that every envelope of `block` is signed by an active signer in `signers`, the table of its parent.
+/// Checks that every envelope of `block` is signed by an active signer in `signers`, the table of its parent,
+/// and then that the key of every `AddSigner` operation is valid.
 ///
 /// The error names the first invalid envelope, whatever the size of `pool`.
 pub fn verify_block_signatures(
@@ -24,7 +26,7 @@ pub fn verify_block_signatures(
     let spans = body.get_envelopes();
     let get_signature = |index: usize| (spans[index].signer, body.get_signed_digest(genesis, &spans[index]));
     match find_invalid_signatures(signers, envelope_count, get_signature, pool).first() {
-        None => Ok(()),
+        None => Ok(check_signer_keys(body.get_operations())?),
         Some(&envelope_index) => {
             Err(ExecutionError::InvalidSignature { envelope_index, signer: spans[envelope_index].signer })
         }

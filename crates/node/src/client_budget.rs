@@ -1,37 +1,80 @@
-//! Bounds the memory that clients hold with waiting queries and unread replies.
+//! Bounds the memory that clients hold with waiting queries and unread replies, and the time that they waste.
+//!
+//! A party is one token from one address. Every node sees the gateway's token, so a budget for the token alone
+//! would let a faulty node exhaust the gateway's.
 
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_api::attach_permit;
+use attestlog_replica::{PartyRecord, SubmitterRecord};
+use attestlog_types::Budget;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const MAX_NODE_BYTES: usize = 512 << 20;
+const MAX_PARTY_BYTES: usize = 256 << 20;
 const MAX_CONNECTION_BYTES: usize = 64 << 20;
 /// What a small query or reply counts for, which limits a connection to 4,096 of them.
 const MIN_COST_BYTES: usize = 16 << 10;
 const MAX_UNSENT_REFUSALS: usize = 1024;
+/// 40% of a core, in nanoseconds, after a burst of 5 s.
+const WASTE_BUDGET: Budget = Budget::new(400_000_000, 5_000_000);
+/// A party without connections is forgotten this long after its last one opened.
+const PARTY_TIMEOUT_US: u64 = 600_000_000;
 
-/// Shared by all connections.
-pub struct NodeBudget(Arc<Semaphore>);
+struct PartyBudget {
+    bytes: Arc<Semaphore>,
+    waste: Mutex<Budget>,
+    record: Arc<PartyRecord>,
+}
+
+pub struct NodeBudget {
+    bytes: Arc<Semaphore>,
+    /// By token and address, with the monotonic time of the last connection.
+    parties: HashMap<(String, IpAddr), (Arc<PartyBudget>, u64)>,
+}
 
 pub struct ConnectionBudget {
+    pub record: Arc<SubmitterRecord>,
+    party: Arc<PartyBudget>,
     node_bytes: Arc<Semaphore>,
     connection_bytes: Arc<Semaphore>,
     refusal_slots: Arc<Semaphore>,
 }
 
-/// Dropping it returns the bytes to both budgets.
-pub type Reservation = [OwnedSemaphorePermit; 2];
+/// Dropping it returns the bytes to every budget.
+pub type Reservation = [OwnedSemaphorePermit; 3];
 
 impl NodeBudget {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_NODE_BYTES)))
+        Self { bytes: Arc::new(Semaphore::new(MAX_NODE_BYTES)), parties: HashMap::new() }
     }
 
-    pub fn create_connection_budget(&self) -> ConnectionBudget {
+    pub fn create_connection_budget(
+        &mut self,
+        token: String,
+        address: IpAddr,
+        now_us: u64,
+    ) -> ConnectionBudget {
+        if self.parties.len() == self.parties.capacity() {
+            self.parties.retain(|_, (party, time_us)| {
+                Arc::strong_count(party) > 1 || now_us < *time_us + PARTY_TIMEOUT_US
+            });
+        }
+        let create_party = || {
+            let bytes = Arc::new(Semaphore::new(MAX_PARTY_BYTES));
+            (Arc::new(PartyBudget { bytes, waste: Mutex::new(WASTE_BUDGET), record: Arc::default() }), now_us)
+        };
+        let (party, time_us) = self.parties.entry((token, address)).or_insert_with(create_party);
+        *time_us = now_us;
         ConnectionBudget {
-            node_bytes: self.0.clone(),
+            record: Arc::new(SubmitterRecord::new(party.record.clone())),
+            party: party.clone(),
+            node_bytes: self.bytes.clone(),
             connection_bytes: Arc::new(Semaphore::new(MAX_CONNECTION_BYTES)),
             refusal_slots: Arc::new(Semaphore::new(MAX_UNSENT_REFUSALS)),
         }
@@ -39,16 +82,28 @@ impl NodeBudget {
 }
 
 impl ConnectionBudget {
-    /// Returns `None` if the connection or the node is at its limit.
+    /// Returns `None` if the connection, the party or the node is at its limit.
     pub fn reserve_bytes(&self, byte_count: usize) -> Option<Reservation> {
         let cost = u32::try_from(byte_count.max(MIN_COST_BYTES)).ok()?;
         let acquire = |budget: &Arc<Semaphore>| budget.clone().try_acquire_many_owned(cost).ok();
-        Some([acquire(&self.connection_bytes)?, acquire(&self.node_bytes)?])
+        Some([acquire(&self.connection_bytes)?, acquire(&self.party.bytes)?, acquire(&self.node_bytes)?])
     }
 
     /// Counts `frame` against the budgets until it is written or discarded.
     pub fn charge_reply(&self, frame: Bytes) -> Option<Bytes> {
         self.reserve_bytes(frame.len()).map(|reservation| attach_permit(frame, reservation))
+    }
+
+    /// Charges the party `cost` and what its envelopes have wasted in the builder. Returns how long the connection
+    /// must not be read. A connection whose envelopes reach the log neither pays nor waits.
+    pub fn charge_waste(&self, cost: Duration, now_us: u64) -> Duration {
+        if self.record.is_productive() {
+            return Duration::ZERO;
+        }
+        let cost = cost + self.record.take_wasted_time();
+        let mut waste = self.party.waste.lock();
+        waste.charge(cost.as_nanos() as u64, now_us);
+        Duration::from_micros(waste.get_ready_us().saturating_sub(now_us))
     }
 
     /// Waits while the client has not read its earlier refusals.
@@ -64,22 +119,37 @@ mod tests {
 
     use super::*;
 
+    fn connect(node: &mut NodeBudget, token: &str) -> ConnectionBudget {
+        node.create_connection_budget(token.into(), [127, 0, 0, 1].into(), 0)
+    }
+
     #[test]
-    fn unread_replies_are_bounded_for_each_connection_and_for_the_node() {
-        let (node, reply) = (NodeBudget::new(), Bytes::from(vec![7; 1 << 20]));
-        let fill_connection = || {
-            let budget = node.create_connection_budget();
+    fn unread_replies_are_bounded_for_each_connection_each_party_and_the_node() {
+        let (mut node, reply) = (NodeBudget::new(), Bytes::from(vec![7; 1 << 20]));
+        let mut fill_connection = |token| {
+            let budget = connect(&mut node, token);
             std::iter::from_fn(|| budget.charge_reply(reply.clone())).collect::<Vec<_>>()
         };
-        let mut unread: Vec<_> = (0..9).map(|_| fill_connection()).collect();
-        assert_eq!(unread.iter().map(Vec::len).collect::<Vec<_>>(), [64, 64, 64, 64, 64, 64, 64, 64, 0]);
+        let mut unread = ["a", "a", "a", "a", "a", "b", "b", "b", "b", "c"].map(&mut fill_connection);
+        assert_eq!(unread.each_ref().map(Vec::len), [64, 64, 64, 64, 0, 64, 64, 64, 64, 0]);
         assert_eq!(unread[0].pop(), Some(reply.clone()));
-        assert_eq!(fill_connection().len(), 1);
+        assert_eq!(fill_connection("c").len(), 1);
+    }
+
+    #[test]
+    fn party_keeps_its_debt_across_connections() {
+        let mut node = NodeBudget::new();
+        let mut charge =
+            |token, cost_ms| connect(&mut node, token).charge_waste(Duration::from_millis(cost_ms), 0);
+        assert_eq!(
+            [charge("a", 2_000), charge("a", 400), charge("b", 400)].map(|delay| delay.as_secs()),
+            [0, 1, 0]
+        );
     }
 
     #[test]
     fn refusal_waits_until_an_earlier_one_is_written() {
-        let budget = NodeBudget::new().create_connection_budget();
+        let budget = connect(&mut NodeBudget::new(), "a");
         let charge_refusal = || {
             let charge = std::pin::pin!(budget.charge_refusal(Bytes::from_static(b"refusal")));
             charge.poll(&mut Context::from_waker(Waker::noop()))

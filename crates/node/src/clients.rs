@@ -1,10 +1,11 @@
 //! Serves the binary client port.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_api::QueryService;
-use attestlog_network::{ClientConnection, ClientListener, FrameSender};
-use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
+use attestlog_network::{ClientConnection, ClientListener, FrameReader, FrameSender};
+use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions, SubmitterRecord};
 use attestlog_types::Envelope;
 use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, ServerMessage, encode_frame};
 use bytes::Bytes;
@@ -17,9 +18,20 @@ use crate::shared::{Event, Shared};
 /// Queries whose replies can take megabytes each, or that occupy a thread for slow reads for long.
 const MAX_LARGE_QUERIES_PER_CONNECTION: usize = 8;
 
-struct ConnectionSink(FrameSender);
+/// Estimates of the processor time of a request.
+const REQUEST_COST: Duration = Duration::from_micros(20);
+const BYTE_COST: Duration = Duration::from_nanos(4);
+const SCREENING_COST: Duration = Duration::from_micros(70);
+/// A request that no correct client sends counts as this many.
+const INVALID_REQUEST_FACTOR: u32 = 8;
+
+struct ConnectionSink(FrameSender, Arc<SubmitterRecord>);
 
 impl ClientSink for ConnectionSink {
+    fn get_record(&self) -> Option<Arc<SubmitterRecord>> {
+        Some(self.1.clone())
+    }
+
     fn send_frames(&self, frames: Vec<Bytes>) {
         #[cfg(feature = "fault-injection")]
         let frames = frames.into_iter().filter_map(crate::faults::alter_client_frame);
@@ -41,54 +53,92 @@ struct Session {
 }
 
 pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, service: Arc<NodeService>) {
-    let budget = NodeBudget::new();
-    while let Some(ClientConnection { sender, mut reader, scopes, remote_address }) = listener.accept().await
-    {
-        let sink = Arc::new(ConnectionSink(sender));
+    let mut node_budget = NodeBudget::new();
+    while let Some(connection) = listener.accept().await {
+        let ClientConnection { sender, reader, scopes, remote_address, token } = connection;
+        let budget =
+            node_budget.create_connection_budget(token, remote_address.ip(), shared.get_monotonic_us());
+        let sink = Arc::new(ConnectionSink(sender, budget.record.clone()));
         let session = Session {
             client: shared.replica.submissions.lock().add_client(sink.clone()),
             shared: shared.clone(),
             service: service.clone(),
             sink,
             scopes,
-            budget: Arc::new(budget.create_connection_budget()),
+            budget: Arc::new(budget),
             large_query_slots: Arc::new(Semaphore::new(MAX_LARGE_QUERIES_PER_CONNECTION)),
         };
         tokio::spawn(async move {
-            while let Ok(frame) = reader.read_frame().await {
-                let refusal = match borsh::from_slice(&frame) {
-                    Ok(ClientRequest::Submit { request_id, may_forward, envelope }) => session
-                        .submit_envelope(request_id, may_forward, envelope)
-                        .err()
-                        .map(|refusal| ServerMessage::Refused { request_id, refusal }),
-                    Ok(ClientRequest::Query { request_id, min_height, query }) => session
-                        .start_query(request_id, min_height, query, frame.len())
-                        .err()
-                        .map(|error| ServerMessage::Reply { request_id, reply: Err(error) }),
-                    Err(error) => {
-                        tracing::warn!(%remote_address, %error, "closing a client connection after a malformed request");
-                        break;
-                    }
-                };
-                if let Some(refusal) = refusal {
-                    session
-                        .sink
-                        .send_frames(vec![session.budget.charge_refusal(encode_frame(&refusal)).await]);
-                }
+            if let Err(error) = session.serve_requests(reader).await {
+                tracing::warn!(%remote_address, %error, "closing a client connection after a malformed request");
             }
             session.shared.replica.submissions.lock().remove_client(session.client);
         });
     }
 }
 
+/// Returns what a request of `frame_bytes` counts for in its party's budget. An accepted query is free here.
+fn estimate_cost(frame_bytes: usize, is_screened: bool, refusal: Option<&ServerMessage>) -> Duration {
+    let cost = REQUEST_COST + BYTE_COST * frame_bytes as u32 + SCREENING_COST * u32::from(is_screened);
+    match refusal {
+        None if !is_screened => Duration::ZERO,
+        None
+        | Some(ServerMessage::Refused {
+            refusal: Refusal::NotSequencer | Refusal::Overloaded { .. }, ..
+        })
+        | Some(ServerMessage::Reply { reply: Err(QueryError::Overloaded), .. }) => cost,
+        Some(_) => cost * INVALID_REQUEST_FACTOR,
+    }
+}
+
 impl Session {
+    /// Returns when the connection closes, or with the error of a malformed request.
+    async fn serve_requests(&self, mut reader: FrameReader) -> std::io::Result<()> {
+        while let Ok(frame) = reader.read_frame().await {
+            let submit_id = ClientRequest::find_submit_id(&frame);
+            let is_screened =
+                submit_id.is_some() && self.scopes.relay && self.budget.record.needs_screening();
+            let refusal = match submit_id.filter(|_| !self.scopes.relay) {
+                Some(request_id) => Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
+                None => self.handle_request(&frame, is_screened)?,
+            };
+            let cost = estimate_cost(frame.len(), is_screened, refusal.as_ref());
+            if let Some(refusal) = refusal {
+                self.sink.send_frames(vec![self.budget.charge_refusal(encode_frame(&refusal)).await]);
+            }
+            if !cost.is_zero()
+                && let delay = self.budget.charge_waste(cost, self.shared.get_monotonic_us())
+                && !delay.is_zero()
+            {
+                self.shared.metrics.client_throttles.inc();
+                tokio::time::sleep(delay).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the refusal, if there is one.
+    fn handle_request(&self, frame: &[u8], is_screened: bool) -> std::io::Result<Option<ServerMessage>> {
+        Ok(match borsh::from_slice(frame)? {
+            ClientRequest::Submit { request_id, may_forward, envelope } => {
+                let replica = &self.shared.replica;
+                let invalid =
+                    is_screened.then(|| replica.screen_envelopes(&self.budget.record, &[&envelope]).pop());
+                let refusal = invalid.flatten().map(|(_, refusal)| refusal);
+                (refusal.or_else(|| self.submit_envelope(request_id, may_forward, envelope).err()))
+                    .map(|refusal| ServerMessage::Refused { request_id, refusal })
+            }
+            ClientRequest::Query { request_id, min_height, query } => {
+                let error = self.start_query(request_id, min_height, query, frame.len()).err();
+                error.map(|error| ServerMessage::Reply { request_id, reply: Err(error) })
+            }
+        })
+    }
+
     fn submit_envelope(&self, request_id: u64, may_forward: bool, envelope: Envelope) -> Result<(), Refusal> {
         #[cfg(feature = "fault-injection")]
         if crate::faults::is_censored(&envelope) {
             return Ok(());
-        }
-        if !self.scopes.relay {
-            return Err(Refusal::Forbidden);
         }
         let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
         let submit =

@@ -48,6 +48,10 @@ pub async fn run_event_loop(
                     }
                     continue;
                 }
+                Event::ForwardedWaste(peer, time) => {
+                    host.network.charge_usage(peer, Lane::Bulk, Usage::from_time(time));
+                    continue;
+                }
                 Event::PoolGrew => DriverEvent::PoolGrew,
                 Event::Shutdown => DriverEvent::Shutdown,
                 Event::Failure(error) => return Err(error),

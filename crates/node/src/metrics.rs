@@ -88,6 +88,7 @@ pub struct Metrics {
     pub consensus_sent_bytes: Family<Labels, Counter>,
     pub peer_dropped_frames: Family<Labels, Counter>,
     pub peers: PeerMetrics,
+    pub client_throttles: Counter,
 }
 
 pub fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -164,6 +165,11 @@ impl Metrics {
                 "Bytes of consensus messages, by kind",
             ),
             peer_dropped_frames: register_metric(registry, "peer_dropped_frames", "Frames not sent, by lane"),
+            client_throttles: register_metric(
+                registry,
+                "client_throttles",
+                "Pauses of client connections whose token exceeded its budget",
+            ),
             peers: PeerMetrics::new(registry),
             registry: owned_registry,
         }

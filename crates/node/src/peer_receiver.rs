@@ -70,6 +70,9 @@ impl PeerReceiver {
             Delivery::Pool { envelope_count, admission } => {
                 shared.metrics.forwarded_envelopes.inc_by(envelope_count as u64);
                 shared.metrics.refusals.inc_by(admission.overloaded_count);
+                if !admission.wasted_time.is_zero() {
+                    shared.send_event(Event::ForwardedWaste(from, admission.wasted_time));
+                }
                 if admission.has_pool_grown {
                     shared.send_event(Event::PoolGrew);
                 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use attestlog_consensus::{Input, Time};
 use attestlog_driver::CatchUpEvent;
@@ -27,6 +27,8 @@ pub enum Event {
     PeerInput(NodeIndex),
     /// The pool has grown enough to affect when a block is cut.
     PoolGrew,
+    /// The builder has spent this time on useless envelopes that the standby forwarded.
+    ForwardedWaste(NodeIndex, Duration),
     Shutdown,
     /// The node cannot continue safely.
     Failure(anyhow::Error),

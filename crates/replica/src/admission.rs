@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use attestlog_consensus::{EnvelopeState, MAX_BLOCK_ENVELOPES};
-use attestlog_ledger::{Ledger, find_invalid_signatures};
+use attestlog_ledger::Ledger;
 use attestlog_types::{Block, Envelope, Operation};
 
 use crate::Replica;
+use crate::screening::find_invalid_envelopes;
 
 /// Whether one of `operations` would get an outcome in a child of the ledger's tip that has `timestamp_us`.
 /// Anybody who reads the log can send its envelopes again. Including those would fill the disks.
@@ -34,9 +35,8 @@ pub(crate) fn check_envelope(replica: &Replica, envelope: &Envelope) -> Envelope
     }
     let signers = ledger.get_signers();
     drop(ledger_guard);
-    let get_signature = |_| (envelope.get_signer(), envelope.get_signed_digest(&replica.genesis));
     let is_valid = signers.get_signer(envelope.get_signer()).is_some_and(|signer| !signer.revoked)
-        && find_invalid_signatures(&signers, 1, get_signature, None).is_empty();
+        && find_invalid_envelopes(&replica.genesis, &signers, 1, |_| envelope, None).is_empty();
     if is_valid { EnvelopeState::Admissible } else { EnvelopeState::Inadmissible }
 }
 

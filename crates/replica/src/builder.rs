@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use attestlog_ledger::{Ledger, find_invalid_signatures, run_concurrently};
+use attestlog_ledger::{Ledger, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
 use crate::admission::{has_new_id, has_unpublished_id};
 use crate::duplicate_filter::DuplicateFilter;
+use crate::screening::find_invalid_envelopes;
 use crate::{Executor, PooledEnvelope, Replica};
 
 /// With fewer pooled operations a block has capacity for duplicates, and returning them would only add latency.
@@ -43,19 +44,24 @@ impl Executor {
 
         // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
         let included = &selection.included;
-        let get_signature = |index: usize| {
-            let envelope = &included[index].envelope;
-            (envelope.get_signer(), envelope.get_signed_digest(&replica.genesis))
-        };
-        let (mut block, forged_indexes) = run_concurrently(
+        let get_envelope = |index: usize| &included[index].envelope;
+        let (mut block, invalid) = run_concurrently(
             self.thread_pool.as_deref(),
             included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum(),
             || self.execute_selection(request, &selection),
-            || find_invalid_signatures(&signers, included.len(), get_signature, self.thread_pool.as_deref()),
+            || {
+                find_invalid_envelopes(
+                    &replica.genesis,
+                    &signers,
+                    included.len(),
+                    get_envelope,
+                    self.thread_pool.as_deref(),
+                )
+            },
         );
-        if !forged_indexes.is_empty() {
-            for index in forged_indexes.into_iter().rev() {
-                selection.refused.push((selection.included.remove(index).hash, Refusal::InvalidSignature));
+        if !invalid.is_empty() {
+            for (index, refusal) in invalid.into_iter().rev() {
+                selection.refused.push((selection.included.remove(index).hash, refusal));
             }
             block = self.execute_selection(request, &selection);
         }

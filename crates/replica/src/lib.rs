@@ -15,6 +15,7 @@ mod pool;
 mod queries;
 mod recovery;
 mod replica;
+mod screening;
 mod snapshots;
 mod submissions;
 
@@ -25,5 +26,6 @@ pub use pool::{ClientId, PooledEnvelope};
 pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
+pub use screening::{PartyRecord, SubmitterRecord};
 pub use snapshots::{SnapshotStep, Snapshotter};
 pub use submissions::{BatchAdmission, ClientSink, Submissions};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use attestlog_consensus::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message};
-use attestlog_ledger::{HeightPin, Ledger};
+use attestlog_ledger::{HeightPin, Ledger, SignerTable};
 use attestlog_storage::LogReader;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{
@@ -32,6 +32,8 @@ pub struct Replica {
     /// The votes of the finality certificates that callers supplied most recently, newest first.
     pub(crate) verified_votes: Mutex<VecDeque<Vote>>,
     commit_height: Mutex<Option<u64>>,
+    /// The latest signers that the screening could read without waiting.
+    pub(crate) screening_signers: Mutex<Arc<SignerTable>>,
     pub(crate) is_state_damaged: AtomicBool,
 }
 
@@ -44,6 +46,7 @@ impl Replica {
         recovered: &RecoveredState,
     ) -> Self {
         Self {
+            screening_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
             genesis,
             node,
             key,

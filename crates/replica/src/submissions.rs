@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
 use bytes::Bytes;
 
+use crate::SubmitterRecord;
 use crate::forwarding::{ForwardedBatch, Outbox};
 use crate::overdue::Watchlist;
 use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
@@ -23,6 +25,11 @@ const MAX_FORWARDED_ENVELOPES: usize = 1 << 16;
 pub trait ClientSink: Send + Sync {
     /// Queues `frames` together, so that they leave in one write.
     fn send_frames(&self, frames: Vec<Bytes>);
+
+    /// Returns where the outcomes of this connection's envelopes are recorded.
+    fn get_record(&self) -> Option<Arc<SubmitterRecord>> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,13 +45,27 @@ enum Waiter {
     Forwarder(NodeIndex),
 }
 
+/// Who first submitted an envelope. It outlives the connection, so that disconnecting hides nothing.
+struct Source {
+    record: Option<Arc<SubmitterRecord>>,
+    operation_count: usize,
+}
+
+impl Source {
+    fn record_refusal(&self, refusal: &Refusal) {
+        self.record.iter().for_each(|record| record.record_refusal(refusal, self.operation_count));
+    }
+}
+
 struct PendingEnvelope {
+    source: Source,
     waiters: Vec<Waiter>,
     /// Set if a standby chose the envelope's queue, and no client has sent it directly since.
     forwarded_key: Option<PoolKey>,
 }
 
 struct ForwardedRequest {
+    source: Source,
     request: Request,
     recipient: NodeIndex,
     /// The next `expire_forwarded` refuses it.
@@ -57,6 +78,8 @@ pub struct BatchAdmission {
     /// Like the result of `Submissions::submit_envelope`.
     pub has_pool_grown: bool,
     pub overloaded_count: u64,
+    /// See `SubmitterRecord::take_wasted_time`.
+    pub wasted_time: Duration,
 }
 
 pub struct Submissions {
@@ -76,6 +99,7 @@ pub struct Submissions {
     /// Separate from `pending`, so that an envelope that another sequencer dropped can still be pooled here.
     forwarded: BTreeMap<Hash, ForwardedRequest>,
     pub(crate) watchlist: Watchlist,
+    forwarder_records: BTreeMap<NodeIndex, Arc<SubmitterRecord>>,
     outbox: Outbox,
 }
 
@@ -93,6 +117,7 @@ impl Submissions {
             expected_by_height: BTreeMap::new(),
             forwarded: BTreeMap::new(),
             watchlist: Watchlist::default(),
+            forwarder_records: BTreeMap::new(),
             outbox: Outbox::default(),
         }
     }
@@ -150,7 +175,7 @@ impl Submissions {
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
         let hash = pooled.hash;
-        if let Some(PendingEnvelope { waiters, forwarded_key }) = self.pending.get_mut(&hash) {
+        if let Some(PendingEnvelope { waiters, forwarded_key, .. }) = self.pending.get_mut(&hash) {
             // A faulty standby could otherwise censor an envelope by queueing it behind its own.
             if let Some(key) = forwarded_key.filter(|_| origin.forwarder.is_none()) {
                 if !self.pool.has_capacity_for(origin) {
@@ -177,9 +202,10 @@ impl Submissions {
         }
         let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);
         let previous_steps = count_steps(&self.pool);
+        let source = self.describe_source(origin, &pooled);
         let key = self.pool.push_envelope(origin, pooled);
         let forwarded_key = origin.forwarder.map(|_| key);
-        self.pending.insert(hash, PendingEnvelope { waiters: vec![waiter], forwarded_key });
+        self.pending.insert(hash, PendingEnvelope { source, waiters: vec![waiter], forwarded_key });
         Ok(count_steps(&self.pool) > previous_steps)
     }
 
@@ -190,18 +216,36 @@ impl Submissions {
         // A leader that keeps this node too far behind to forward must not escape the watch.
         self.watchlist.watch_envelope(request.client, &pooled, recipient);
         let recipient = recipient.ok_or(Refusal::NotSequencer)?;
+        let source = self.describe_source(Origin { forwarder: None, client: request.client }, &pooled);
         if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
             || !self.outbox.push_envelope(recipient, request.client, pooled)
         {
             return Err(OVERLOADED);
         }
-        self.forwarded.insert(hash, ForwardedRequest { request, recipient, is_old: false });
+        self.forwarded.insert(hash, ForwardedRequest { source, request, recipient, is_old: false });
         Ok(())
     }
 
     /// Gives a watched envelope to a later leader. No client waits for the answer.
     pub(crate) fn forward_again(&mut self, recipient: NodeIndex, client: ClientId, pooled: PooledEnvelope) {
         self.outbox.push_envelope(recipient, client, pooled);
+    }
+
+    fn describe_source(&mut self, origin: Origin, pooled: &PooledEnvelope) -> Source {
+        let record = match origin.forwarder {
+            Some(forwarder) => Some(self.get_forwarder_record(forwarder)),
+            None => self.clients.get(&origin.client).and_then(|sink| sink.get_record()),
+        };
+        Source { record, operation_count: pooled.envelope.get_operations().len() }
+    }
+
+    pub(crate) fn get_forwarder_record(&mut self, forwarder: NodeIndex) -> Arc<SubmitterRecord> {
+        self.forwarder_records.entry(forwarder).or_default().clone()
+    }
+
+    /// Answers envelopes that the sequencer `from` forwarded and that are not pooled.
+    pub(crate) fn refuse_batch(&mut self, from: NodeIndex, refusals: Vec<(Hash, Refusal)>) {
+        refusals.into_iter().for_each(|(hash, refusal)| self.outbox.push_refusal(from, hash, refusal));
     }
 
     /// Pools the envelopes that the sequencer `from` forwarded, and relays its refusals. Nothing is forwarded twice.
@@ -221,6 +265,7 @@ impl Submissions {
             let forwarded =
                 self.forwarded.extract_if(hash..=hash, |_, forwarded| forwarded.recipient == from).next();
             if let Some((_, forwarded)) = forwarded {
+                forwarded.source.record_refusal(&refusal);
                 self.refuse_request(forwarded.request, refusal);
             }
         }
@@ -285,16 +330,14 @@ impl Submissions {
     }
 
     pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {
-        for waiter in self.take_waiters(hash) {
+        let Some(PendingEnvelope { source, waiters, .. }) = self.pending.remove(hash) else { return };
+        source.record_refusal(&refusal);
+        for waiter in waiters {
             match waiter {
                 Waiter::Client(request) => self.refuse_request(request, refusal.clone()),
                 Waiter::Forwarder(peer) => self.outbox.push_refusal(peer, *hash, refusal.clone()),
             }
         }
-    }
-
-    fn take_waiters(&mut self, hash: &Hash) -> Vec<Waiter> {
-        self.pending.remove(hash).map(|pending| pending.waiters).unwrap_or_default()
     }
 
     fn refuse_request(&self, Request { client, request_id }: Request, refusal: Refusal) {
@@ -334,11 +377,18 @@ impl Submissions {
     /// Forgets the envelope `hash`, and returns the requests that need its receipt.
     fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
         self.watchlist.remove_envelope(hash);
-        let pooled = self.take_waiters(hash).into_iter().filter_map(|waiter| match waiter {
-            Waiter::Client(request) => Some(request),
-            Waiter::Forwarder(_) => None,
-        });
-        pooled.chain(self.forwarded.remove(hash).map(|forwarded| forwarded.request))
+        let (pending, forwarded) = (self.pending.remove(hash), self.forwarded.remove(hash));
+        let sources = [
+            pending.as_ref().map(|pending| &pending.source),
+            forwarded.as_ref().map(|forwarded| &forwarded.source),
+        ];
+        sources.iter().flatten().flat_map(|source| &source.record).for_each(|record| record.record_receipt());
+        let pooled =
+            pending.into_iter().flat_map(|pending| pending.waiters).filter_map(|waiter| match waiter {
+                Waiter::Client(request) => Some(request),
+                Waiter::Forwarder(_) => None,
+            });
+        pooled.chain(forwarded.map(|forwarded| forwarded.request))
     }
 
     /// Makes clients resend the envelopes that were expected by `final_height` and had no receipt.

@@ -9,6 +9,7 @@ use zerocopy::IntoBytes;
 use crate::encoded_block::split_contents;
 use crate::entry_tree::compute_entries_root;
 use crate::envelope::{compute_envelope_hash, get_signed_digest, take_envelope};
+use crate::operation::check_signer_keys;
 use crate::wire::LoggedEntry;
 use crate::{
     DecodeError, Domain, Entry, EntryTree, Envelope, FORMAT_VERSION, Genesis, Hash, Header, Operation,
@@ -58,7 +59,7 @@ impl BlockBody {
         Ok(Self { bytes: bytes.into(), envelopes: spans, operations })
     }
 
-    /// Decodes a body that must hold exactly `entry_count` operations.
+    /// Decodes a body that must hold exactly `entry_count` operations, without `check_signer_keys`.
     pub fn decode(bytes: Bytes, entry_count: usize) -> Result<Self, DecodeError> {
         check_size(bytes.len(), entry_count)?;
         let mut operations = Vec::with_capacity(entry_count.min(bytes.len() / Operation::MIN_ENCODED_BYTES));
@@ -118,6 +119,10 @@ impl BlockBody {
     }
 }
 
+fn name_height(header: &Header, error: DecodeError) -> DecodeError {
+    DecodeError::new(format!("block at height {}: {error}", header.height))
+}
+
 fn check_size(byte_count: usize, operation_count: usize) -> Result<(), DecodeError> {
     if byte_count <= MAX_BLOCK_BODY_BYTES && operation_count <= MAX_BLOCK_ENTRIES {
         return Ok(());
@@ -128,7 +133,7 @@ fn check_size(byte_count: usize, operation_count: usize) -> Result<(), DecodeErr
     )))
 }
 
-/// A block whose body and results match its header. Its signatures and execution may not have been checked.
+/// A block whose body and results match its header. Its signatures, keys and execution may not have been checked.
 #[derive(Clone)]
 pub struct Block {
     bytes: Bytes,
@@ -200,10 +205,16 @@ impl Block {
 
     /// Decodes `header || body || results`, and checks `body_hash` and `entries_root`.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let block = Self::decode_without_key_checks(bytes)?;
+        check_signer_keys(&block.body.operations).map_err(|error| name_height(&block.header, error))?;
+        Ok(block)
+    }
+
+    /// Leaves `check_signer_keys` to the verification of the block's signatures. So does the borsh decoding.
+    fn decode_without_key_checks(bytes: Bytes) -> Result<Self, DecodeError> {
         let header =
             Header::decode(bytes.first_chunk().ok_or_else(|| DecodeError::new("block header is truncated"))?);
-        Self::decode_contents(header, bytes)
-            .map_err(|error| DecodeError::new(format!("block at height {}: {error}", header.height)))
+        Self::decode_contents(header, bytes).map_err(|error| name_height(&header, error))
     }
 
     fn decode_contents(header: Header, bytes: Bytes) -> Result<Self, DecodeError> {

@@ -131,7 +131,7 @@ macro_rules! impl_borsh_as_bytes {
 
         impl borsh::BorshDeserialize for $name {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-                Ok(Self::decode(Vec::<u8>::deserialize_reader(reader)?.into())?)
+                Ok(Self::decode_without_key_checks(Vec::<u8>::deserialize_reader(reader)?.into())?)
             }
         }
     };

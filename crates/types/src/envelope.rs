@@ -5,16 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::codec::take_array;
-use crate::{DecodeError, Domain, Genesis, Hash, Operation, Signature, SignerIndex, SigningKey};
+use crate::operation::check_signer_keys;
+use crate::{
+    DecodeError, Domain, Genesis, Hash, Operation, OperationKind, Permissions, Signature, SignerIndex,
+    SigningKey,
+};
 
 pub const MAX_ENVELOPE_OPERATIONS: usize = 8192;
+/// Checking this many keys costs less than the envelope's signature.
+const MAX_UNPERMITTED_SIGNERS: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
 /// The signer index, the operation count and the signature.
 pub const ENVELOPE_OVERHEAD_BYTES: usize = 4 + SIGNATURE_BYTES;
 pub const MAX_ENVELOPE_BYTES: usize =
     ENVELOPE_OVERHEAD_BYTES + MAX_ENVELOPE_OPERATIONS * Operation::MAX_ENCODED_BYTES;
 
-/// A well-formed envelope, whose signature may not have been verified. Cloning is cheap.
+/// A well-formed envelope, whose signature and `AddSigner` keys may not have been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
     bytes: Bytes,
@@ -45,6 +51,12 @@ impl Envelope {
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let envelope = Self::decode_without_key_checks(bytes)?;
+        check_signer_keys(&envelope.operations).map(|()| envelope)
+    }
+
+    /// Leaves `check_added_signers` to the caller, for after the signature is verified. So does the borsh decoding.
+    pub fn decode_without_key_checks(bytes: Bytes) -> Result<Self, DecodeError> {
         let mut input = &bytes[..];
         let mut operations = Vec::new();
         let signer = take_envelope(&mut input, &mut operations)?;
@@ -52,6 +64,23 @@ impl Envelope {
             return Err(DecodeError::new(format!("{} bytes follow the envelope", input.len())));
         }
         Ok(Self { bytes, signer, operations: Arc::new(operations) })
+    }
+
+    /// Checks the keys of the `AddSigner` operations, for a signer with `permissions`. Every node must check each
+    /// key even if the operation is rejected, so a signer who may not add any is limited to a few.
+    pub fn check_added_signers(&self, permissions: Permissions) -> Result<(), DecodeError> {
+        let count =
+            self.operations.iter().filter(|operation| operation.kind == OperationKind::AddSigner).count();
+        match count {
+            0 => Ok(()),
+            _ if count > MAX_UNPERMITTED_SIGNERS && !permissions.contains(Permissions::ADMINISTER) => {
+                Err(DecodeError::new(format!(
+                    "the envelope has {count} add_signer operations, and signer {} lacks the administer permission",
+                    self.signer
+                )))
+            }
+            _ => check_signer_keys(&self.operations),
+        }
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -96,7 +125,7 @@ pub(crate) fn take_envelope(
     let (signer, operation_count) = take_envelope_prefix(input)?;
     operations.reserve(usize::from(operation_count).min(input.len() / Operation::MIN_ENCODED_BYTES));
     for _ in 0..operation_count {
-        operations.push(Operation::decode(input)?);
+        operations.push(Operation::decode_without_key_check(input)?);
     }
     check_last_group(operations)?;
     take_array::<SIGNATURE_BYTES>(input)?;

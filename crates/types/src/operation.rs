@@ -138,16 +138,33 @@ impl Operation {
     /// Checks that the fields have a meaning for the operation's kind, and that unused ones are zero.
     #[inline]
     pub fn check_fields(&self) -> Result<(), DecodeError> {
+        self.check_layout()?;
+        self.check_signer_key()
+    }
+
+    /// The part of `check_fields` that costs microseconds: the key of an `AddSigner` operation is a usable curve point.
+    #[inline]
+    pub fn check_signer_key(&self) -> Result<(), DecodeError> {
+        if self.kind != OperationKind::AddSigner || self.get_signer_settings().0.is_valid() {
+            return Ok(());
+        }
+        Err(self.create_fields_error())
+    }
+
+    #[inline]
+    fn check_layout(&self) -> Result<(), DecodeError> {
         if self.kind == OperationKind::Transfer { Ok(()) } else { self.check_administrative_fields() }
     }
 
     /// Takes a copy, so that a caller can keep a transfer's fields in registers.
     #[cold]
     fn check_administrative_fields(self) -> Result<(), DecodeError> {
-        if self.has_valid_administrative_fields() {
-            return Ok(());
-        }
-        Err(DecodeError::new(format!("{} operation {} has invalid fields", self.kind.get_name(), self.id)))
+        if self.has_valid_administrative_fields() { Ok(()) } else { Err(self.create_fields_error()) }
+    }
+
+    #[cold]
+    fn create_fields_error(self) -> DecodeError {
+        DecodeError::new(format!("{} operation {} has invalid fields", self.kind.get_name(), self.id))
     }
 
     fn has_valid_administrative_fields(&self) -> bool {
@@ -161,11 +178,7 @@ impl Operation {
                     && self.reference[3..] == [0; 13]
             }
             OperationKind::Freeze | OperationKind::Unfreeze => has_only_target,
-            OperationKind::AddSigner => {
-                self.code == 0
-                    && self.amount <= Permissions::ALL.0.into()
-                    && self.get_signer_settings().0.is_valid()
-            }
+            OperationKind::AddSigner => self.code == 0 && self.amount <= Permissions::ALL.0.into(),
             OperationKind::RevokeSigner => has_only_target && self.debit <= SignerIndex::MAX.into(),
         }
     }
@@ -189,9 +202,14 @@ impl Operation {
     }
 
     /// Removes one operation from the front of `input`. Each operation has exactly one accepted encoding.
+    pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let operation = Self::decode_without_key_check(input)?;
+        operation.check_signer_key().map(|()| operation)
+    }
+
     // Returning through the stack stalls on store forwarding, which was half of the time to decode a body.
     #[inline(always)]
-    pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub(crate) fn decode_without_key_check(input: &mut &[u8]) -> Result<Self, DecodeError> {
         // A window of fixed size needs no bounds checks, and no branch depends on the unpredictable lengths.
         let padded;
         let window = match input.first_chunk::<WINDOW_BYTES>() {
@@ -230,9 +248,14 @@ impl Operation {
         }
         let (reference, linked) = (reference.to_le_bytes(), tag & LINKED != 0);
         let operation = Self { id, debit, credit, amount, reference, code, kind, linked };
-        operation.check_fields()?;
+        operation.check_layout()?;
         Ok(operation)
     }
+}
+
+/// Applies `Operation::check_signer_key` to each of `operations`.
+pub fn check_signer_keys(operations: &[Operation]) -> Result<(), DecodeError> {
+    operations.iter().try_for_each(Operation::check_signer_key)
 }
 
 #[inline(always)]

@@ -59,6 +59,13 @@ pub enum ClientRequest {
     },
 }
 
+impl ClientRequest {
+    /// Returns the `request_id` if `frame` encodes a `Submit`, without decoding the envelope.
+    pub fn find_submit_id(frame: &[u8]) -> Option<u64> {
+        frame.strip_prefix(&[0])?.first_chunk().copied().map(u64::from_le_bytes)
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ServerMessage {
     /// Whether this sequencer takes envelopes. Sent on connecting and at each change.
@@ -107,6 +114,10 @@ pub enum Refusal {
     /// Has a flag for each operation, which also counts blocks that are not final.
     #[error("many ids of the envelope are in the log already; sign the others again, or resend it unchanged")]
     PartlyLogged { is_logged: Vec<bool> },
+    #[error(
+        "an add_signer operation has an invalid key, or there are more than 4 without the administer permission"
+    )]
+    InvalidAddSigner,
 }
 
 /// A read of final data. Every query but `Status` first waits for the request's `min_height`.

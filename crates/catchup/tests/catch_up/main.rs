@@ -6,5 +6,6 @@ mod cluster;
 mod history_gate;
 mod lookups;
 mod node;
+mod screening;
 mod serving;
 mod state_sync;

@@ -21,6 +21,8 @@ pub struct ClientConnection {
     /// What the token permits. The node closes the connection if this changes.
     pub scopes: Scopes,
     pub remote_address: SocketAddr,
+    /// Empty on the client's end.
+    pub token: String,
 }
 
 pub(super) struct ConnectionLimits {
@@ -44,7 +46,7 @@ pub(super) fn open_connection(
     tokio::spawn(run_writer(write_half, sender.clone(), revoked));
     let decoder = FrameDecoder::new(limits.max_received_frame_bytes);
     let reader = FrameReader { read_half, decoder, sender: sender.clone(), is_authorized: None };
-    ClientConnection { sender, reader, scopes, remote_address }
+    ClientConnection { sender, reader, scopes, remote_address, token: String::new() }
 }
 
 async fn run_writer(

@@ -125,6 +125,7 @@ impl Admission {
         let activity = grant.slot.activity.clone();
         let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
         let mut connection = open_connection(stream, address, scopes, limits, revoked);
+        connection.token = token.to_string();
         connection.reader.is_authorized = Some(Box::new(move || {
             *activity.request_time.lock() = Instant::now();
             authorize(&token) == Some(scopes)

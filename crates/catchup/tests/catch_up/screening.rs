@@ -1,0 +1,156 @@
+//! Forged envelopes and `AddSigner` operations, from their arrival at a sequencer to their verification in a block.
+
+use std::sync::Arc;
+
+use attestlog_consensus::{EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult};
+use attestlog_replica::{Executor, ForwardedBatch, PooledEnvelope, Replica};
+use attestlog_storage::MemoryFileSystem;
+use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{Block, Domain, Envelope, Operation, Permissions, ResultCode, Signer, TransferId};
+
+use crate::node::Node;
+
+const STANDBY: u16 = 2;
+
+/// An accepting sequencer. Signer 0 is an administrator, and signer 1 may only transfer.
+struct Fixture {
+    keys: TestCluster,
+    node: Node,
+    next_id: u128,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let keys = TestCluster::with_changes(&[1], 2, 10, |genesis| {
+            let public_key = derive_test_key("signer-1").get_public_key();
+            genesis.signers.push(Signer { public_key, permissions: Permissions::TRANSFER, revoked: false });
+            let accounts = attestlog_types::state::generate_accounts(10);
+            genesis.state_root =
+                attestlog_ledger::compute_manifest(accounts, &genesis.signers).unwrap().compute_state_root();
+        });
+        let node = Node::start(&keys, 1, MemoryFileSystem::new(0));
+        node.replica.submissions.lock().set_accepting(true);
+        Self { keys, node, next_id: 0 }
+    }
+
+    fn get_replica(&self) -> &Arc<Replica> {
+        &self.node.replica
+    }
+
+    fn create_id(&mut self) -> TransferId {
+        self.next_id += 1;
+        TransferId::new(self.keys.genesis.timestamp_us / 1000, self.next_id)
+    }
+
+    /// The envelope names signer 0.
+    fn sign_transfer(&mut self, key_name: &str) -> Envelope {
+        let operations = vec![Operation::new_transfer(self.create_id(), 1, 2, 1)];
+        Envelope::sign(&self.keys.genesis, 0, &derive_test_key(key_name), operations).unwrap()
+    }
+
+    /// Without `has_valid_keys`, each key is the identity, for which anybody can sign.
+    fn sign_add_signers(&mut self, signer: u16, count: u16, has_valid_keys: bool) -> Envelope {
+        let mut bytes = [signer.to_le_bytes(), count.to_le_bytes()].concat();
+        for _ in 0..count {
+            let mut key = derive_test_key(&self.next_id.to_string()).get_public_key();
+            if !has_valid_keys {
+                key.0 = std::array::from_fn(|index| u8::from(index == 0));
+            }
+            Operation::new_add_signer(self.create_id(), key, Permissions::TRANSFER).encode(&mut bytes);
+        }
+        let digest = self.keys.genesis.compute_signing_digest(&Domain::ENVELOPE, &bytes);
+        bytes.extend(derive_test_key(&format!("signer-{signer}")).sign_digest(&digest).0);
+        assert_eq!(Envelope::decode(bytes.clone().into()).is_ok(), has_valid_keys);
+        Envelope::decode_without_key_checks(bytes.into()).unwrap()
+    }
+
+    /// Returns the number of operations that entered the pool.
+    fn forward_envelopes(&self, envelopes: &[Envelope]) -> usize {
+        let envelopes = envelopes.iter().map(|envelope| (1, pool_envelope(envelope))).collect();
+        self.get_replica().admit_batch(STANDBY, ForwardedBatch { envelopes, ..Default::default() });
+        self.get_replica().submissions.lock().get_pending_operation_count()
+    }
+
+    fn run_request(&self, request: ExecutionRequest) -> ExecutionResult {
+        Executor::new(self.get_replica().clone(), None).handle_request(request)
+    }
+
+    fn publish_block(&self) -> Arc<Block> {
+        let head = self.get_replica().chain.get_head();
+        let ExecutionResult::Built(Some(block)) = self.run_request(ExecutionRequest::Build {
+            parent_hash: head.compute_hash(),
+            timestamp_us: head.timestamp_us + 1,
+            max_operations: 1000,
+            quarantined_envelopes: Vec::new(),
+            required_envelopes: Vec::new(),
+            use_plain_path: false,
+        }) else {
+            panic!("no block was built")
+        };
+        self.get_replica()
+            .publish_blocks(std::slice::from_ref(&block), &self.keys.certify_header(block.get_header()));
+        block
+    }
+}
+
+fn pool_envelope(envelope: &Envelope) -> PooledEnvelope {
+    PooledEnvelope { hash: envelope.compute_hash(), envelope: envelope.clone() }
+}
+
+#[test]
+fn forgeries_of_a_standby_reach_the_builder_at_most_once() {
+    let mut fixture = Fixture::new();
+    let pooled_counts = [(); 5].map(|()| {
+        let envelopes = ["forger", "signer-0", "forger"].map(|key_name| fixture.sign_transfer(key_name));
+        let pooled_count = fixture.forward_envelopes(&envelopes);
+        assert_eq!(fixture.publish_block().get_results(), [ResultCode::Committed]);
+        pooled_count
+    });
+    // The first receipt earns the standby's envelopes a path without screening, until the builder finds a forgery.
+    assert_eq!(pooled_counts, [1, 3, 1, 1, 1]);
+}
+
+#[test]
+fn builder_and_verifiers_agree_on_which_add_signer_envelopes_a_block_must_hold() {
+    let mut fixture = Fixture::new();
+    for (signer, count, has_valid_keys, expected_results) in [
+        (0, 5, true, vec![ResultCode::Committed; 5]),
+        (1, 4, true, vec![ResultCode::Unauthorized; 4]),
+        (1, 5, true, Vec::new()),
+        (0, 1, false, Vec::new()),
+        (1, 1, false, Vec::new()),
+    ] {
+        let envelope = fixture.sign_add_signers(signer, count, has_valid_keys);
+        let checked = fixture.run_request(ExecutionRequest::CheckEnvelope(envelope.clone()));
+        let is_admissible = matches!(checked, ExecutionResult::Checked(_, EnvelopeState::Admissible));
+        assert_eq!(is_admissible, !expected_results.is_empty());
+        fixture.get_replica().submissions.lock().submit_envelope(1, 0, pool_envelope(&envelope)).unwrap();
+        assert_eq!(fixture.publish_block().get_results(), expected_results);
+    }
+}
+
+#[test]
+fn block_with_an_invalid_key_decodes_from_a_peer_and_fails_its_verification() {
+    let mut fixture = Fixture::new();
+    let (envelopes, parent) = ([fixture.sign_add_signers(1, 1, false)], *fixture.keys.genesis.get_header());
+    let built = {
+        let mut ledger = fixture.get_replica().ledger.write();
+        let path = attestlog_ledger::ExecutionPath::Plain;
+        ledger
+            .as_mut()
+            .unwrap()
+            .build_block(parent.compute_hash(), parent.timestamp_us + 1, &envelopes, path)
+            .unwrap()
+    };
+    assert!(Block::decode(built.as_bytes().clone()).is_err());
+    let block = Arc::new(borsh::from_slice(&borsh::to_vec(&built).unwrap()).unwrap());
+    let result = fixture.run_request(ExecutionRequest::Execute {
+        block,
+        check_signatures: true,
+        check_admission: false,
+    });
+    let ExecutionResult::Executed(ExecutionOutcome::Invalid { reason }) = result else {
+        panic!("{result:?}")
+    };
+    assert!(reason.contains("add_signer operation"), "{reason}");
+}
