@@ -1,0 +1,233 @@
+//! How a node keeps the cluster's time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use attestlog_types::health::{HealthProblem, ProblemKind, describe_clock_offset};
+use attestlog_types::{Genesis, NodeIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::machine::compute_offset_us;
+use crate::{MachineTime, OffsetRange, Samples, Tie, get_tolerance_us};
+
+/// How often the host calls `run_step`.
+pub const STEP_INTERVAL_US: u64 = 100_000;
+/// Wall clocks that are further than this from the cluster's time are followed only on an operator's command.
+pub const MAX_SLEWED_OFFSET_US: i64 = 10_000_000;
+/// The time runs at most 1% fast or slow. That is 20 times the frequency error that NTP corrects.
+pub const SLEW_DIVISOR: u64 = 100;
+const MIN_POLL_INTERVAL_US: u64 = 500_000;
+/// Limits a node to about 30 requests a second in a cluster of any size.
+const POLL_INTERVAL_PER_VERIFIER_US: u64 = 32_000;
+/// A node without an anchor polls this many times as often.
+const UNANCHORED_POLL_FACTOR: u64 = 5;
+const SAMPLE_LIFETIME_POLLS: u64 = 4;
+/// If wall clocks disagree at a cold start, the time to wait for more verifiers, which may have anchors.
+const COLD_START_DELAY_US: u64 = 2_000_000;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ClockMessage {
+    /// `sent_us` is on the sender's boot clock, and the reply repeats it.
+    Request { sent_us: u64 },
+    /// `time_us` is `None` if the sender has no anchor.
+    Reply { sent_us: u64, time_us: Option<u64>, wall_us: u64 },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Reading {
+    sent_us: u64,
+    time: Option<OffsetRange>,
+    wall: OffsetRange,
+}
+
+pub struct NodeClock {
+    genesis: Arc<Genesis>,
+    node: NodeIndex,
+    offset_us: i64,
+    /// Until it is set, `offset_us` is a guess that follows the wall clocks.
+    is_anchored: bool,
+    /// The later time that an operator has accepted for this node.
+    accepted_offset_us: Option<i64>,
+    /// The latest of each verifier.
+    readings: BTreeMap<NodeIndex, Reading>,
+    /// The final head's timestamp minus `max_clock_skew`. An honest verifier's time has reached it.
+    min_time_us: u64,
+    /// Since when a quorum has been answering a node without an anchor.
+    quorum_us: Option<u64>,
+    last_step_us: u64,
+    next_poll_us: u64,
+}
+
+impl NodeClock {
+    /// `anchor_us` is the last result of `get_anchor_us` on this node since the machine booted.
+    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, anchor_us: Option<i64>, now: MachineTime) -> Self {
+        Self {
+            genesis,
+            node,
+            offset_us: anchor_us.unwrap_or(now.get_wall_offset_us()),
+            is_anchored: anchor_us.is_some(),
+            accepted_offset_us: None,
+            readings: BTreeMap::new(),
+            min_time_us: 0,
+            quorum_us: None,
+            last_step_us: now.boot_us,
+            next_poll_us: now.boot_us,
+        }
+    }
+
+    /// Returns the cluster's time minus the boot clock.
+    pub fn get_offset_us(&self) -> i64 {
+        self.offset_us
+    }
+
+    /// Returns the offset to persist with the boot id.
+    pub fn get_anchor_us(&self) -> Option<i64> {
+        self.is_anchored.then_some(self.offset_us)
+    }
+
+    /// This node's replies then vouch for that time. The cluster steps forward once half of the stake does.
+    pub fn set_accepted_offset(&mut self, offset_us: Option<i64>) {
+        self.accepted_offset_us = offset_us;
+    }
+
+    /// Returns the reply for `from`.
+    pub fn handle_message(
+        &mut self,
+        from: NodeIndex,
+        message: ClockMessage,
+        now: MachineTime,
+    ) -> Option<ClockMessage> {
+        match message {
+            ClockMessage::Request { sent_us } => Some(self.create_reply(sent_us, now)),
+            ClockMessage::Reply { sent_us, time_us, wall_us } => {
+                let is_latest = self.readings.get(&from).is_none_or(|reading| reading.sent_us <= sent_us);
+                if self.genesis.is_verifier(from) && sent_us <= now.boot_us && is_latest {
+                    let create_range = |time_us| OffsetRange::from_reply(time_us, sent_us, now.boot_us);
+                    let (time, wall) = (time_us.map(create_range), create_range(wall_us));
+                    self.readings.insert(from, Reading { sent_us, time, wall });
+                }
+                None
+            }
+        }
+    }
+
+    /// Adjusts the time, and returns a request for every other verifier when one is due.
+    pub fn run_step(&mut self, now: MachineTime, final_timestamp_us: u64) -> Option<ClockMessage> {
+        self.min_time_us =
+            final_timestamp_us.saturating_sub(u64::from(self.genesis.max_clock_skew_ms) * 1000);
+        let (poll_interval_us, own_reply) =
+            (self.get_poll_interval_us(), self.create_reply(now.boot_us, now));
+        self.handle_message(self.node, own_reply, now);
+        self.readings
+            .retain(|_, reading| now.boot_us <= reading.sent_us + SAMPLE_LIFETIME_POLLS * poll_interval_us);
+        if self.is_anchored {
+            self.adjust_offset(now);
+        } else {
+            self.seek_anchor(now);
+        }
+        self.last_step_us = now.boot_us;
+        (now.boot_us >= self.next_poll_us).then(|| {
+            let factor = if self.is_anchored { 1 } else { UNANCHORED_POLL_FACTOR };
+            self.next_poll_us = now.boot_us + poll_interval_us / factor;
+            ClockMessage::Request { sent_us: now.boot_us }
+        })
+    }
+
+    pub fn find_problem(&self, now: MachineTime) -> Option<HealthProblem> {
+        let (genesis, name) = (&self.genesis, &self.genesis.get_node(self.node).name);
+        let wall_offset_us = now.get_wall_offset_us();
+        let time_us = now.boot_us.saturating_add_signed(self.offset_us);
+        if !self.is_anchored && time_us < self.min_time_us {
+            let final_timestamp_us = self.min_time_us + 1000 * u64::from(genesis.max_clock_skew_ms);
+            let difference = describe_clock_offset(i128::from(now.wall_us) - i128::from(final_timestamp_us));
+            let message =
+                format!("the clock of {name} is {difference} the last block, and no block can be earlier");
+            return Some(HealthProblem::new(ProblemKind::ClockSkew, message));
+        }
+        let mut problem = find_wall_clock_problem(genesis, name, wall_offset_us - self.offset_us)?;
+        let lead_us = self.estimate_wall_offset_us(now) - self.offset_us;
+        if lead_us > MAX_SLEWED_OFFSET_US {
+            problem.message +=
+                ", as are most verifiers' clocks: if they are right, run `attestlog accept-clock`";
+        }
+        Some(problem)
+    }
+
+    fn create_reply(&self, sent_us: u64, now: MachineTime) -> ClockMessage {
+        let offset_us = self.get_anchor_us().map(|it| it.max(self.accepted_offset_us.unwrap_or(it)));
+        let time_us = offset_us.map(|offset_us| now.boot_us.saturating_add_signed(offset_us));
+        ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us }
+    }
+
+    /// Steps only to the other nodes' time, and slews only to the wall clocks. Slewing to the nodes' time as
+    /// well would be a feedback loop, in which liars could accumulate a bias.
+    fn adjust_offset(&mut self, now: MachineTime) {
+        // A paused machine falls behind, so the later half is the right one.
+        let median = self.collect_samples(|reading| reading.time).find_median(&self.genesis, Tie::Later);
+        if let Some(median) = median
+            && median.get_distance_us(self.offset_us) > get_tolerance_us(&self.genesis)
+        {
+            self.offset_us = median.clamp_offset(self.offset_us);
+        }
+        let difference_us = self.estimate_wall_offset_us(now) - self.offset_us;
+        if difference_us.abs() <= MAX_SLEWED_OFFSET_US {
+            // After a pause of the process, the readings that would outvote its own wall clock have expired.
+            let elapsed_us = now.boot_us.saturating_sub(self.last_step_us).min(10 * STEP_INTERVAL_US);
+            let max_change_us = (elapsed_us / SLEW_DIVISOR) as i64;
+            self.offset_us += difference_us.clamp(-max_change_us, max_change_us);
+        }
+        self.offset_us = self.offset_us.max(compute_offset_us(self.min_time_us, now.boot_us));
+    }
+
+    /// Takes the time of the verifiers that have anchors or, at a cold start, the median of a quorum's clocks.
+    fn seek_anchor(&mut self, now: MachineTime) {
+        let (genesis, wall_offset_us) = (&self.genesis, now.get_wall_offset_us());
+        let anchors = self.collect_samples(|reading| reading.time);
+        let anchor_us = anchors.find_median(genesis, Tie::Later).map(|it| it.clamp_offset(wall_offset_us));
+        if let Some(anchor_us) =
+            anchor_us.filter(|it| genesis.is_blocking(anchors.sum_agreeing_stake(genesis, *it)))
+        {
+            (self.offset_us, self.is_anchored) = (anchor_us, true);
+            return;
+        }
+        let clocks = self.collect_samples(|reading| reading.time.or(Some(reading.wall)));
+        // A time that is too early can be corrected, and one that is too late cannot.
+        let median = clocks.find_median(genesis, Tie::Earlier);
+        self.offset_us = median.map_or(wall_offset_us, |median| median.clamp_offset(wall_offset_us));
+        let is_plausible = genesis.is_quorum(clocks.sum_stake())
+            && self.offset_us >= compute_offset_us(self.min_time_us, now.boot_us);
+        self.quorum_us = is_plausible.then(|| self.quorum_us.unwrap_or(now.boot_us));
+        self.is_anchored = self.quorum_us.is_some_and(|quorum_us| {
+            genesis.is_quorum(clocks.sum_agreeing_stake(genesis, self.offset_us))
+                || now.boot_us >= quorum_us + COLD_START_DELAY_US
+        });
+    }
+
+    /// Returns the offset of this machine's wall clock, moved to the median of the verifiers' wall clocks.
+    fn estimate_wall_offset_us(&self, now: MachineTime) -> i64 {
+        let median =
+            self.collect_samples(|reading| Some(reading.wall)).find_median(&self.genesis, Tie::Earlier);
+        median.map_or(now.get_wall_offset_us(), |median| median.clamp_offset(now.get_wall_offset_us()))
+    }
+
+    fn collect_samples(&self, get_range: impl Fn(&Reading) -> Option<OffsetRange>) -> Samples {
+        (self.readings.iter())
+            .filter_map(|(verifier, reading)| Some((get_range(reading)?, self.genesis.get_stake(*verifier))))
+            .collect()
+    }
+
+    fn get_poll_interval_us(&self) -> u64 {
+        MIN_POLL_INTERVAL_US.max(POLL_INTERVAL_PER_VERIFIER_US * self.genesis.get_verifiers().len() as u64)
+    }
+}
+
+/// `offset_us` is the wall clock of the process `name` minus the cluster's time.
+pub fn find_wall_clock_problem(genesis: &Genesis, name: &str, offset_us: i64) -> Option<HealthProblem> {
+    (offset_us.unsigned_abs() > 1_000 * u64::from(genesis.max_clock_skew_ms)).then(|| {
+        let difference = describe_clock_offset(offset_us.into());
+        HealthProblem::new(
+            ProblemKind::ClockSkew,
+            format!("the clock of {name} is {difference} the cluster's time"),
+        )
+    })
+}

@@ -1,0 +1,250 @@
+//! Clusters of `NodeClock`s on virtual machines, for up to hours.
+
+use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
+use attestlog_types::NodeIndex;
+use attestlog_types::testing::TestCluster;
+
+const MS: i64 = 1_000;
+const SECOND: i64 = 1_000_000;
+const HOUR: i64 = 3600 * SECOND;
+const START_US: i64 = 1_800_000_000 * SECOND;
+const ONE_WAY_DELAY_US: u64 = 10_000;
+
+struct Machine {
+    clock: NodeClock,
+    boot_us: i64,
+    /// How much faster than true time the boot clock runs.
+    drift_ppm: i64,
+    wall_error_us: i64,
+    /// A liar adds this to each asker's own time, and reports the sum as both of its clocks.
+    lie_us: Option<i64>,
+    is_up: bool,
+}
+
+/// The last machine is a sequencer.
+struct Cluster {
+    keys: TestCluster,
+    machines: Vec<Machine>,
+    true_us: i64,
+    final_timestamp_us: u64,
+}
+
+impl Cluster {
+    /// Every machine has just booted.
+    fn new(stakes: &[u64]) -> Self {
+        let keys = TestCluster::new(stakes, 1, 1);
+        let create_machine = |node| Machine {
+            clock: NodeClock::new(keys.genesis.clone(), node, None, MachineTime { boot_us: 0, wall_us: 0 }),
+            boot_us: 0,
+            drift_ppm: 0,
+            wall_error_us: 0,
+            lie_us: None,
+            is_up: true,
+        };
+        let machines = keys.genesis.get_nodes().map(create_machine).collect();
+        Self { keys, machines, true_us: START_US, final_timestamp_us: 0 }
+    }
+
+    fn start(stakes: &[u64]) -> Self {
+        let mut cluster = Self::new(stakes);
+        cluster.run_for(SECOND);
+        cluster
+    }
+
+    fn read_clocks(&self, node: usize) -> MachineTime {
+        let machine = &self.machines[node];
+        MachineTime {
+            boot_us: machine.boot_us as u64,
+            wall_us: (self.true_us + machine.wall_error_us) as u64,
+        }
+    }
+
+    fn restart_node(&mut self, node: usize, is_reboot: bool) {
+        let anchor_us = self.machines[node].clock.get_anchor_us().filter(|_| !is_reboot);
+        self.machines[node].boot_us *= i64::from(!is_reboot);
+        self.machines[node].clock =
+            NodeClock::new(self.keys.genesis.clone(), node as NodeIndex, anchor_us, self.read_clocks(node));
+    }
+
+    /// Neither clock of the machines of `nodes` counts `duration_us`, and no node runs during it.
+    fn pause_machines(&mut self, nodes: &[usize], duration_us: i64) {
+        self.true_us += duration_us;
+        for (node, machine) in self.machines.iter_mut().enumerate() {
+            match nodes.contains(&node) {
+                true => machine.wall_error_us -= duration_us,
+                false => machine.boot_us += duration_us,
+            }
+        }
+    }
+
+    fn set_wall_errors(&mut self, nodes: impl IntoIterator<Item = usize>, error_us: i64) {
+        nodes.into_iter().for_each(|node| self.machines[node].wall_error_us = error_us);
+    }
+
+    fn get_error_us(&self, node: usize) -> i64 {
+        self.machines[node].boot_us + self.machines[node].clock.get_offset_us() - self.true_us
+    }
+
+    fn find_message(&self, node: usize) -> Option<String> {
+        self.machines[node].clock.find_problem(self.read_clocks(node)).map(|problem| problem.message)
+    }
+
+    /// Returns the largest error of an honest node during the run.
+    fn run_for(&mut self, duration_us: i64) -> i64 {
+        let (step_us, mut max_error_us) = (STEP_INTERVAL_US as i64, 0);
+        for _ in 0..duration_us / step_us {
+            self.true_us += step_us;
+            self.machines.iter_mut().for_each(|it| it.boot_us += step_us + step_us * it.drift_ppm / SECOND);
+            for node in 0..self.machines.len() {
+                if self.machines[node].is_up && self.machines[node].lie_us.is_none() {
+                    self.run_step(node);
+                    max_error_us = max_error_us.max(self.get_error_us(node).abs());
+                }
+            }
+        }
+        max_error_us
+    }
+
+    fn run_step(&mut self, node: usize) {
+        let now = self.read_clocks(node);
+        let Some(request) = self.machines[node].clock.run_step(now, self.final_timestamp_us) else { return };
+        let add_delay = |time: MachineTime, delay_us| MachineTime {
+            boot_us: time.boot_us + delay_us,
+            wall_us: time.wall_us + delay_us,
+        };
+        for peer in 0..self.machines.len() - 1 {
+            let peer_now = add_delay(self.read_clocks(peer), ONE_WAY_DELAY_US);
+            let reply = match self.machines[peer].lie_us {
+                _ if peer == node || !self.machines[peer].is_up => continue,
+                Some(lie_us) => {
+                    let time_us =
+                        (self.true_us + self.get_error_us(node)).saturating_add(lie_us).max(0) as u64;
+                    ClockMessage::Reply { sent_us: now.boot_us, time_us: Some(time_us), wall_us: time_us }
+                }
+                None => {
+                    self.machines[peer].clock.handle_message(node as NodeIndex, request, peer_now).unwrap()
+                }
+            };
+            let arrival = add_delay(now, 2 * ONE_WAY_DELAY_US);
+            self.machines[node].clock.handle_message(peer as NodeIndex, reply, arrival);
+        }
+    }
+
+    #[track_caller]
+    fn expect_errors_below(&mut self, duration_us: i64, limit_us: i64) {
+        let error_us = self.run_for(duration_us);
+        assert!(error_us < limit_us, "the largest error is {error_us} us");
+    }
+}
+
+#[test]
+fn step_of_any_wall_clocks_moves_no_time_and_is_named() {
+    for (step_us, text) in [(HOUR, "3600.0 s ahead of"), (-HOUR, "3600.0 s behind")] {
+        for count in 1..=8 {
+            let mut cluster = Cluster::start(&[1; 7]);
+            cluster.set_wall_errors(0..count, step_us);
+            cluster.expect_errors_below(20 * SECOND, 20 * MS);
+            (0..8).for_each(|node| cluster.restart_node(node, false));
+            cluster.expect_errors_below(20 * SECOND, 20 * MS);
+            // The three others have a blocking stake.
+            (0..4).for_each(|node| cluster.restart_node(node, true));
+            cluster.run_for(SECOND);
+            cluster.expect_errors_below(20 * SECOND, 20 * MS);
+            let message = cluster.find_message(0).unwrap();
+            assert!(message.contains(&format!("the clock of verifier-0 is {text}")), "{message}");
+            assert_eq!(message.contains("accept-clock"), step_us > 0 && count >= 4);
+            cluster.set_wall_errors(0..count, 0);
+            assert_eq!(cluster.find_message(0), None);
+        }
+    }
+}
+
+#[test]
+fn cold_start_takes_the_stake_weighted_median() {
+    for error_us in [HOUR, -HOUR, 3 * SECOND] {
+        let mut cluster = Cluster::new(&[1, 1, 1, 1, 3, 2]);
+        cluster.set_wall_errors([0, 1, 2, 3, 6], error_us);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.machines.iter().all(|machine| machine.clock.get_anchor_us().is_some()));
+        cluster.expect_errors_below(60 * SECOND, 20 * MS);
+    }
+}
+
+#[test]
+fn cold_start_before_the_last_block_follows_the_correction() {
+    let mut cluster = Cluster::new(&[1; 4]);
+    cluster.final_timestamp_us = START_US as u64;
+    cluster.set_wall_errors(0..5, -HOUR);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.find_message(0).unwrap().contains("3540.0 s behind the last block"));
+    cluster.set_wall_errors(0..5, 0);
+    cluster.run_for(SECOND);
+    cluster.expect_errors_below(SECOND, 20 * MS);
+}
+
+#[test]
+fn drift_and_small_steps_are_followed() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    // The drift adds up to 18 s and more, beyond what a single step may be.
+    for (machine, drift_ppm) in cluster.machines.iter_mut().zip([500, 1000, 2000, 500, -2000]) {
+        machine.drift_ppm = drift_ppm;
+    }
+    cluster.expect_errors_below(10 * HOUR, 30 * MS);
+    cluster.pause_machines(&[0, 1, 2, 3, 4], 5 * SECOND);
+    cluster.set_wall_errors(0..5, 0);
+    cluster.run_for(700 * SECOND);
+    cluster.expect_errors_below(SECOND, 30 * MS);
+}
+
+#[test]
+fn paused_machines_heal_without_their_wall_clocks() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    cluster.pause_machines(&[0, 1, 4], 600 * SECOND);
+    cluster.run_for(SECOND);
+    cluster.expect_errors_below(SECOND, 50 * MS);
+}
+
+#[test]
+fn liars_cannot_move_the_time_at_once_or_little_by_little() {
+    for lie_us in [i64::MAX, HOUR, 9 * SECOND, 300 * MS, 30 * MS].into_iter().flat_map(|it| [it, -it]) {
+        for is_cold_start in [false, true] {
+            let stakes = [33, 17, 17, 17, 16];
+            let mut cluster = if is_cold_start { Cluster::new(&stakes) } else { Cluster::start(&stakes) };
+            cluster.machines[0].lie_us = Some(lie_us);
+            for (node, error_us) in [(1, 100 * MS), (2, -100 * MS)] {
+                cluster.set_wall_errors([node], error_us);
+            }
+            cluster.expect_errors_below(HOUR, 120 * MS);
+            // The honest nodes that answer are a minority of all stake.
+            cluster.machines[3].is_up = false;
+            cluster.machines[4].is_up = false;
+            cluster.expect_errors_below(HOUR, 120 * MS);
+        }
+    }
+}
+
+#[test]
+fn liars_and_a_paused_machine_cannot_take_the_time_below_the_last_block() {
+    let mut cluster = Cluster::start(&[33, 20, 24, 23]);
+    cluster.pause_machines(&[1], 60 * SECOND);
+    cluster.final_timestamp_us = cluster.true_us as u64;
+    cluster.machines[0].lie_us = Some(-HOUR);
+    cluster.run_for(2 * SECOND);
+    cluster.expect_errors_below(60 * SECOND, 3 * SECOND);
+}
+
+#[test]
+fn large_step_is_followed_once_half_of_the_stake_has_accepted_it() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.set_wall_errors(0..8, HOUR);
+    for node in 0..4 {
+        cluster.expect_errors_below(10 * SECOND, 20 * MS);
+        let offset_us = cluster.read_clocks(node).get_wall_offset_us();
+        cluster.machines[node].clock.set_accepted_offset(Some(offset_us));
+    }
+    cluster.run_for(SECOND);
+    cluster.machines.iter_mut().for_each(|machine| machine.clock.set_accepted_offset(None));
+    cluster.run_for(10 * SECOND);
+    assert!((0..8).all(|node| (cluster.get_error_us(node) - HOUR).abs() < 20 * MS));
+    assert_eq!(cluster.find_message(7), None);
+}
