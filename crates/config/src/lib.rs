@@ -1,6 +1,7 @@
 //! The cluster directory (genesis, addresses, keys, tokens and settings) and input files.
 //! `docs/configuration.md` describes each file.
 
+mod accepted_losses;
 pub mod accounts_file;
 mod address_watcher;
 mod addresses;

@@ -96,6 +96,7 @@ impl VerifiedReads {
                 return Ok(QueryReply { height, answer });
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
+            Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),
             Query::CommitHeight => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }

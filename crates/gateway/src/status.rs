@@ -19,7 +19,7 @@ const CLAIMS_TIMEOUT: Duration = Duration::from_millis(200);
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CLAIM_BYTES: usize = 1024;
 
-/// The head, view and sequencer are those of a verified certificate. The votes and the latency are that
+/// The head, view and sequencer are those of a verified certificate. The votes, the latency and `history_safe` are that
 /// sequencer's claim, and no claim affects `ready`.
 pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem>) -> QueryReply {
     let genesis = reader.get_genesis();
@@ -34,6 +34,7 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
             status.head = Some(head.header);
             if let Ok(claims) = reader.with_timeout(CLAIMS_TIMEOUT).read_status(status.sequencer).await {
                 problems.extend(quote_problems(genesis, status.sequencer, &claims).filter(|_| !is_stalled));
+                status.history_safe = claims.history_safe;
                 (status.finality_latency_us, status.vote_heights) =
                     (claims.finality_latency_us, claims.vote_heights);
             }

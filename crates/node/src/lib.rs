@@ -11,6 +11,7 @@
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history`, `history-merge` | an observer's account history index |
 
+mod accepted_losses;
 mod background;
 mod catch_up;
 mod catch_up_probe;

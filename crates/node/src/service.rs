@@ -117,6 +117,13 @@ impl NodeService {
                     let (times_us, limit) = (from_us..to_us, limit as usize);
                     read_history(&history, &HistoryQuery { account, times_us, from_position, limit })
                 }
+                (Query::Holdings, _) => {
+                    let holdings = shared.replica.chain.get_reader().read_holdings();
+                    Ok(QueryReply {
+                        height: holdings.durable_height,
+                        answer: Answer::Holdings(Box::new(holdings)),
+                    })
+                }
                 (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
             }
         });
@@ -136,6 +143,7 @@ impl QueryService for NodeService {
                 let height = status.head.map_or(0, |head| head.height);
                 return Ok(QueryReply { height, answer: Answer::Status(Box::new(status)) });
             }
+            Query::Holdings => return self.run_slow_read(query).await,
             // Reports matter most when the node is not ready.
             Query::Reports => return Ok(build_reply(Answer::Reports(shared.reports.list_reports()))),
             Query::CommitHeight => return shared.replica.answer_query(&query, shared.get_monotonic_us()),

@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
+use crate::accepted_losses::watch_accepted_losses;
 use crate::background::{start_maintenance, start_snapshots};
 use crate::catch_up::CatchUpThread;
 use crate::catch_up_probe::should_load_state;
@@ -95,6 +96,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let journal = Journal::start(&shared, store.writer)?;
     let executor = Executor::new(shared.replica.clone(), ledger_config.thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
+    watch_accepted_losses(&shared, directory, name)?;
     start_maintenance(&shared, store.maintenance.clone())?;
     start_snapshots(&shared, store.snapshots.clone(), config.tuning.snapshot_interval_entries)?;
 

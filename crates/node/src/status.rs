@@ -22,6 +22,8 @@ pub struct StatusBoard {
     /// `None` while the state is loading.
     pub core: Option<CoreStatus>,
     pub catch_up: Option<CatchUpProgress>,
+    /// False while unknown.
+    pub is_history_safe: bool,
     pub finality_latency_us: u64,
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.
@@ -59,6 +61,7 @@ impl Shared {
             view: board.core.map_or(0, |core| core.view),
             sequencer: board.core.map_or(replica.genesis.get_view_sequencer(0), |core| core.sequencer),
             history_start_height: ranges.last().map_or(head.height + 1, |range| range.first_height),
+            history_safe: ready && board.is_history_safe,
             catch_up: board.catch_up.clone().or(replay_progress),
             problems: self.list_problems(&board),
             clock_us: self.read_clocks().wall_us,
@@ -88,9 +91,7 @@ impl Shared {
         let stall_reason = core.and_then(|core| core.stall_reason);
         metrics.diverged.set(matches!(stall_reason, Some(StallReason::Divergence { .. })).into());
         metrics.forked.set(matches!(stall_reason, Some(StallReason::Fork { .. })).into());
-        let missing_ranges = self.replica.chain.get_reader().list_missing_ranges();
-        let missing_blocks: u64 = missing_ranges.iter().map(|range| range.end() + 1 - range.start()).sum();
-        metrics.log_missing_blocks.set(missing_blocks as i64);
+        metrics.log_missing_blocks.set(self.count_missing_blocks(core).try_into().unwrap_or(i64::MAX));
         if let Some(liveness_metrics) = &metrics.liveness {
             self.refresh_liveness(liveness_metrics);
         }
@@ -101,6 +102,16 @@ impl Shared {
         if let Some(memory) = memory_stats::memory_stats() {
             metrics.resident_memory_bytes.set(memory.physical_mem as i64);
         }
+    }
+
+    /// Returns at least 1 until the node is ready, because it does not know the log's end before.
+    fn count_missing_blocks(&self, core: Option<CoreStatus>) -> u64 {
+        let is_ready = core.is_some_and(|core| core.ready);
+        let lag = core.map_or(0, |core| core.certified_height.saturating_sub(core.final_height));
+        let is_stalled = core.is_some_and(|core| core.stall_reason.is_some());
+        // A node that follows the log always has a few certified blocks in transit or in execution.
+        let unfetched_count = if is_ready && !is_stalled && lag <= MAX_RECENT_HEAD_LAG { 0 } else { lag };
+        (self.replica.chain.get_reader().count_missing_blocks() + unfetched_count).max((!is_ready).into())
     }
 
     fn refresh_liveness(&self, metrics: &LivenessMetrics) {

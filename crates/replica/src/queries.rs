@@ -88,7 +88,7 @@ impl Replica {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
-            Query::Status | Query::Reports => {
+            Query::Status | Query::Reports | Query::Holdings => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }
         };

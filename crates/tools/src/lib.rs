@@ -2,6 +2,7 @@
 //!
 //! Each tool verifies what it reads against the genesis, and stays off the voting path.
 
+mod accept_loss;
 mod audit;
 mod backend;
 mod chain;
@@ -12,6 +13,7 @@ mod entry_row;
 mod export;
 mod feed;
 mod follow;
+mod holdings;
 mod import;
 mod output;
 mod sink;
@@ -40,8 +42,10 @@ pub enum ToolCommand {
     Audit(audit::AuditArguments),
     /// Verify a receipt, a balance proof or evidence of equivocation, offline.
     Verify(verify::VerifyArguments),
-    /// Compare the chain heads and state roots of all nodes.
+    /// Compare the chain heads and state roots of all nodes, and check that enough of them hold every block.
     Compare(compare::CompareArguments),
+    /// Let this machine's nodes go on without final blocks that no node or backup holds any more.
+    AcceptLoss(accept_loss::AcceptLossArguments),
     /// Map a cut-off time to a certified height.
     Cutoff(cutoff::CutoffArguments),
     /// Export transfers, balances or a statement as CSV or Parquet.
@@ -59,6 +63,9 @@ pub fn run_tool_command(command: &ToolCommand) -> Result<()> {
         ToolCommand::Audit(arguments) => audit::run_audit(arguments),
         ToolCommand::Verify(arguments) => verify::run_verify(arguments),
         ToolCommand::Compare(arguments) => create_runtime()?.block_on(compare::run_compare(arguments)),
+        ToolCommand::AcceptLoss(arguments) => {
+            create_runtime()?.block_on(accept_loss::run_accept_loss(arguments))
+        }
         ToolCommand::Cutoff(arguments) => cutoff::run_cutoff(arguments),
         ToolCommand::Export(command) => export::run_export(command),
         ToolCommand::Sink(arguments) => create_runtime()?.block_on(sink::run_sink(arguments)),

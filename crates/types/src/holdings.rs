@@ -33,7 +33,7 @@ impl Holdings {
                 && ranges.iter().all(|range| !range.is_empty() && *range.end() < u64::MAX)
                 && ranges.windows(2).all(|pair| pair[0].end() < pair[1].start())
         };
-        self.expired_height < u64::MAX
+        self.expired_height.max(self.durable_height) < u64::MAX
             && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
                 .into_iter()
                 .all(is_list_well_formed)

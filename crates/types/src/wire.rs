@@ -162,6 +162,8 @@ pub enum Query {
         from_position: u64,
         limit: u32,
     },
+    /// Which blocks the node holds. It answers even if it is not ready.
+    Holdings,
     /// Recent equivocation evidence and divergence reports.
     Reports,
     /// Proofs of at most `MAX_ACCOUNT_IDS` accounts, at the node's head or at the block that `certificate`
@@ -220,6 +222,7 @@ pub enum Answer {
         entries: Vec<LoggedEntry>,
         next_position: Option<u64>,
     },
+    Holdings(Box<crate::holdings::Holdings>),
     /// One JSON object each, oldest first.
     Reports(Vec<String>),
     /// `proof` covers the accounts that exist, if any. `finality` is `None` for the block of the query's
@@ -285,6 +288,8 @@ pub struct NodeStatus {
     pub sequencer: NodeIndex,
     /// The lowest height from which the node holds every block.
     pub history_start_height: u64,
+    /// The node is ready, and recent statements of its peers show enough copies of every final block.
+    pub history_safe: bool,
     pub catch_up: Option<CatchUpProgress>,
     /// What is wrong with the node or the log, most fundamental first.
     pub problems: Vec<HealthProblem>,

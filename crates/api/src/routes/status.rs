@@ -44,6 +44,8 @@ pub(super) struct Status {
     sequencer: String,
     /// The lowest height from which the node holds every block.
     history_start_height: u64,
+    /// Whether enough nodes hold every final block, so that another disk may be emptied. False while unknown.
+    history_safe: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     catch_up: Option<CatchUp>,
     /// The messages of `problems`, as one text.
@@ -129,6 +131,7 @@ impl Status {
             view: status.view,
             sequencer: sequencer.map(|node| node.name.clone()).unwrap_or_default(),
             history_start_height: status.history_start_height,
+            history_safe: status.history_safe,
             catch_up: status.catch_up.map(
                 |CatchUpProgress { phase, completed, total, remaining_seconds }| CatchUp {
                     phase,

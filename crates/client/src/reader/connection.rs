@@ -54,7 +54,8 @@ impl NodeConnection {
 
     /// Returns the node's unverified reply. It has no timeout.
     pub async fn send_query(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
-        let has_proofs = !matches!(query, Query::Status | Query::Reports | Query::CommitHeight);
+        let has_proofs =
+            !matches!(query, Query::Status | Query::Reports | Query::CommitHeight | Query::Holdings);
         let known = has_proofs.then(|| self.cluster.get_latest_finality()).flatten();
         let reply = self.send_request(min_height, query).await?;
         let session = self.session_count.load(Ordering::SeqCst);

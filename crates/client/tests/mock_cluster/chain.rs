@@ -163,7 +163,7 @@ impl Chain {
                 });
                 Answer::AccountHistory { entries, next_position: None }
             }
-            Query::Account { .. } | Query::Status | Query::Reports => {
+            Query::Account { .. } | Query::Status | Query::Reports | Query::Holdings => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }
         };
