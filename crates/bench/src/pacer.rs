@@ -6,7 +6,7 @@ use std::mem;
 use std::thread::sleep;
 use std::time::Duration;
 
-use attestlog_client::get_unix_time_us;
+use attestlog_client::get_cluster_time_us;
 
 use crate::measurement::Latencies;
 use crate::recorder::Recorder;
@@ -39,7 +39,7 @@ impl Pacer<'_> {
             && let Some(now_us) = self.wait_until(first.at_us, || self.get_free_capacity() > 0)
         {
             send_delays.record_latency(first.at_us, now_us);
-            ids.time_ms = get_unix_time_us() / 1000;
+            ids.time_ms = get_cluster_time_us() / 1000;
             let mut capacity = self.get_free_capacity().min(MAX_ROUND_TRANSFERS);
             while let Some(due) = workload.peek_payment().filter(|due| due.at_us <= now_us && capacity > 0) {
                 let batch = &mut batches[due.client];

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::get_unix_time_us;
+use attestlog_client::{get_cluster_time_us, get_unix_time_us};
 use attestlog_config::ClusterDirectory;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -201,7 +201,7 @@ impl Schedule {
             collector.add_read(FinishedRead { scheduled_us: read.at_us, finished_us, is_answered: false });
         }
         let (mut ids, mut batch, mut unsent_count) =
-            (IdSource::new(get_unix_time_us() / 1000), Batch::default(), 0);
+            (IdSource::new(get_cluster_time_us() / 1000), Batch::default(), 0);
         while self.transfers.peek_payment().is_some() {
             self.transfers.take_payment(&mut ids, &mut batch);
             batch.operations.clear();

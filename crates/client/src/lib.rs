@@ -33,7 +33,7 @@ mod stored_operations;
 mod submitter;
 
 pub use attestlog_types::receipt::UnknownReason;
-pub use clock::{generate_id, get_unix_time_us};
+pub use clock::{generate_id, get_cluster_time_us, get_unix_time_us, set_cluster_time};
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
 pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};

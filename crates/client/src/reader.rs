@@ -8,6 +8,7 @@ mod failover;
 mod fresh;
 mod lookup;
 mod state;
+mod time;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -23,6 +24,7 @@ pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
 pub use lookup::{HistoryPage, iter_outcomes};
 pub use state::VerifiedManifest;
 
+use crate::clock::ClusterClock;
 use crate::cluster::Cluster;
 use crate::{FreshnessRounds, LogChange, NodeError, ReadError};
 use accounts::AccountQueue;
@@ -58,6 +60,9 @@ struct Shared {
     connections: Arc<[NodeConnection]>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
+    clock: ClusterClock,
+    /// Set once a task keeps `clock` current.
+    clock_start: tokio::sync::OnceCell<()>,
     /// Makes processes send the fresh balance reads of one height to different nodes.
     server_offset: usize,
     /// When every node was last asked for its height because an answer looked stale.
@@ -79,6 +84,8 @@ impl Reader {
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_offset: rand::random::<u16>().into(),
+            clock: ClusterClock::new(),
+            clock_start: Default::default(),
             last_refresh: Default::default(),
         };
         Ok(Self {

@@ -91,8 +91,8 @@ struct Shared {
 }
 
 impl Submitter {
-    /// Starts connecting to the sequencers and returns. Only a `key` that is not in the genesis needs
-    /// the cluster to be reachable.
+    /// Asks for the cluster's time for up to 1 s, starts connecting to the sequencers and returns. Only a `key`
+    /// that is not in the genesis needs the cluster to be reachable.
     pub async fn start(
         reader: &Reader,
         key: SigningKey,
@@ -107,13 +107,14 @@ impl Submitter {
                 None => return Err(SubmitError::UnknownSigner(public_key.to_string())),
             },
         };
+        reader.synchronize_clock().await;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let signers = Arc::new(SignerCache::new(reader.clone()));
         let genesis = reader.get_genesis().clone();
         let mut forwarder_order = Vec::from_iter(0..genesis.get_sequencers().len());
         forwarder_order.shuffle(&mut rand::rng());
         let senders = vec![None; forwarder_order.len()];
-        let engine = Engine::new(genesis, (signer, key), config, forwarder_order, read_clocks());
+        let engine = Engine::new(genesis, (signer, key), config, forwarder_order, read_clocks(reader));
         let (statistics, (accepting_sender, is_accepting)) =
             (engine.statistics.clone(), watch::channel(false));
         let task = EngineTask {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
-use crate::{NodeError, ReadError, get_unix_time_us};
+use crate::{NodeError, ReadError};
 
 /// How long `read_highest_head` waits for the other nodes after the first valid answer.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -75,7 +75,7 @@ impl Reader {
             return read().await;
         }
         let value = read().await?;
-        let oldest_fresh_us = get_unix_time_us().saturating_sub(MAX_HEAD_AGE.as_micros() as u64);
+        let oldest_fresh_us = self.get_time_us().saturating_sub(MAX_HEAD_AGE.as_micros() as u64);
         let stale_header = get_header(&value).filter(|header| header.timestamp_us < oldest_fresh_us);
         let Some(height) = stale_header.map(|header| header.height) else { return Ok(value) };
         // Boxed, since it is rare and would make the future of every read several times as large.

@@ -14,7 +14,7 @@ use super::engine::{Engine, Now};
 use super::recovery::{LookupReport, LookupRequest};
 use super::signers::SignerCache;
 use super::submission::Submission;
-use crate::{NodeError, Reader, get_unix_time_us};
+use crate::{NodeError, Reader};
 
 /// The most submissions or events handled between two sends.
 const INPUT_BATCH_SIZE: usize = 256;
@@ -29,8 +29,8 @@ pub(super) struct EngineTask {
     pub senders: Vec<Option<FrameSender>>,
 }
 
-pub(super) fn read_clocks() -> Now {
-    Now { instant: Instant::now(), wall_us: get_unix_time_us() }
+pub(super) fn read_clocks(reader: &Reader) -> Now {
+    Now { instant: Instant::now(), wall_us: reader.get_time_us() }
 }
 
 impl EngineTask {
@@ -51,22 +51,22 @@ impl EngineTask {
                     if count == 0 {
                         return self.senders.iter().flatten().for_each(FrameSender::close);
                     }
-                    self.engine.set_time(read_clocks());
+                    self.engine.set_time(read_clocks(&self.reader));
                     new_submissions.drain(..).for_each(|submission| self.engine.add_submission(submission));
                 }
                 _ = events.recv_many(&mut new_events, INPUT_BATCH_SIZE) => {
-                    self.engine.set_time(read_clocks());
+                    self.engine.set_time(read_clocks(&self.reader));
                     new_events.drain(..).for_each(|(index, event)| self.handle_event(index, event));
                     let is_accepting = self.engine.has_accepting_sequencer();
                     self.is_accepting.send_if_modified(|old| std::mem::replace(old, is_accepting) != is_accepting);
                 }
                 Some(Ok(report)) = lookups.join_next() => {
-                    self.engine.set_time(read_clocks());
+                    self.engine.set_time(read_clocks(&self.reader));
                     self.engine.handle_lookup_report(report);
                 }
                 () = &mut timer => {}
             }
-            self.engine.set_time(read_clocks());
+            self.engine.set_time(read_clocks(&self.reader));
             let senders = &self.senders;
             let deadline = self.engine.run_due_work(|index, frame| {
                 senders[index].as_ref().is_some_and(|sender| sender.send(frame).is_ok())

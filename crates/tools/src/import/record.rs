@@ -5,7 +5,7 @@
 //! compare-and-set. `docs/import.md` has the rules, and `journal/import-batches.md` the alternatives.
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::{Outcome, Reader, Submitter, generate_id, get_unix_time_us};
+use attestlog_client::{Outcome, Reader, Submitter, generate_id};
 use attestlog_types::{Account, AccountKind, Currency, Domain, Hash, Operation, ResultCode, TransferId};
 use borsh::BorshSerialize;
 
@@ -106,8 +106,11 @@ impl BatchStore {
         is_retry: bool,
     ) -> Result<Option<Lease>> {
         // Rounding down would shorten the id window.
-        let lease =
-            Lease { index, time_seconds: get_unix_time_us().div_ceil(1_000_000).try_into()?, is_retry };
+        let lease = Lease {
+            index,
+            time_seconds: self.reader.get_time_us().div_ceil(1_000_000).try_into()?,
+            is_retry,
+        };
         let time_bytes = (0..).zip(lease.time_seconds.to_be_bytes());
         let markers = [Marker::Exists, Marker::Name(&batch.name), Marker::Content(batch.content_hash)]
             .into_iter()
@@ -146,7 +149,7 @@ impl BatchStore {
     /// Lets other imports proceed before `lease` expires. Any outcome is safe.
     pub async fn finish_lease(&self, submitter: &Submitter, lease: Lease) -> Result<()> {
         let window_us = self.reader.get_genesis().get_id_window_us(&TransferId::new(lease.get_time_ms(), 0));
-        if get_unix_time_us() <= *window_us.end() && !self.is_finished(lease).await? {
+        if self.reader.get_time_us() <= *window_us.end() && !self.is_finished(lease).await? {
             submitter
                 .submit(vec![self.build_operation(generate_id(), lease.index, &Marker::Finished)])
                 .await?;
