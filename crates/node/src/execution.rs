@@ -29,9 +29,15 @@ pub fn start_executor(
                 journal.wait_for_capacity();
                 #[cfg(feature = "fault-injection")]
                 crate::faults::alter_ledger(&shared.replica);
-                let is_build = matches!(request, ExecutionRequest::Build { .. });
-                let stage = if is_build { Stage::Build } else { Stage::Execute };
-                let result = shared.metrics.time_stage(stage, || executor.handle_request(request));
+                let stage = match request {
+                    ExecutionRequest::Build { .. } => Some(Stage::Build),
+                    ExecutionRequest::Execute { .. } | ExecutionRequest::Trace { .. } => Some(Stage::Execute),
+                    _ => None,
+                };
+                let result = match stage {
+                    Some(stage) => shared.metrics.time_stage(stage, || executor.handle_request(request)),
+                    None => executor.handle_request(request),
+                };
                 shared.send_event(Event::Input(Input::Executed(result)));
             }
         }

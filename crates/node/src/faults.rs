@@ -9,6 +9,7 @@ mod disk;
 mod execution;
 mod flood;
 mod relay;
+mod sequencer;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -22,8 +23,8 @@ use attestlog_types::SignerIndex;
 use parking_lot::RwLock;
 use serde::Deserialize;
 
-pub use self::clients::{LyingService, alter_client_frame, censor_frame, is_censored};
-pub use self::consensus::alter_actions;
+pub use self::clients::{LyingService, alter_client_frame, is_censored};
+pub use self::consensus::{alter_actions, intercept_frame};
 pub use self::execution::alter_ledger;
 pub use self::flood::start_flooding;
 pub use self::relay::alter_relayed_shard;
@@ -46,6 +47,7 @@ struct FaultSettings {
     client_lie: Option<clients::ClientLie>,
     flood: Option<flood::Flood>,
     relay: Option<relay::RelayFault>,
+    sequencer: Option<sequencer::SequencerFault>,
 }
 
 fn get_settings() -> FaultSettings {

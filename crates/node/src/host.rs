@@ -183,6 +183,12 @@ impl Host for NodeHost {
         for (height, seen_height) in board.vote_heights.iter_mut().zip(core.get_last_vote_heights()) {
             *height = (*height).max(*seen_height);
         }
+        let (genesis, skipped_sequencers) = (&self.shared.replica.genesis, core.list_skipped_sequencers());
+        self.shared.metrics.skipped_sequencers.report_sequencers(
+            genesis,
+            skipped_sequencers,
+            &board.problems,
+        );
     }
 
     #[cfg(feature = "fault-injection")]

@@ -1,5 +1,7 @@
 //! Prometheus metrics. `docs/operations.md` lists them.
 
+mod skipped_sequencers;
+
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::peer_metrics::PeerMetrics;
+
+use self::skipped_sequencers::SkippedSequencers;
 
 type Labels = [(&'static str, &'static str); 1];
 type FloatGauge = Gauge<f64, AtomicU64>;
@@ -74,6 +78,7 @@ pub struct Metrics {
     pub diverged: Gauge,
     pub forked: Gauge,
     pub liveness: Option<LivenessMetrics>,
+    pub skipped_sequencers: SkippedSequencers,
     pub log_missing_blocks: Gauge,
     pub pool_operations: Gauge,
     pub history_unindexed_blocks: Gauge,
@@ -111,6 +116,7 @@ impl Metrics {
         REPORT_KINDS.iter().for_each(|kind| drop(reports.get_or_create(&[("kind", kind)])));
         Self {
             stage_seconds,
+            skipped_sequencers: SkippedSequencers::new(registry),
             reports,
             final_height: register_metric(registry, "final_height", "Height of the last published block"),
             certified_height: register_metric(registry, "certified_height", "Highest certified height seen"),

@@ -40,7 +40,7 @@ impl PeerReceiver {
         let (shared, start) = (&self.shared, Instant::now());
         let frame = PeerFrame::decode(bytes)?;
         #[cfg(feature = "fault-injection")]
-        let frame = crate::faults::censor_frame(frame);
+        let Some(frame) = crate::faults::intercept_frame(from, frame) else { return Ok(()) };
         if let PeerFrame::Consensus(message) = &frame {
             if matches!(message, Message::Proposal { .. }) {
                 shared.metrics.record_stage(Stage::Decode, start.elapsed());

@@ -17,11 +17,15 @@ const MAX_AGE_US: u64 = 5_000_000;
 /// Bounds the signature checks of one search.
 const MAX_CHECKED_ENVELOPES: usize = 32;
 
+/// Second copies have a queue of their own at the leader, because their client may have filled its share.
+const WATCHLIST_CLIENT: ClientId = ClientId::MAX;
+
 struct WatchedEnvelope {
     client: ClientId,
     envelope: Envelope,
     /// `None` if it could not be forwarded.
     recipient: Option<NodeIndex>,
+    was_refused: bool,
     /// The time of the first search that saw it, and that of the last forwarding or report.
     times_us: Option<(u64, u64)>,
 }
@@ -59,8 +63,20 @@ impl Watchlist {
             *self.bytes_by_client.entry(client).or_default() += get_cost(&pooled.envelope);
             self.byte_count += get_cost(&pooled.envelope);
             let envelope = pooled.envelope.clone();
-            self.envelopes
-                .insert(pooled.hash, WatchedEnvelope { client, envelope, recipient, times_us: None });
+            self.envelopes.insert(
+                pooled.hash,
+                WatchedEnvelope { client, envelope, recipient, was_refused: false, times_us: None },
+            );
+        }
+    }
+
+    /// An honest leader refuses an envelope that arrives too early or while its pool is full, and a client need not
+    /// send it again. So the leader gets a second copy before it is blamed.
+    pub fn record_refusal(&mut self, hash: &Hash, sequencer: NodeIndex) {
+        if let Some(watched) = self.envelopes.get_mut(hash).filter(|it| it.recipient == Some(sequencer))
+            && !std::mem::replace(&mut watched.was_refused, true)
+        {
+            watched.recipient = None;
         }
     }
 
@@ -128,10 +144,11 @@ impl Executor {
             } else if let Some(watched) = submissions.watchlist.envelopes.get_mut(&hash) {
                 watched.recipient = Some(leader);
                 watched.times_us = watched.times_us.map(|(first_us, _)| (first_us, now_us));
-                let client = watched.client;
                 match recipient == Some(leader) {
                     true => overdue_envelope = Some(envelope),
-                    false => submissions.forward_again(leader, client, PooledEnvelope { hash, envelope }),
+                    false => {
+                        submissions.forward_again(leader, WATCHLIST_CLIENT, PooledEnvelope { hash, envelope })
+                    }
                 }
             }
         }

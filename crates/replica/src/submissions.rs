@@ -262,6 +262,7 @@ impl Submissions {
             }
         }
         for (hash, refusal) in batch.refusals {
+            self.watchlist.record_refusal(&hash, from);
             let forwarded =
                 self.forwarded.extract_if(hash..=hash, |_, forwarded| forwarded.recipient == from).next();
             if let Some((_, forwarded)) = forwarded {

@@ -50,6 +50,8 @@ pub enum ProblemKind {
     NotVoting,
     /// Too few nodes hold some final blocks.
     HistoryAtRisk,
+    /// A quorum of verifiers has taken away the turns of a sequencer.
+    SequencerSkipped,
     TlsCertificate,
     /// What a node told the gateway, which has no proof of it.
     NodeReport,
@@ -64,7 +66,10 @@ impl ProblemKind {
 
     /// Returns whether `/health/ready` answers 503 while a problem of this kind lasts.
     pub fn blocks_readiness(self) -> bool {
-        !matches!(self, Self::HistoryAtRisk | Self::TlsCertificate | Self::NodeReport)
+        !matches!(
+            self,
+            Self::HistoryAtRisk | Self::SequencerSkipped | Self::TlsCertificate | Self::NodeReport
+        )
     }
 }
 

@@ -113,7 +113,7 @@ impl Core {
     fn judge_pace(&mut self, leader: NodeIndex) -> Option<bool> {
         let is_slow = self.judge.pace.judge_term(leader)?;
         for sequencer in self.judge.pace.take_slow_sequencers(leader) {
-            self.judge.penalties.record_offence(sequencer, ComplaintReason::Slow, self.clock.get_now_us());
+            self.list_sequencer(sequencer, ComplaintReason::Slow);
         }
         Some(is_slow)
     }
@@ -152,9 +152,13 @@ impl Core {
         }
     }
 
+    pub(super) fn list_sequencer(&mut self, sequencer: NodeIndex, reason: ComplaintReason) {
+        self.judge.penalties.record_offence(sequencer, reason, self.clock.get_now_us());
+    }
+
     /// Lists `sequencer`, and objects to the current view if it leads that.
     pub(super) fn record_offence(&mut self, sequencer: NodeIndex, reason: ComplaintReason) {
-        self.judge.penalties.record_offence(sequencer, reason, self.clock.get_now_us());
+        self.list_sequencer(sequencer, reason);
         if sequencer == self.get_view_sequencer() {
             self.object_to_view(reason);
         }
@@ -185,7 +189,7 @@ impl Core {
         } else if is_slow.is_some() && duration_us >= self.config.progress_timeout_us && !self.is_overloaded()
         {
             // Several blocks got locks, so a quorum was voting and the leader had the commits.
-            self.judge.penalties.record_offence(leader, ComplaintReason::Lying, now_us);
+            self.list_sequencer(leader, ComplaintReason::Lying);
         } else if duration_us >= self.get_quick_silence_timeout_us() {
             self.suspect_leader(leader, ComplaintReason::Stalled);
         }

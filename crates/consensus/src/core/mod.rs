@@ -152,6 +152,11 @@ impl Core {
         actions.append(&mut self.outbox.actions);
     }
 
+    #[cfg(feature = "fault-injection")]
+    pub fn get_config_mut(&mut self) -> &mut CoreConfig {
+        &mut self.config
+    }
+
     /// Replaces `FaultConfig::crash_point`.
     #[cfg(feature = "fault-injection")]
     pub fn set_crash_point(&mut self, crash_point: Option<crate::faults::CrashPoint>) {

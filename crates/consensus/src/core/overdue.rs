@@ -2,9 +2,9 @@
 //!
 //! A standby reports one that it forwarded to the verifiers. Each checks it, passes it to the leader, and shortens the
 //! term. A leader that still leaves it out is censoring. Only that is first-hand evidence: the standby may never have
-//! forwarded the envelope, so its word can shorten a term and no more. See `journal/censorship.md`.
+//! forwarded the envelope, so one standby's word can shorten a term and no more. See `journal/censorship.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use attestlog_types::{Block, Envelope, MAX_BLOCK_BODY_BYTES, NodeIndex, Role};
 
@@ -38,6 +38,10 @@ enum Stage {
 struct ViewEnvelopes {
     /// On a verifier: by standby, its report.
     reports: BTreeMap<NodeIndex, (Envelope, Stage)>,
+    /// On a verifier: the proposals since its first relay.
+    proposal_count: u64,
+    /// On a verifier: the standbys that still had an overdue envelope after the leader had cut further blocks.
+    witnesses: BTreeSet<NodeIndex>,
     /// When this node learned that an envelope is overdue.
     overdue_us: Option<u64>,
     /// On the leader: by verifier, how many envelopes it has relayed.
@@ -91,6 +95,7 @@ impl OverdueState {
 
     /// An honest leader that was paused or out of capacity gets the whole timeout again.
     pub fn restart_timers(&mut self, now_us: u64) {
+        self.view.proposal_count = 0;
         for (_, stage) in self.view.reports.values_mut() {
             if matches!(stage, Stage::Relayed { .. } | Stage::Rechecking { .. }) {
                 *stage = Stage::Relayed { since_us: now_us, proposal_count: 0, late_block: None };
@@ -128,6 +133,7 @@ impl Core {
         if id.height > self.get_certified_height() {
             self.overdue.view.timed_proposal.get_or_insert((id.height, now_us));
         }
+        self.overdue.view.proposal_count += u64::from(self.has_overdue_envelope());
         for (_, stage) in self.overdue.view.reports.values_mut() {
             if let Stage::Relayed { since_us, proposal_count, late_block: late_block @ None } = stage {
                 *proposal_count += 1;
@@ -194,10 +200,25 @@ impl Core {
         let next_us =
             now_us + self.config.min_overdue_timeout_us / 4 + self.get_report_pause_us(&envelope) / 2;
         let report_us = self.overdue.report_times_us.entry(standby).or_default();
-        if now_us >= *report_us && !self.overdue.view.reports.contains_key(&standby) {
+        let view = &mut self.overdue.view;
+        let is_useful = view.reports.get(&standby).is_none_or(|(first_envelope, _)| {
+            view.proposal_count >= 2 && *first_envelope != envelope && !view.witnesses.contains(&standby)
+        });
+        if now_us >= *report_us && is_useful {
             *report_us = next_us;
-            self.overdue.view.reports.insert(standby, (envelope.clone(), Stage::Checking));
+            view.reports.entry(standby).or_insert_with(|| (envelope.clone(), Stage::Checking));
             self.check_envelope(standby, envelope);
+        }
+    }
+
+    /// Catches a leader that includes only what the verifiers relay. It takes the word of most sequencers, and the
+    /// view runs on, because they may all be lying.
+    fn record_witness(&mut self, standby: NodeIndex) {
+        self.overdue.view.witnesses.insert(standby);
+        if 2 * self.overdue.view.witnesses.len() as u64 > self.get_cycle_length()
+            && !self.has_recent_mismatch()
+        {
+            self.list_sequencer(self.get_view_sequencer(), ComplaintReason::Censoring);
         }
     }
 
@@ -248,7 +269,14 @@ impl Core {
         if self.role == Role::Sequencer {
             return self.overdue.view.required_envelopes.extend(is_admissible.then_some(envelope));
         }
-        let Some((_, stage)) = self.overdue.view.reports.remove(&sender) else { return };
+        let is_first = |_: &NodeIndex, report: &mut (Envelope, Stage)| report.0 == envelope;
+        let Some((_, (_, stage))) = self.overdue.view.reports.extract_if(sender..=sender, is_first).next()
+        else {
+            if is_admissible && self.overdue.view.proposal_count >= 2 {
+                self.record_witness(sender);
+            }
+            return;
+        };
         let (view, leader, now_us) =
             (self.rules.get_view(), self.get_view_sequencer(), self.clock.get_now_us());
         let is_finality_late = (self.overdue.view.timed_proposal)

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use attestlog_api::{QueryService, async_trait};
-use attestlog_driver::PeerFrame;
 use attestlog_replica::Replica;
 use attestlog_types::wire::{
     Answer, LookupAnswer, Query, QueryError, QueryReply, ServerMessage, encode_frame,
@@ -28,18 +27,13 @@ pub enum ClientLie {
 
 /// A censored envelope gets no answer.
 pub fn is_censored(envelope: &Envelope) -> bool {
-    let is_censored = get_settings().censored_signer == Some(envelope.get_signer());
+    let settings = get_settings();
+    let is_censored = settings.censored_signer == Some(envelope.get_signer())
+        || settings.sequencer.is_some_and(|fault| fault.censors());
     if is_censored {
         tracing::warn!("censored an envelope");
     }
     is_censored
-}
-
-pub fn censor_frame(mut frame: PeerFrame) -> PeerFrame {
-    if let PeerFrame::Forwarded(batch) = &mut frame {
-        batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
-    }
-    frame
 }
 
 /// Alters or drops a frame of the submission protocol.

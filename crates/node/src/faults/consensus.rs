@@ -1,12 +1,15 @@
 //! A sequencer that crashes at a chosen message, and a verifier that lies or stays silent.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use attestlog_consensus::{Action, Core, Message};
+use attestlog_consensus::{Action, Core, CoreConfig, Message};
+use attestlog_driver::PeerFrame;
 use attestlog_replica::Replica;
+use attestlog_types::NodeIndex;
 use serde::Deserialize;
 
-use super::get_settings;
+use super::{get_settings, is_censored};
 
 /// Lets the last messages reach the sockets. The core does nothing more after `Action::Crash`.
 const CRASH_DELAY: Duration = Duration::from_millis(100);
@@ -24,8 +27,30 @@ pub enum VoteFault {
     OtherBlock,
 }
 
+/// Alters or drops a frame that has arrived.
+pub fn intercept_frame(from: NodeIndex, mut frame: PeerFrame) -> Option<PeerFrame> {
+    let is_kept = match &mut frame {
+        PeerFrame::Forwarded(batch) => {
+            batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
+            true
+        }
+        PeerFrame::Consensus(Message::Overdue { envelope, .. }) => !is_censored(envelope),
+        PeerFrame::Consensus(message) => {
+            get_settings().sequencer.is_none_or(|fault| fault.intercept_message(from, message))
+        }
+        _ => true,
+    };
+    is_kept.then_some(frame)
+}
+
 pub fn alter_actions(replica: &Replica, core: &mut Core, actions: &mut Vec<Action>) {
-    let settings = get_settings();
+    static HONEST_CONFIG: OnceLock<CoreConfig> = OnceLock::new();
+    let (settings, config) = (get_settings(), core.get_config_mut());
+    *config = HONEST_CONFIG.get_or_init(|| config.clone()).clone();
+    if let Some(fault) = settings.sequencer {
+        fault.alter_config(config);
+        fault.alter_actions(replica, core.get_status().view, actions);
+    }
     core.set_crash_point(settings.crash_point);
     actions.retain_mut(|action| match action {
         Action::Crash => {

@@ -2,6 +2,7 @@
 //!
 //! An adversary sees everything that any node has sent, and holds the keys of all Byzantine nodes.
 
+mod accomplice;
 mod bad_signatures;
 mod censor;
 mod crawl;
@@ -12,17 +13,20 @@ mod false_dissent;
 mod false_time;
 mod false_timeouts;
 mod fork;
+mod frame;
 mod invalid_blocks;
 mod lying_server;
 mod silent;
 mod stalling_server;
+mod starve_standbys;
+mod stretch;
 mod withhold;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
-use attestlog_consensus::{Message, Proposal, Recipients};
+use attestlog_consensus::{CoreConfig, Message, Proposal, Recipients};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{Block, Envelope, Genesis, Hash, NodeIndex, SigningKey};
 
@@ -41,6 +45,10 @@ pub enum Behavior {
     WithholdCertificates,
     ShowCertificatesToFew,
     Censor,
+    CensorUntimed,
+    Frame,
+    StarveStandbys,
+    Stretch,
     Crawl,
     FalseTime,
     Silent,
@@ -51,6 +59,7 @@ pub enum Behavior {
     BadSignatures,
     FalseTimeouts,
     FalseDissent,
+    Accomplice,
 }
 
 impl Behavior {
@@ -64,6 +73,10 @@ impl Behavior {
         Self::WithholdCertificates,
         Self::ShowCertificatesToFew,
         Self::Censor,
+        Self::CensorUntimed,
+        Self::Frame,
+        Self::StarveStandbys,
+        Self::Stretch,
         Self::Crawl,
         Self::FalseTime,
         Self::Silent,
@@ -77,6 +90,7 @@ impl Behavior {
         Self::BadSignatures,
         Self::FalseTimeouts,
         Self::FalseDissent,
+        Self::Accomplice,
         Self::Silent,
         Self::LyingServer,
         Self::StallingServer,
@@ -93,7 +107,12 @@ impl Behavior {
             Self::WithholdBodies => Box::new(Withheld::Bodies),
             Self::WithholdCertificates => Box::new(Withheld::Certificates),
             Self::ShowCertificatesToFew => Box::new(Withheld::CertificatesFromMost),
-            Self::Censor => Box::new(censor::Censor),
+            Self::Censor => Box::new(censor::Censor { includes_overdue: false }),
+            Self::CensorUntimed => Box::new(censor::Censor { includes_overdue: true }),
+            Self::StarveStandbys => Box::new(starve_standbys::StarveStandbys::default()),
+            Self::Frame => Box::new(frame::Frame::default()),
+            Self::Stretch => Box::new(stretch::Stretch::default()),
+            Self::Accomplice => Box::new(accomplice::Accomplice::default()),
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
             Self::Silent => Box::new(silent::Silent),
@@ -139,9 +158,15 @@ pub(crate) trait Adversary {
         false
     }
 
+    fn drops_overdue_envelopes(&self) -> bool {
+        self.drops_envelopes()
+    }
+
     fn ignores_term_limit(&self) -> bool {
         false
     }
+
+    fn alter_config(&self, _config: &mut CoreConfig) {}
 }
 
 pub(crate) struct Context<'a> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_consensus::{Action, CoreStatus, Input, Report, Time};
+use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, PeerFrame, ServerJob};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
@@ -89,6 +89,10 @@ impl Host for SimulatedHost<'_> {
         blocks
             .iter()
             .for_each(|block| self.world.checker.observe_head(self.machine.index, block.get_header()));
+    }
+
+    fn observe_core(&mut self, core: &Core) {
+        self.machine.skipped_sequencers = core.list_skipped_sequencers();
     }
 
     fn begin_action(&mut self, action: &Action) -> Result<(), Exit> {

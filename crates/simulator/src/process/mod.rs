@@ -8,11 +8,12 @@ mod startup;
 mod timer;
 mod workers;
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 
 use attestlog_catchup::SyncMessage;
-use attestlog_consensus::{CoreStatus, Report, Time};
+use attestlog_consensus::{ComplaintReason, CoreStatus, Report, Time};
 use attestlog_driver::{DriverEvent, PeerFrame};
 use attestlog_ledger::ExecutionFault;
 use attestlog_storage::{CrashMode, MemoryFileSystem, StorageError, initialize_store};
@@ -60,6 +61,7 @@ pub(crate) struct Machine {
     pub execution_fault: Option<ExecutionFault>,
     pub adversary: Option<Box<dyn Adversary>>,
     pub reports: Vec<Report>,
+    pub skipped_sequencers: BTreeMap<NodeIndex, ComplaintReason>,
     boot_count: u64,
     boot_us: u64,
 }
@@ -83,6 +85,10 @@ impl Machine {
 
     pub fn drops_envelopes(&self) -> bool {
         self.adversary.as_ref().is_some_and(|adversary| adversary.drops_envelopes())
+    }
+
+    fn drops_overdue_envelopes(&self) -> bool {
+        self.adversary.as_ref().is_some_and(|adversary| adversary.drops_overdue_envelopes())
     }
 
     fn send_frame(&mut self, world: &mut World, to: NodeIndex, frame: PeerFrame) {
@@ -150,6 +156,7 @@ impl Process {
             execution_fault: None,
             adversary: behavior.map(|behavior| behavior.create_adversary(world)),
             reports: Vec::new(),
+            skipped_sequencers: BTreeMap::new(),
             boot_count: 0,
             boot_us: 0,
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use attestlog_consensus::{CoreStatus, Input};
+use attestlog_consensus::{CoreStatus, Input, Message};
 use attestlog_driver::{
     BATCH_INTERVAL_US, Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, poll_forwarded_frames,
     route_disconnection, route_frame,
@@ -140,6 +140,9 @@ impl NodeRuntime {
         mut frame: PeerFrame,
     ) -> Result<(), Exit> {
         match &mut frame {
+            PeerFrame::Consensus(Message::Overdue { .. }) if machine.drops_overdue_envelopes() => {
+                return Ok(());
+            }
             PeerFrame::Consensus(message) => machine
                 .run_adversary(world, |adversary, context| adversary.observe_message(context, from, message)),
             PeerFrame::Forwarded(batch) if machine.drops_envelopes() => batch.envelopes.clear(),

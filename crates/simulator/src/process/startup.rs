@@ -33,7 +33,9 @@ fn create_settings(machine: &Machine, world: &World) -> NodeSettings {
     let mut settings = world.setup.create_node_settings(&world.cluster.genesis);
     if machine.adversary.as_ref().is_some_and(|adversary| adversary.ignores_term_limit()) {
         (settings.core.term_us, settings.core.min_term_us) = (u64::MAX / 2, u64::MAX / 2);
+        settings.core.short_term_us = u64::MAX >> 20;
     }
+    machine.adversary.iter().for_each(|adversary| adversary.alter_config(&mut settings.core));
     settings
 }
 

@@ -8,6 +8,7 @@ mod divergence;
 mod history;
 mod random;
 mod restart;
+mod sequencer_faults;
 
 use attestlog_simulator::{SECOND, Setup, Simulation};
 

@@ -1,0 +1,95 @@
+//! Runs production submitters while sequencers are slow or lie.
+
+use attestlog_consensus::ComplaintReason;
+use attestlog_storage::CrashMode;
+use attestlog_types::NodeIndex;
+
+use crate::{Behavior, SECOND, Setup, Simulation, Uplink, Violation};
+
+/// Verifiers learn the normal pace first. Liars lie from the start.
+const WARM_UP_US: u64 = 5 * SECOND;
+/// The 99th percentile leaves out the payments of this long after the fault begins.
+const DETECTION_US: u64 = 10 * SECOND;
+const DRAIN_US: u64 = 6 * SECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub enum SequencerFault {
+    None,
+    /// Of the leader.
+    Kill,
+    /// Of the leader, for 3 s.
+    Pause,
+    /// Of the next leader.
+    Link(Uplink),
+    OneLiar(Behavior),
+    /// With `Behavior::Accomplice` on just under a third of the verifiers.
+    ThreeLiars(Behavior),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FaultOutcome {
+    pub p50_us: u64,
+    pub p99_us: u64,
+    pub max_us: u64,
+    /// The longest time without a receipt.
+    pub gap_us: u64,
+    /// Why the faulty sequencer, or the first of them, is skipped at the end.
+    pub skip_reason: Option<ComplaintReason>,
+    pub skips_honest_sequencer: bool,
+}
+
+/// `setup` has equal stakes, four sequencers and at least one submitter. `duration_us` exceeds `DETECTION_US`.
+pub fn run_sequencer_fault(
+    mut setup: Setup,
+    fault: SequencerFault,
+    duration_us: u64,
+) -> Result<FaultOutcome, Violation> {
+    let first_sequencer = setup.stakes.len() as NodeIndex;
+    match fault {
+        SequencerFault::OneLiar(behavior) => setup.adversaries.extend([(first_sequencer, behavior)]),
+        SequencerFault::ThreeLiars(behavior) => {
+            setup.adversaries.extend((first_sequencer..).take(3).map(|node| (node, behavior)));
+            let accomplices = (1..).take((setup.stakes.len() - 1) / 3);
+            setup.adversaries.extend(accomplices.map(|node| (node, Behavior::Accomplice)));
+        }
+        _ => {}
+    }
+    let liars = setup.list_byzantine_nodes();
+    let mut simulation = Simulation::new(setup);
+    simulation.client.is_submitting = false;
+    if liars.is_empty() {
+        simulation.run_for(WARM_UP_US)?;
+    }
+    let (genesis, view) =
+        (simulation.get_genesis(), simulation.get_status(0).map_or(0, |status| status.view));
+    let faulty_sequencer = match fault {
+        SequencerFault::Kill | SequencerFault::Pause => genesis.get_view_sequencer(view),
+        SequencerFault::Link(_) => genesis.get_view_sequencer(view + 1),
+        _ => first_sequencer,
+    };
+    match fault {
+        SequencerFault::Kill => simulation.crash_node(faulty_sequencer, CrashMode::KeepUnsynced),
+        SequencerFault::Pause => simulation.pause_node(faulty_sequencer, 3 * SECOND),
+        SequencerFault::Link(uplink) => simulation.set_uplink(faulty_sequencer, uplink),
+        _ => {}
+    }
+    let start_us = simulation.get_now_us();
+    simulation.run_for(duration_us)?;
+    let mut skipped = simulation.processes[0].machine.skipped_sequencers.clone();
+    simulation.set_submitting(false);
+    simulation.run_for(DRAIN_US)?;
+
+    let latencies_us = simulation.list_payment_latencies_us(start_us + DETECTION_US);
+    let receipt_times = simulation.get_payments().iter().filter_map(|payment| payment.receipt_us);
+    let mut times_us: Vec<_> =
+        receipt_times.filter(|time_us| *time_us > start_us).chain([start_us]).collect();
+    times_us.sort_unstable();
+    Ok(FaultOutcome {
+        p50_us: latencies_us[latencies_us.len() / 2],
+        p99_us: latencies_us[latencies_us.len() * 99 / 100],
+        max_us: simulation.list_payment_latencies_us(start_us).pop().unwrap_or(0),
+        gap_us: times_us.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(duration_us),
+        skip_reason: skipped.remove(&faulty_sequencer),
+        skips_honest_sequencer: skipped.keys().any(|sequencer| !liars.contains(sequencer)),
+    })
+}

@@ -1,0 +1,73 @@
+//! The latency of production submitters while sequencers are slow or lie.
+
+use attestlog_consensus::ComplaintReason;
+use attestlog_simulator::{
+    Behavior, FaultOutcome, MILLISECOND, SECOND, SequencerFault, Setup, Uplink, run_sequencer_fault,
+};
+
+use crate::RESUME_TIMEOUT_US;
+
+fn create_setup(site_count: u16) -> Setup {
+    Setup {
+        submitter_count: 2,
+        payment_interval_us: 60 * MILLISECOND,
+        site_count,
+        site_delay_us: 15 * MILLISECOND,
+        ..Setup::new(0, &[1; 4], 4)
+    }
+}
+
+fn run_fault(setup: Setup, fault: SequencerFault) -> FaultOutcome {
+    let outcome = run_sequencer_fault(setup, fault, 20 * SECOND).unwrap();
+    println!("{fault:?}: {outcome:?}");
+    outcome
+}
+
+/// Checks the promised bounds for one faulty sequencer, and returns why it is skipped.
+fn require_bounds(setup: Setup, fault: SequencerFault, healthy: &FaultOutcome) -> Option<ComplaintReason> {
+    let outcome = run_fault(setup, fault);
+    assert!(2 * outcome.p99_us <= 3 * healthy.p99_us, "{fault:?}: {outcome:?}, healthy: {healthy:?}");
+    assert!(outcome.max_us <= SECOND && !outcome.skips_honest_sequencer, "{fault:?}: {outcome:?}");
+    outcome.skip_reason
+}
+
+#[test]
+fn four_sites_skip_a_delayed_or_censoring_sequencer_and_no_healthy_one() {
+    let healthy = run_fault(create_setup(4), SequencerFault::None);
+    assert!(healthy.skip_reason.is_none() && !healthy.skips_honest_sequencer);
+    let uplink = Uplink { delay_us: 100 * MILLISECOND, ..Uplink::default() };
+    for fault in [SequencerFault::Link(uplink), SequencerFault::OneLiar(Behavior::Censor)] {
+        assert!(require_bounds(create_setup(4), fault, &healthy).is_some());
+    }
+}
+
+#[test]
+fn killed_or_paused_leader_leaves_a_short_gap() {
+    let setup = Setup { payment_interval_us: 10 * MILLISECOND, ..create_setup(1) };
+    for (fault, max_gap_ms) in [(SequencerFault::Kill, 111), (SequencerFault::Pause, 250)] {
+        let outcome = run_sequencer_fault(setup.clone(), fault, 11 * SECOND).unwrap();
+        assert!(outcome.gap_us <= max_gap_ms * MILLISECOND, "{fault:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn one_lying_sequencer_keeps_the_p99_and_delays_no_payment_by_a_second() {
+    let healthy = run_fault(create_setup(1), SequencerFault::None);
+    for &behavior in Behavior::OF_SEQUENCERS {
+        let fault = SequencerFault::OneLiar(behavior);
+        // Verifiers cannot tell this liar from the last honest sequencer, so it keeps its turns.
+        if behavior == Behavior::Frame {
+            assert!(run_fault(create_setup(1), fault).max_us <= SECOND);
+        } else {
+            require_bounds(create_setup(1), fault, &healthy);
+        }
+    }
+}
+
+#[test]
+fn three_lying_sequencers_and_their_verifiers_delay_no_payment_by_five_seconds() {
+    for &behavior in Behavior::OF_SEQUENCERS {
+        let outcome = run_fault(create_setup(1), SequencerFault::ThreeLiars(behavior));
+        assert!(outcome.max_us <= RESUME_TIMEOUT_US, "{behavior:?}: {outcome:?}");
+    }
+}
