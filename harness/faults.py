@@ -16,8 +16,6 @@ from harness.record import EventLog, Record
 # A restart may take 10 s. The check of gaps allows 5 s after the end of an outage, so the outage covers the rest.
 RESTART_ALLOWANCE_US = 5_000_000
 SAMPLE_INTERVAL_SECONDS = 2
-# One copy is not enough, because it may hold flipped bits that its node has not found yet.
-MIN_LOG_COPY_COUNT = 2
 
 
 class FaultInjector:
@@ -201,24 +199,9 @@ class FaultInjector:
             duration_seconds, crash_count = self.random.uniform(0.1, 4), self.random.choice([0, 0, 1, 2])
             is_total = self.random.random() < 0.15
             faults = dict.fromkeys(self.cluster.server_names if is_total else [], "kill") | faults
-            faults |= dict.fromkeys(self.list_essential_names(faults), "kill")
             with self.declare_outage(RESTART_ALLOWANCE_US) if is_total else nullcontext():
                 self.apply_faults(faults, duration_seconds, crash_count)
             self.wait_until_recovered(list(faults))
-
-    def list_essential_names(self, faults: dict[str, str]) -> list[str]:
-        """Returns the nodes that `faults` must not wipe, so that `MIN_LOG_COPY_COUNT` nodes keep the whole log.
-
-        A wiped node votes long before it has backfilled a large log, so successive rounds could erase every copy.
-        """
-        wiped_names = [name for name, kind in faults.items() if kind == "wipe"]
-        if not wiped_names:
-            return []
-        complete_names = list(filter(self.cluster.has_whole_log, self.cluster.node_names))
-        shortfall = MIN_LOG_COPY_COUNT - len(set(complete_names) - set(wiped_names))
-        essential_names = [name for name in wiped_names if name in complete_names][: max(shortfall, 0)]
-        self.processes.record_action("skip_wipe", essential_names)
-        return essential_names
 
     def apply_faults(self, faults: dict[str, str], duration_seconds: float, crash_count: int = 0) -> None:
         """Applies each process's fault, ends it, and kills them all `crash_count` times as they recover."""

@@ -104,6 +104,18 @@ tests:
         eval_time: 45m
         exp_samples: [{labels: '{alertname="AttestlogLogIncomplete",instance="stuck"}', value: 1}]
 
+  - name: one node that sees a lasting shortage of copies alerts
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+300x10}
+      - {series: 'attestlog_problem{instance="lasting",kind="history_at_risk"}', values: 1x10}
+      - {series: 'attestlog_problem{instance="brief",kind="history_at_risk"}', values: 0x7 1x2}
+      - {series: 'attestlog_problem{instance="unaware",kind="history_at_risk"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="AttestlogHistoryAtRisk",instance="lasting"}', value: 1}]
+
   - name: missing targets alert
     promql_expr_test:
       - expr: *firing

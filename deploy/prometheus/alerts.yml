@@ -68,7 +68,7 @@ groups:
           summary: "{{ $labels.instance }} reported a fault of kind {{ $labels.kind }}."
 
       - alert: AttestlogProblem
-        expr: max by (job, instance, kind) (attestlog_problem{kind!="state_sync"}) == 1
+        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -98,6 +98,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the other nodes."
+
+      - alert: AttestlogHistoryAtRisk
+        expr: max by (job, instance) (attestlog_problem{kind="history_at_risk"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sees too few copies of some final blocks; its /v1/status names the heights. Empty no disk."
 
       - alert: AttestlogLogIncomplete
         expr: max by (job, instance) (attestlog_log_missing_blocks > 0 and delta(attestlog_log_missing_blocks[30m]) >= 0)
