@@ -56,7 +56,7 @@ impl Shared {
     fn find_rejoin_problem(&self, core: &CoreStatus) -> Option<HealthProblem> {
         let CoreStatus { view, final_height, certified_height, .. } = core;
         let progress = format!("at height {final_height} of {certified_height} in view {view}");
-        if !core.ready {
+        if !core.ready && !core.amnesiac {
             return Some(HealthProblem::new(ProblemKind::Replay, format!("catching up, {progress}")));
         }
         (self.replica.genesis.is_verifier(self.replica.node) && !core.voting).then(|| {
