@@ -6,6 +6,7 @@
 #![cfg(feature = "fault-injection")]
 
 mod adversaries;
+mod attack;
 mod checks;
 mod client;
 mod faults;
@@ -17,9 +18,11 @@ mod sequencer_faults;
 mod setup;
 mod simulation;
 mod submitters;
+mod usage;
 mod world;
 
-pub use adversaries::Behavior;
+pub use adversaries::{Behavior, Parameter, Strategy};
+pub use attack::{Attack, AttackOutcome, Goal, search_attacks};
 pub use checks::{Violation, ViolationKind};
 pub use faults::{DiskLoss, Nondeterminism};
 pub use network::{LinkFaults, Uplink};
@@ -28,6 +31,7 @@ pub use sequencer_faults::{FaultOutcome, SequencerFault, run_sequencer_fault};
 pub use setup::Setup;
 pub use simulation::Simulation;
 pub use submitters::Payment;
+pub use usage::Usage;
 
 /// Virtual time counts microseconds.
 pub const MILLISECOND: u64 = 1_000;

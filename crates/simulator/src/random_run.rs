@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Violation,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Usage, Violation,
     ViolationKind,
 };
 
@@ -47,6 +47,8 @@ pub struct RunSummary {
     pub final_height: u64,
     /// The time from the end of the faults to a new final block.
     pub resume_us: u64,
+    /// The highest of any honest process.
+    pub usage: Usage,
     /// How often each fault and each rare code path occurred.
     pub coverage: BTreeMap<&'static str, u64>,
 }
@@ -184,6 +186,7 @@ impl RandomRun {
             duration_us: world.now_us,
             final_height: self.simulation.get_certifiable_height(),
             resume_us,
+            usage: world.usage.peak,
             coverage: world.coverage.clone(),
         })
     }

@@ -10,7 +10,7 @@ use attestlog_storage::{RetentionConfig, StorageConfig};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{Genesis, GenesisNode, NodeIndex, Role};
 
-use crate::{Behavior, MILLISECOND};
+use crate::{Behavior, MILLISECOND, Strategy, Usage};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -30,6 +30,11 @@ pub struct Setup {
     /// The age at which nodes prune their logs.
     pub retention_us: Option<u64>,
     pub adversaries: BTreeMap<NodeIndex, Behavior>,
+    /// What the nodes with `Behavior::Coalition` do, from `strategy_start_us` on.
+    pub strategy: Strategy,
+    pub strategy_start_us: u64,
+    /// Applies to each honest process.
+    pub max_usage: Usage,
     /// Nodes that run as two processes with one key.
     pub twins: BTreeSet<NodeIndex>,
     /// Each delay is drawn from a tenth of its maximum up to the maximum.
@@ -72,6 +77,9 @@ impl Setup {
             snapshot_interval_entries: 1_000,
             retention_us: None,
             adversaries: BTreeMap::new(),
+            strategy: Strategy::default(),
+            strategy_start_us: 0,
+            max_usage: Usage::UNLIMITED,
             twins: BTreeSet::new(),
             max_network_delay_us: 2 * MILLISECOND,
             site_count: 1,

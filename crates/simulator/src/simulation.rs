@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Report};
 use attestlog_storage::LogReader;
-use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote};
+use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote, mock_signature};
 
 use crate::client::Client;
 use crate::process::Process;
@@ -66,7 +66,10 @@ impl Simulation {
         match event {
             Event::Process { index, boot, task } => {
                 if boot.is_none() || boot == world.network.get_boot(index) {
+                    let previous_count = mock_signature::get_verification_count();
                     processes[index].run_task(world, task);
+                    let count = mock_signature::get_verification_count() - previous_count;
+                    world.record_usage(index, |usage| usage.verified_signatures += count);
                     client.receive_frames(world, &mut processes[index]);
                 }
             }
@@ -80,7 +83,7 @@ impl Simulation {
             Event::RunClient => client.run_step(world, processes),
             Event::ResendEnvelopes => client.send_envelopes(world, processes),
         }
-        submitters.deliver_frames(world);
+        submitters.deliver_frames(world, processes);
         world.checker.violation.clone().map_or(Ok(true), Err)
     }
 
@@ -160,6 +163,29 @@ impl Simulation {
             paid.map(|it| it.submitter).collect::<BTreeSet<_>>().len()
                 == simulation.world.setup.submitter_count
         })
+    }
+
+    /// Runs until the payments from `index` on that are sent before `end_us` have their receipts. Fails as soon as
+    /// one of them has waited for `timeout_us`.
+    pub fn check_payment_delays(
+        &mut self,
+        mut index: usize,
+        end_us: u64,
+        timeout_us: u64,
+    ) -> Result<(), Violation> {
+        while self.get_now_us() < end_us
+            || self.get_payments().get(index).is_some_and(|it| it.sent_us < end_us)
+        {
+            let Some(&payment) = self.get_payments().get(index) else {
+                self.run_for(MILLISECOND)?;
+                continue;
+            };
+            let remaining_us = (payment.sent_us + timeout_us).saturating_sub(self.get_now_us());
+            let goal = format!("the receipt of {payment:?}");
+            self.run_until(remaining_us, &goal, |it| it.get_payments()[index].receipt_us.is_some())?;
+            index += 1;
+        }
+        Ok(())
     }
 
     /// Submits one envelope, and returns its index for `has_receipt`.

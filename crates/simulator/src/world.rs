@@ -14,10 +14,12 @@ use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::adversaries::Coalition;
 use crate::checks::Checker;
 use crate::network::Network;
 use crate::process::RelayTask;
 use crate::submitters::SubmitterEvent;
+use crate::usage::UsageMeter;
 use crate::{MILLISECOND, Setup};
 
 /// Equals the node index, except that the second process of each twin follows the last node.
@@ -50,6 +52,11 @@ pub(crate) enum Task {
         from: NodeIndex,
         frame: Box<PeerFrame>,
     },
+    /// A frame that an adversary has held, and now gives to its own node.
+    HeldFrame {
+        from: NodeIndex,
+        frame: Box<PeerFrame>,
+    },
     Connected {
         peer: NodeIndex,
         session: SessionId,
@@ -79,6 +86,8 @@ pub(crate) struct World {
     pub rng: SmallRng,
     pub network: Network,
     pub checker: Checker,
+    pub coalition: Coalition,
+    pub usage: UsageMeter,
     /// Keyed by time, then by order of scheduling.
     events: BTreeMap<(u64, u64), Event>,
     pub scheduled_count: u64,
@@ -97,6 +106,8 @@ impl World {
             rng: SmallRng::seed_from_u64(setup.seed),
             network: Network::new(nodes),
             checker: Checker::new(cluster.clone(), setup.list_byzantine_nodes()),
+            coalition: Coalition::default(),
+            usage: UsageMeter::default(),
             events: BTreeMap::new(),
             scheduled_count: 0,
             digest: DefaultHasher::new(),
@@ -120,6 +131,7 @@ impl World {
     }
 
     pub fn draw_uplink_delay(&mut self, from: ProcessIndex, byte_count: usize) -> u64 {
+        self.record_usage(from, |usage| usage.sent_bytes += byte_count as u64);
         let loss_probability = self.network.get_uplink(from).loss_probability;
         let is_lost = loss_probability > 0.0 && self.rng.random_bool(loss_probability);
         self.network.reserve_uplink(from, byte_count, self.now_us)

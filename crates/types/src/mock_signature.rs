@@ -9,11 +9,24 @@ use crate::{Hash, PublicKey, Signature};
 
 thread_local! {
     static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
+    static VERIFICATION_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Selects mock or real signatures for the calling thread.
 pub fn set_enabled(is_enabled: bool) {
     IS_ENABLED.set(is_enabled);
+}
+
+/// Returns how many mock signatures the calling thread has verified.
+pub fn get_verification_count() -> u64 {
+    VERIFICATION_COUNT.get()
+}
+
+/// Returns whether `signature` is valid, or `None` if the calling thread uses real signatures.
+pub(crate) fn verify_digest(key: &PublicKey, digest: &Hash, signature: &Signature) -> Option<bool> {
+    let expected = sign_digest(key, digest)?;
+    VERIFICATION_COUNT.set(VERIFICATION_COUNT.get() + 1);
+    Some(expected == *signature)
 }
 
 pub(crate) fn is_enabled() -> bool {

@@ -69,8 +69,8 @@ impl PublicKey {
 
     pub fn verify_digest(&self, digest: &Hash, signature: &Signature) -> Result<(), VerifyError> {
         #[cfg(feature = "fault-injection")]
-        if let Some(expected) = crate::mock_signature::sign_digest(self, digest) {
-            return (expected == *signature).then_some(()).ok_or(VerifyError::InvalidSignature);
+        if let Some(is_valid) = crate::mock_signature::verify_digest(self, digest, signature) {
+            return is_valid.then_some(()).ok_or(VerifyError::InvalidSignature);
         }
         VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&signature.0.into(), &digest.0))

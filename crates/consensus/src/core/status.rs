@@ -43,6 +43,12 @@ impl Core {
         Some(if sent_commit.view > fence { sent_commit.height } else { self.rules.get_lock().block.height })
     }
 
+    /// Returns how many blocks in memory have no finality certificate.
+    #[cfg(feature = "fault-injection")]
+    pub fn count_uncertified_blocks(&self) -> usize {
+        self.tree.get_block_count() - self.tree.iter_certified_nodes().count()
+    }
+
     /// Returns the first view that can still cut blocks.
     fn find_open_view(&self) -> Option<u64> {
         let is_open = |view: &u64| {

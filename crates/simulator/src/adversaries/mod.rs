@@ -5,6 +5,7 @@
 mod accomplice;
 mod bad_signatures;
 mod censor;
+mod coalition;
 mod crawl;
 mod double_vote;
 mod equivocate;
@@ -28,14 +29,19 @@ use std::sync::Arc;
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::{CoreConfig, Message, Proposal, Recipients};
 use attestlog_types::testing::TestCluster;
+use attestlog_types::wire::{Refusal, ServerMessage};
 use attestlog_types::{Block, Envelope, Genesis, Hash, NodeIndex, SigningKey};
 
+pub(crate) use self::coalition::Coalition;
+pub use self::coalition::{Parameter, Strategy};
 use self::invalid_blocks::Defect;
 use self::withhold::Withheld;
 use crate::world::{ProcessIndex, World};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
 pub enum Behavior {
+    /// Follows `Setup::strategy`.
+    Coalition,
     Equivocate,
     Fork,
     WrongStateRoot,
@@ -97,8 +103,9 @@ impl Behavior {
         Self::ExtremeValues,
     ];
 
-    pub(crate) fn create_adversary(self, world: &mut World) -> Box<dyn Adversary> {
+    pub(crate) fn create_adversary(self, world: &mut World, node: NodeIndex) -> Box<dyn Adversary> {
         match self {
+            Self::Coalition => Box::new(coalition::Member::new(world, node)),
             Self::Equivocate => Box::new(equivocate::Equivocate),
             Self::Fork => Box::new(fork::Fork::default()),
             Self::WrongStateRoot => Box::new(Defect::WrongStateRoot),
@@ -126,6 +133,19 @@ impl Behavior {
         }
     }
 }
+
+/// What a sequencer does with an envelope from a submitter or a standby.
+pub(crate) enum Treatment {
+    Admit,
+    /// It arrives again after this many microseconds.
+    Delay(u64),
+    Refuse(Refusal),
+    Drop,
+}
+
+struct Honest;
+
+impl Adversary for Honest {}
 
 /// Every default is honest.
 pub(crate) trait Adversary {
@@ -158,8 +178,22 @@ pub(crate) trait Adversary {
         false
     }
 
+    fn treat_envelope(&self, _world: &mut World, _envelope: &Envelope) -> Treatment {
+        if self.drops_envelopes() { Treatment::Drop } else { Treatment::Admit }
+    }
+
     fn drops_overdue_envelopes(&self) -> bool {
         self.drops_envelopes()
+    }
+
+    /// Returns `None` to drop an overdue envelope.
+    fn get_overdue_delay_us(&self, _world: &World) -> Option<u64> {
+        (!self.drops_overdue_envelopes()).then_some(0)
+    }
+
+    /// Sees each write to a production submitter, and returns its delay.
+    fn alter_client_messages(&self, _world: &World, _messages: &mut Vec<ServerMessage>) -> u64 {
+        0
     }
 
     fn ignores_term_limit(&self) -> bool {
@@ -167,6 +201,9 @@ pub(crate) trait Adversary {
     }
 
     fn alter_config(&self, _config: &mut CoreConfig) {}
+
+    /// Runs after each input of the core.
+    fn update_config(&self, _world: &World, _config: &mut CoreConfig) {}
 }
 
 pub(crate) struct Context<'a> {
@@ -174,11 +211,19 @@ pub(crate) struct Context<'a> {
     cluster: Rc<TestCluster>,
     index: ProcessIndex,
     node: NodeIndex,
+    /// Is added to the delay of each message.
+    delay_us: u64,
 }
 
 impl<'a> Context<'a> {
     pub fn new(world: &'a mut World, index: ProcessIndex) -> Self {
-        Self { cluster: world.cluster.clone(), node: world.network.get_node(index), world, index }
+        Self {
+            cluster: world.cluster.clone(),
+            node: world.network.get_node(index),
+            world,
+            index,
+            delay_us: 0,
+        }
     }
 
     fn get_genesis(&self) -> &Genesis {
@@ -195,7 +240,7 @@ impl<'a> Context<'a> {
 
     fn send_message_after(&mut self, delay_us: u64, to: NodeIndex, message: Message) {
         self.world.checker.observe_message(self.node, &message);
-        self.world.send_message(self.index, to, message, delay_us);
+        self.world.send_message(self.index, to, message, self.delay_us + delay_us);
     }
 
     fn send_sync_reply(&mut self, delay_us: u64, to: NodeIndex, request: SyncRequest, reply: SyncReply) {

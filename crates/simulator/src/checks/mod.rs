@@ -33,6 +33,8 @@ pub enum ViolationKind {
     /// No honest node holds a final block that is within the retention.
     LostHistory,
     NoProgress,
+    /// An honest process used more memory or did more work than `Setup::max_usage`.
+    ExcessiveUsage,
     /// Production code panicked, or failed without an injected fault.
     UnexpectedFailure,
 }

@@ -121,6 +121,11 @@ impl Checker {
         self.voters.iter()
     }
 
+    /// Returns whether an honest verifier has timed out of the view before `view`.
+    pub fn has_view_begun(&self, view: u64) -> bool {
+        self.timeouts.contains_key(&view.saturating_sub(1))
+    }
+
     pub fn has_committed_above(&self, verifier: NodeIndex, height: u64) -> bool {
         self.committed_heights.get(&verifier).is_some_and(|committed| *committed > height)
     }

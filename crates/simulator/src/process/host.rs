@@ -95,6 +95,15 @@ impl Host for SimulatedHost<'_> {
         self.machine.skipped_sequencers = core.list_skipped_sequencers();
     }
 
+    fn alter_actions(&mut self, core: &mut Core, _actions: &mut Vec<Action>) {
+        self.machine
+            .adversary
+            .iter()
+            .for_each(|adversary| adversary.update_config(self.world, core.get_config_mut()));
+        let block_count = core.count_uncertified_blocks() as u64;
+        self.world.record_usage(self.machine.index, |usage| usage.retained_blocks = block_count);
+    }
+
     fn begin_action(&mut self, action: &Action) -> Result<(), Exit> {
         self.machine.begin_action(self.world, action)?;
         match action {

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod host;
+mod interception;
 mod relay;
 mod runtime;
 mod startup;
@@ -17,13 +18,13 @@ use attestlog_consensus::{ComplaintReason, CoreStatus, Report, Time};
 use attestlog_driver::{DriverEvent, PeerFrame};
 use attestlog_ledger::ExecutionFault;
 use attestlog_storage::{CrashMode, MemoryFileSystem, StorageError, initialize_store};
-use attestlog_types::NodeIndex;
+use attestlog_types::{Envelope, NodeIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::relay::RelayTask;
 pub(crate) use self::runtime::NodeRuntime;
-use crate::adversaries::{Adversary, Context};
+use crate::adversaries::{Adversary, Context, Treatment};
 use crate::world::{Event, ProcessIndex, Task, World};
 use crate::{MILLISECOND, ViolationKind};
 
@@ -87,8 +88,10 @@ impl Machine {
         self.adversary.as_ref().is_some_and(|adversary| adversary.drops_envelopes())
     }
 
-    fn drops_overdue_envelopes(&self) -> bool {
-        self.adversary.as_ref().is_some_and(|adversary| adversary.drops_overdue_envelopes())
+    pub fn treat_envelope(&self, world: &mut World, envelope: &Envelope) -> Treatment {
+        self.adversary
+            .as_ref()
+            .map_or(Treatment::Admit, |adversary| adversary.treat_envelope(world, envelope))
     }
 
     fn send_frame(&mut self, world: &mut World, to: NodeIndex, frame: PeerFrame) {
@@ -154,7 +157,7 @@ impl Process {
             slowdown: 1,
             remaining_actions: None,
             execution_fault: None,
-            adversary: behavior.map(|behavior| behavior.create_adversary(world)),
+            adversary: behavior.map(|behavior| behavior.create_adversary(world, node)),
             reports: Vec::new(),
             skipped_sequencers: BTreeMap::new(),
             boot_count: 0,

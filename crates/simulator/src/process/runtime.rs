@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use attestlog_consensus::{CoreStatus, Input, Message};
+use attestlog_consensus::{CoreStatus, Input};
 use attestlog_driver::{
     BATCH_INTERVAL_US, Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, poll_forwarded_frames,
     route_disconnection, route_frame,
@@ -50,6 +50,7 @@ impl NodeRuntime {
         match task {
             Task::Driver(event) => self.handle_event(machine, world, *event)?,
             Task::Frame { from, frame } => self.receive_frame(machine, world, from, *frame)?,
+            Task::HeldFrame { from, frame } => self.route_frame(machine, world, from, *frame)?,
             Task::Connected { peer, session } => {
                 self.workers.relay.set_session(peer, session);
                 self.handle_input(machine, world, Input::PeerConnected(peer))?;
@@ -137,20 +138,21 @@ impl NodeRuntime {
         machine: &mut Machine,
         world: &mut World,
         from: NodeIndex,
-        mut frame: PeerFrame,
+        frame: PeerFrame,
     ) -> Result<(), Exit> {
-        match &mut frame {
-            PeerFrame::Consensus(Message::Overdue { .. }) if machine.drops_overdue_envelopes() => {
-                return Ok(());
-            }
-            PeerFrame::Consensus(message) => machine
-                .run_adversary(world, |adversary, context| adversary.observe_message(context, from, message)),
-            PeerFrame::Forwarded(batch) if machine.drops_envelopes() => batch.envelopes.clear(),
-            PeerFrame::Forwarded(_)
-            | PeerFrame::Sync(_)
-            | PeerFrame::CommitHeight(_)
-            | PeerFrame::SilentVerifiers(_) => {}
+        match machine.intercept_frame(world, from, frame) {
+            Some(frame) => self.route_frame(machine, world, from, frame),
+            None => Ok(()),
         }
+    }
+
+    fn route_frame(
+        &mut self,
+        machine: &mut Machine,
+        world: &mut World,
+        from: NodeIndex,
+        frame: PeerFrame,
+    ) -> Result<(), Exit> {
         let summary = FrameSummary::from_frame(&frame);
         let permission = summary.classify(&self.replica.genesis, from, self.replica.node);
         match permission.and_then(|_| route_frame(&self.replica, from, frame)) {

@@ -113,6 +113,7 @@ impl ExecutionQueue {
     pub fn push_job(&mut self, machine: &Machine, world: &mut World, job: ExecutionJob) {
         self.request_count += usize::from(job.is_urgent());
         self.jobs.push(job);
+        world.record_usage(machine.index, |usage| usage.queued_jobs = self.request_count as u64);
         self.schedule_step(machine, world);
     }
 
@@ -162,6 +163,10 @@ impl NodeRuntime {
         {
             if let Some(ledger) = self.replica.ledger.write().as_mut() {
                 ledger.set_fault(machine.execution_fault.clone());
+            }
+            if let ExecutionRequest::Execute { block, check_signatures: true, .. } = &request {
+                let entry_count = block.get_results().len() as u64;
+                world.record_usage(machine.index, |usage| usage.executed_entries += entry_count);
             }
             queue.delayed_result = Some(queue.executor.handle_request(request));
             queue.finalize_if_idle();

@@ -21,6 +21,7 @@ use self::link::{Link, LinkId, LinkSink, Outbox, Stream, get_process_index};
 pub use self::payments::Payment;
 use self::payments::Payments;
 use crate::MILLISECOND;
+use crate::adversaries::Treatment;
 use crate::process::Process;
 use crate::world::{Event, Task, World};
 
@@ -101,6 +102,11 @@ impl Submitters {
                     let (operation, on_outcome) = self.payments.create_payment(world, index);
                     submitter.engine.submit_operations(vec![operation], on_outcome);
                 }
+                // An adversary adds its claims to any write.
+                let links = submitter.links.iter().flatten().map(|link| link.id);
+                let lying_links =
+                    links.filter(|id| processes[id.get_process_index(world)].machine.adversary.is_some());
+                self.outbox.lock().extend(lying_links.map(|id| (id, Vec::new())));
                 schedule_payment(world, index);
             }
             SubmitterEvent::Timer(_) if world.now_us < submitter.timer_us => {}
@@ -125,13 +131,14 @@ impl Submitters {
     }
 
     /// Puts what the sequencers have written on its way.
-    pub fn deliver_frames(&mut self, world: &mut World) {
-        for (id, frames) in std::mem::take(&mut *self.outbox.lock()) {
+    pub fn deliver_frames(&mut self, world: &mut World, processes: &[Process]) {
+        for (id, mut frames) in std::mem::take(&mut *self.outbox.lock()) {
             let link = self.submitters[id.submitter].links[id.sequencer].as_mut();
             if let Some(link) = link.filter(|link| link.id == id && !link.is_broken) {
+                let lie_delay_us = alter_frames(world, &processes[id.get_process_index(world)], &mut frames);
                 let byte_count = frames.iter().map(Bytes::len).sum();
                 let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(world), byte_count);
-                let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us);
+                let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us) + lie_delay_us;
                 world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Frames(id, frames)));
             }
         }
@@ -174,20 +181,38 @@ fn schedule_payment(world: &mut World, index: usize) {
     world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Pay(index)));
 }
 
+/// Lets the adversary of `process`, if any, change what it sends to a submitter. Returns the delay that it adds.
+fn alter_frames(world: &World, process: &Process, frames: &mut Vec<Bytes>) -> u64 {
+    let Some(adversary) = &process.machine.adversary else { return 0 };
+    let decode = |frame: &Bytes| borsh::from_slice(frame).expect("a sequencer's frame decodes");
+    let mut messages = frames.iter().map(decode).collect();
+    let delay_us = adversary.alter_client_messages(world, &mut messages);
+    *frames = messages.iter().map(encode_frame).collect();
+    delay_us
+}
+
 /// Does what the client port of `attestlog-node` does with a submission.
 fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sink: &LinkSink, frame: Bytes) {
     if process.paused_tasks.is_some() {
         let event = Event::Submitter(SubmitterEvent::Request(sink.id, frame));
         return world.schedule_event(PAUSE_POLL_INTERVAL_US, event);
     }
-    let Some(runtime) = process.runtime.as_ref().filter(|_| !process.machine.drops_envelopes()) else {
-        return;
-    };
+    let Some(runtime) = process.runtime.as_ref() else { return };
     let Ok(ClientRequest::Submit { request_id, may_forward, envelope }) = borsh::from_slice(&frame) else {
         panic!("a submitter sends only envelopes");
     };
     let (submitter, index) = (sink.id.submitter, process.machine.index);
     world.print_trace(format_args!("process {index} <- submitter {submitter}: {request_id}, {may_forward}"));
+    let refuse =
+        |refusal| sink.send_frames(vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
+    match process.machine.treat_envelope(world, &envelope) {
+        Treatment::Admit => {}
+        Treatment::Delay(delay_us) => {
+            return world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Request(sink.id, frame)));
+        }
+        Treatment::Refuse(refusal) => return refuse(refusal),
+        Treatment::Drop => return,
+    }
     let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
     let submit =
         if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
@@ -195,7 +220,7 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
     match admission {
         // This also starts the sending of a forwarded batch.
         Ok(_) => process.run_task(world, Task::Driver(Box::new(DriverEvent::PoolGrew))),
-        Err(refusal) => sink.send_frames(vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]),
+        Err(refusal) => refuse(refusal),
     }
 }
 

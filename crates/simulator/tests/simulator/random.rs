@@ -18,15 +18,6 @@ fn quick_seeds_pass() {
     require_passes(0..QUICK_SEED_COUNT, RunOptions::default());
 }
 
-/// Any change to the code or the generator changes what a seed does, so each bug also has a directed test.
-#[test]
-fn seeds_that_found_bugs_pass() {
-    require_passes(
-        [442, 823, 1562, 1823, 2518, 3280, 3524, 3642, 4173, 4501, 4903, 5831, 58192],
-        RunOptions::default(),
-    );
-}
-
 #[test]
 fn seeds_pass_with_real_signatures_and_encodings() {
     require_passes(0..4, RunOptions { uses_real_signatures: true, ..RunOptions::default() });

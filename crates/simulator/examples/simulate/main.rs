@@ -1,11 +1,13 @@
-//! Runs a range of seeds, or replays one with a trace.
+//! Runs a range of seeds, replays one with a trace, or searches for an attack.
+
+mod attack;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use attestlog_consensus::rules::Rule;
-use attestlog_simulator::{RunOptions, RunSummary, run_seed};
+use attestlog_simulator::{RunOptions, RunSummary, Usage, run_seed};
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 
@@ -29,20 +31,19 @@ struct Arguments {
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
+    /// Default: one for each core
+    #[arg(long, global = true)]
+    threads: Option<usize>,
 }
 
 #[derive(Subcommand)]
 enum Command {
     /// Run COUNT seeds from FIRST_SEED, and print each failure and the totals
-    Run {
-        first_seed: u64,
-        count: u64,
-        /// Default: one for each core
-        #[arg(long)]
-        threads: Option<usize>,
-    },
+    Run { first_seed: u64, count: u64 },
     /// Run one seed, and print every fault, input, action and status change
     Replay { seed: u64 },
+    /// Run a coalition with one strategy, or search for its best one
+    Attack(attack::AttackArguments),
 }
 
 fn parse_rule(name: &str) -> Result<Rule, String> {
@@ -60,6 +61,7 @@ fn print_totals(summaries: &[RunSummary]) {
         *coverage.entry(path).or_default() += count;
     }
     coverage.iter().for_each(|(path, count)| println!("{count:>12} {path}"));
+    println!("peak {:?}", summaries.iter().map(|summary| summary.usage).fold(Usage::default(), Usage::merge));
     let mut resume_ms: Vec<_> = summaries.iter().map(|summary| summary.resume_us / 1000).collect();
     resume_ms.sort_unstable();
     if let Some(max_ms) = resume_ms.last() {
@@ -70,11 +72,15 @@ fn print_totals(summaries: &[RunSummary]) {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let (seeds, threads, prints_trace) = match arguments.command {
-        Command::Run { first_seed, count, threads } => {
-            (first_seed..first_seed.saturating_add(count), threads, false)
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads.unwrap_or(0));
+    pool.build_global().expect("threads can start");
+    let (seeds, prints_trace) = match arguments.command {
+        Command::Run { first_seed, count } => (first_seed..first_seed.saturating_add(count), false),
+        Command::Replay { seed } => (seed..seed.saturating_add(1), true),
+        Command::Attack(arguments) => {
+            let result = attack::run_attack(arguments).inspect_err(|violation| println!("{violation}"));
+            return if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
         }
-        Command::Replay { seed } => (seed..seed.saturating_add(1), Some(1), true),
     };
     let options = RunOptions {
         disabled_rule: arguments.disable_rule,
@@ -82,9 +88,6 @@ fn main() -> ExitCode {
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };
-    let pool =
-        rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build().expect("threads can start");
-
     if prints_trace {
         tracing_subscriber::fmt().without_time().with_ansi(false).init();
     }
@@ -92,8 +95,7 @@ fn main() -> ExitCode {
     let start = Instant::now();
     let run_and_report =
         |seed| run_seed(seed, options).inspect_err(|error| println!("seed {seed}: {error}")).ok();
-    let summaries: Vec<_> =
-        pool.install(|| seeds.clone().into_par_iter().filter_map(run_and_report).collect());
+    let summaries: Vec<_> = seeds.clone().into_par_iter().filter_map(run_and_report).collect();
     print_totals(&summaries);
     let failure_count = seeds.end - seeds.start - summaries.len() as u64;
     println!(

@@ -1,0 +1,74 @@
+//! How a coalition's sequencer treats envelopes, and what it tells clients.
+
+use attestlog_types::Envelope;
+use attestlog_types::wire::{Refusal, ServerMessage};
+
+use super::steps::OWN_AMOUNT;
+use super::strategy::NEVER;
+use super::{Parameter, Strategy, Treatment};
+use crate::MILLISECOND;
+use crate::world::World;
+
+/// Just above the submitter's grace for a sequencer that is being replaced.
+const ALTERNATION_INTERVAL_US: u64 = 110 * MILLISECOND;
+
+fn is_victim(strategy: &Strategy, number: u64) -> bool {
+    strategy.get_number(Parameter::VictimRatio).is_some_and(|ratio| number.is_multiple_of(ratio))
+}
+
+pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatment {
+    let (strategy, operation) = (world.get_current_strategy(), envelope.get_operations()[0]);
+    if operation.amount == OWN_AMOUNT {
+        return Treatment::Admit;
+    }
+    // The refusal of a second copy would make the client look its outcome up.
+    let chain = &world.checker.chain;
+    let state = chain.get_final_state(chain.get_head().get_header().height);
+    if strategy.is_set(Parameter::ReceiptDelay)
+        && state.is_some_and(|it| it.outcomes.contains_key(&operation.id))
+    {
+        return Treatment::Drop;
+    }
+    let created_us = operation.id.get_time_ms() * MILLISECOND;
+    let latest = world.coalition.latest_envelope.get_or_insert_with(|| envelope.clone());
+    if latest.get_operations()[0].id < operation.id {
+        *latest = envelope.clone();
+    }
+    let remaining_us = (strategy.get_duration_us(Parameter::EnvelopeDelay))
+        .map(|delay_us| (created_us + delay_us).saturating_sub(world.get_wall_us()));
+    match (strategy.get_value(Parameter::Refusal), remaining_us) {
+        _ if remaining_us == Some(0) || !is_victim(&strategy, envelope.compute_hash().0[0].into()) => {
+            Treatment::Admit
+        }
+        ("not_sequencer", _) => Treatment::Refuse(Refusal::NotSequencer),
+        ("overloaded", _) => Treatment::Refuse(Refusal::Overloaded { retry_after_ms: 50 }),
+        ("already_logged", _) => Treatment::Refuse(Refusal::AlreadyLogged),
+        (_, Some(delay_us)) => Treatment::Delay(delay_us),
+        (_, None) => Treatment::Drop,
+    }
+}
+
+/// Returns the delay of `messages`, which may be empty before.
+pub(super) fn alter_messages(world: &World, messages: &mut Vec<ServerMessage>) -> u64 {
+    let strategy = world.get_current_strategy();
+    let claim = match strategy.get_value(Parameter::AcceptingClaim) {
+        "always" => Some(true),
+        NEVER => Some(false),
+        "alternating" => Some((world.now_us / ALTERNATION_INTERVAL_US).is_multiple_of(2)),
+        _ => None,
+    };
+    if let Some(is_accepting) = claim {
+        messages.retain(|message| !matches!(message, ServerMessage::Accepting(_)));
+        messages.push(ServerMessage::Accepting(is_accepting));
+    }
+    messages.extend(strategy.is_set(Parameter::OffersForwarding).then_some(ServerMessage::Forwarding(true)));
+    let is_withheld = |message: &ServerMessage| matches!(message, ServerMessage::Receipt { request_id, .. } if is_victim(&strategy, *request_id));
+    match strategy.get_duration_us(Parameter::ReceiptDelay) {
+        Some(delay_us) if messages.iter().any(is_withheld) => delay_us,
+        Some(_) => 0,
+        None => {
+            messages.retain(|message| !is_withheld(message));
+            0
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Runs production submitters against a coalition, and measures what it achieves.
+
+mod search;
+
+use attestlog_types::NodeIndex;
+
+pub use self::search::{Goal, search_attacks};
+use crate::{Behavior, MILLISECOND, SECOND, Setup, Simulation, Strategy, Usage, Violation};
+
+const VERIFIER_COUNT: NodeIndex = 7;
+const FAULTY_VERIFIER_COUNT: NodeIndex = 2;
+const SEQUENCER_COUNT: NodeIndex = 4;
+/// The coalition is honest at first, so that the others learn the normal pace.
+const START_US: u64 = 9 * SECOND;
+/// The 99th percentile leaves out the payments of this long after the start.
+const DETECTION_US: u64 = 10 * SECOND;
+const DRAIN_TIMEOUT_US: u64 = 20 * SECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Attack {
+    pub seed: u64,
+    /// Of four. They lead one after the other.
+    pub faulty_sequencer_count: NodeIndex,
+    /// Whether two of the seven verifiers are faulty.
+    pub has_faulty_verifiers: bool,
+    /// Whether the honest sequencers offer forwarding, as they do with many clients.
+    pub offers_forwarding: bool,
+    /// How long the coalition lies. It must exceed `DETECTION_US`.
+    pub duration_us: u64,
+    pub strategy: Strategy,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AttackOutcome {
+    pub p50_us: u64,
+    pub p99_us: u64,
+    pub max_us: u64,
+    /// The share of the time in which an honest verifier skipped an honest sequencer.
+    pub deposed_percent: u64,
+    pub view_count: u64,
+    pub usage: Usage,
+}
+
+impl Attack {
+    pub fn create_setup(&self) -> Setup {
+        let mut setup = Setup::new(self.seed, &[1; VERIFIER_COUNT as usize], SEQUENCER_COUNT.into());
+        let verifiers = (1..=FAULTY_VERIFIER_COUNT).filter(|_| self.has_faulty_verifiers);
+        let sequencers = (VERIFIER_COUNT..).take(self.faulty_sequencer_count.into());
+        setup.adversaries.extend(verifiers.chain(sequencers).map(|node| (node, Behavior::Coalition)));
+        (setup.strategy, setup.strategy_start_us) = (self.strategy, START_US);
+        (setup.submitter_count, setup.payment_interval_us) = (2, 25 * MILLISECOND);
+        setup.submission_interval_us = 10 * SECOND;
+        // As at 25,000 transfers a second, a block holds the payments of 1.3 s.
+        (setup.core.max_block_operations, setup.core.backlog_operations) = (104, 26);
+        setup.tuning.forwarding_min_connections = self.offers_forwarding.then_some(1);
+        setup
+    }
+
+    pub fn run(&self) -> Result<AttackOutcome, Violation> {
+        self.run_with_setup(self.create_setup())
+    }
+
+    /// `setup` is a variant of the result of `create_setup`.
+    pub fn run_with_setup(&self, setup: Setup) -> Result<AttackOutcome, Violation> {
+        const SAMPLE_COUNT: u64 = 100;
+        let mut simulation = Simulation::new(setup);
+        simulation.client.is_submitting = false;
+        simulation.run_for(START_US)?;
+        let get_view = |simulation: &Simulation| simulation.get_status(0).map_or(0, |status| status.view);
+        let (first_view, mut deposed_percent) = (get_view(&simulation), 0);
+        for _ in 0..SAMPLE_COUNT {
+            simulation.run_for(self.duration_us / SAMPLE_COUNT)?;
+            let mut skipped = simulation.processes[0].machine.skipped_sequencers.keys();
+            deposed_percent += u64::from(skipped.any(|node| !simulation.world.checker.is_byzantine(*node)));
+        }
+        let view_count = get_view(&simulation) - first_view;
+        // Later payments keep the load up, and do not count.
+        let payment_count = simulation.get_payments().len();
+        let deadline_us = simulation.get_now_us() + DRAIN_TIMEOUT_US;
+        while simulation.get_now_us() < deadline_us
+            && simulation.get_payments()[..payment_count].iter().any(|payment| payment.receipt_us.is_none())
+        {
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+        let settled_us = simulation.list_payment_latencies_us(START_US + DETECTION_US);
+        Ok(AttackOutcome {
+            p50_us: settled_us[settled_us.len() / 2],
+            p99_us: settled_us[settled_us.len() * 99 / 100],
+            max_us: simulation.list_payment_latencies_us(START_US).pop().unwrap_or(0),
+            deposed_percent,
+            view_count,
+            usage: simulation.world.usage.peak,
+        })
+    }
+}
