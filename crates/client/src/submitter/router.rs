@@ -5,7 +5,7 @@
 //! from going to another sequencer.
 //!
 //! An envelope first takes one path: directly to the accepting sequencers, or through a standby. If its receipt
-//! is late, a hedge takes the other kind of path, and later ones take every path.
+//! is late, a hedge takes another path, and later ones take every path.
 
 mod channel;
 mod latency;
@@ -315,20 +315,27 @@ impl Router {
             self.next_refused_hedge_time = Some(now + hedge_delay);
         }
         let (operation_count, is_first_hedge) = (route.operation_count, route.first_hedge_time.is_none());
-        let was_forwarded = route.selection.is_some_and(|selection| selection.forwarder.is_some());
+        let first_forwarder = route.selection.and_then(|selection| selection.forwarder);
         if is_first_hedge {
             route.first_hedge_time = Some(now);
             self.hedged_operation_count += operation_count;
             route.selection.inspect(|selection| self.selector.record_lateness(*selection, age));
         }
-        let forwarder = self.route_to_leader(request_id);
         self.awaiting_leader.insert(request_id);
-        if !is_first_hedge {
+        // The leader may be what is slow, so the first hedge of a forwarded envelope spares it a packet.
+        if is_first_hedge && first_forwarder.is_some_and(|index| self.selector.is_offering(index)) {
+            if self.route_to_forwarder(request_id, first_forwarder).is_none() {
+                self.route_to_leader(request_id);
+            }
+        } else if is_first_hedge {
+            if self.route_to_leader(request_id).is_none() && first_forwarder.is_none() {
+                self.route_to_forwarder(request_id, None);
+            }
+        } else {
+            self.route_to_leader(request_id);
             for standby in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_standby()) {
                 standby.queue_envelope(Path::Forwarded, request_id, operation_count);
             }
-        } else if !was_forwarded && forwarder.is_none() {
-            self.route_to_forwarder(request_id);
         }
     }
 
@@ -361,12 +368,13 @@ impl Router {
         if !is_routed {
             self.awaiting_leader.insert(request_id);
         }
-        if self.has_live_leader() { None } else { self.route_to_forwarder(request_id) }
+        if self.has_live_leader() { None } else { self.route_to_forwarder(request_id, None) }
     }
 
-    fn route_to_forwarder(&mut self, request_id: RequestId) -> Option<Selection> {
-        let is_eligible =
-            |index: usize| self.sequencers[index].is_standby() && !self.is_held(index, request_id);
+    fn route_to_forwarder(&mut self, request_id: RequestId, excluded: Option<usize>) -> Option<Selection> {
+        let is_eligible = |index: usize| {
+            self.sequencers[index].is_standby() && !self.is_held(index, request_id) && excluded != Some(index)
+        };
         let selection = self.selector.select_forwarder(is_eligible)?;
         let operation_count = self.routes[&request_id].operation_count;
         self.sequencers[selection.forwarder?].queue_envelope(Path::Forwarded, request_id, operation_count);

@@ -73,7 +73,8 @@ impl PathSelector {
                 && candidate.next_trial_time.is_none_or(|time| time <= now)
         };
         if self.envelopes_since_trial >= MIN_ENVELOPES_PER_TRIAL
-            && let Some(candidate) = self.candidates.iter_mut().find(is_due)
+            && let Some(candidate) =
+                self.candidates.iter_mut().filter(is_due).min_by_key(|it| it.next_trial_time)
         {
             self.envelopes_since_trial = 0;
             // A good result takes this back. A bad one may never arrive.
@@ -82,6 +83,10 @@ impl PathSelector {
             return Some(Selection { forwarder: candidate.forwarder, is_trial: true });
         }
         Some(best)
+    }
+
+    pub fn is_offering(&self, index: usize) -> bool {
+        self.candidates.iter().any(|it| it.forwarder == Some(index) && it.offers_forwarding)
     }
 
     /// Chooses a standby for a hedge, or for an envelope that cannot go directly.
@@ -112,7 +117,14 @@ impl PathSelector {
         // The record of a path that was not in use is old.
         let is_replaced = selection.is_trial || candidate.latency.is_zero();
         candidate.latency = if is_replaced { latency } else { (candidate.latency * 3 + latency) / 4 };
-        candidate
+        // A slow leader makes every standby look slow. If the direct path kept its old record, all clients would
+        // then send their packets to that leader. So only a direct envelope can show that path to be faster.
+        if selection.forwarder.is_some() && !selection.is_trial {
+            let smoothed = candidate.latency;
+            let direct = self.get_candidate(None);
+            direct.latency = direct.latency.max(smoothed);
+        }
+        self.get_candidate(selection.forwarder)
     }
 
     /// Returns the preferred one among the eligible candidates that are about as fast as the fastest.

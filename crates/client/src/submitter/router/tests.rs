@@ -211,15 +211,28 @@ fn forwarders_that_drop_envelopes_are_left_although_they_send_receipts() {
     let mut fixture = Fixture::with_standbys(true);
     let mut send_and_answer = |request_id| {
         let [(index, _)] = fixture.send_envelope(request_id)[..] else { panic!("expected one copy") };
-        if index != 0 {
-            let hedge_delay_ms = fixture.router.latency.get_hedge_delay().as_micros().div_ceil(1000);
-            assert_eq!(fixture.advance_ms(hedge_delay_ms as u64), [(0, request_id)]);
+        while !fixture.router.is_held(0, request_id) {
+            fixture.advance_ms(1);
         }
         fixture.receive_receipt_after_ms(20, index, request_id);
         index
     };
-    let first_paths: Vec<_> = (1..=7).map(&mut send_and_answer).collect();
-    assert_eq!((first_paths[0], &first_paths[4..]), (1, &[0; 3][..]), "{first_paths:?}");
+    let first_paths: Vec<_> = (1..=60).map(&mut send_and_answer).collect();
+    let direct_count = first_paths[30..].iter().filter(|index| **index == 0).count();
+    assert!(first_paths[0] == 1 && direct_count >= 28, "{first_paths:?}");
+}
+
+#[test]
+fn slow_leader_does_not_make_the_client_go_directly() {
+    let mut fixture = Fixture::with_standbys(true);
+    let mut send_and_answer = |request_id| {
+        let [(index, _)] = fixture.send_envelope(request_id)[..] else { panic!("expected one copy") };
+        assert!(index == 0 || !fixture.advance_ms(60).contains(&(0, request_id)));
+        fixture.receive_receipt_after_ms(if index == 0 { 60 } else { 0 }, index, request_id);
+        index
+    };
+    let first_paths: Vec<_> = (1..=60).map(&mut send_and_answer).collect();
+    assert!(first_paths.iter().filter(|index| **index == 0).count() <= 2, "{first_paths:?}");
 }
 
 #[test]
@@ -243,12 +256,12 @@ fn refusing_or_disconnected_forwarder_is_bypassed_at_once() {
 }
 
 #[test]
-fn envelope_that_a_forwarder_declines_goes_directly_after_the_hedge_delay() {
+fn envelope_that_a_forwarder_declines_goes_to_another_after_the_hedge_delay() {
     let mut fixture = Fixture::with_standbys(true);
     assert_eq!(fixture.send_envelope(1), [(1, 1)]);
     fixture.refuse_envelope(1, 1, RefusalKind::Declined);
     assert_eq!(fixture.advance_ms(34), []);
-    assert_eq!(fixture.advance_ms(1), [(0, 1)]);
+    assert_eq!(fixture.advance_ms(1), [(2, 1)]);
 }
 
 #[test]
@@ -257,7 +270,7 @@ fn overload_stays_with_the_forwarder_except_for_one_hedge() {
     (1..=3).for_each(|request_id| fixture.add_envelope(request_id));
     assert_eq!(fixture.advance_ms(0), [(1, 1), (1, 2), (1, 3)]);
     (1..=3).for_each(|request_id| fixture.refuse_envelope(1, request_id, RefusalKind::Overloaded));
-    assert_eq!(fixture.advance_ms(35), [(0, 1), (1, 1)]);
+    assert_eq!(fixture.advance_ms(35), [(1, 1), (2, 1)]);
 }
 
 /// Sends an envelope every 50 ms. Returns how many went to forwarder 1, which takes `latency_ms`.
