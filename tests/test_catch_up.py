@@ -67,6 +67,7 @@ class CatchUpCluster(LocalCluster):
         self.stop_node("verifier-1")
         self.wait_for_seconds_of_log(1)
         self.wait_for_status(name, lambda status: status["history_start_height"] == 1, "has backfilled")
+        assert not any("throttling a peer" in self.read_output(node) for node in self.node_names)
         audit = self.run_json("audit", "--node", name, "--replay")
         assert audit["valid"] and audit["replayed"] and audit["end_position"] > 0
 

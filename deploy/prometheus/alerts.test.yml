@@ -196,6 +196,7 @@ tests:
       - {series: 'attestlog_gateway_http_responses_total{instance="full",code="429"}', values: 0+10x100}
       - {series: 'attestlog_gateway_http_responses_total{instance="full",code="200"}', values: 0+90x100}
       - {series: 'attestlog_dropped_log_lines_total{instance="mute"}', values: 0+1x100}
+      - {series: 'attestlog_peer_throttled_seconds_total{instance="flooded",peer="a"}', values: 0+1x100}
     promql_expr_test:
       - expr: *firing
         eval_time: 8m
@@ -207,6 +208,7 @@ tests:
           - {labels: '{alertname="AttestlogPaymentsPending",instance="slow"}', value: 1}
           - {labels: '{alertname="AttestlogGatewayRefusing",instance="full"}', value: 1}
           - {labels: '{alertname="AttestlogLogLinesDropped",instance="mute"}', value: 1}
+          - {labels: '{alertname="AttestlogPeerThrottled",instance="flooded"}', value: 1}
 
   - name: a gateway's verified view shows a stall, and one remaining target does not hide the loss of the others
     interval: 5s

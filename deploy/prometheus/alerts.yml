@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: "The standard error of {{ $labels.instance }} is closed, full or not being read."
 
+      - alert: AttestlogPeerThrottled
+        expr: max by (job, instance, peer) (rate(attestlog_peer_throttled_seconds_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} keeps exceeding its budget at {{ $labels.instance }}."
+
       - alert: AttestlogDiskLow
         expr: min by (job, instance) (attestlog_disk_available_ratio) < 0.15
         for: 5m

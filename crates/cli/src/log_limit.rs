@@ -2,12 +2,10 @@
 
 use std::collections::HashMap;
 use std::fmt::Debug;
-use std::sync::atomic::Ordering;
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use attestlog_types::Budget;
-use attestlog_types::health::DROPPED_LOG_LINE_COUNT;
 use tracing::callsite::Identifier;
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
@@ -42,8 +40,30 @@ impl<S: Subscriber> Layer<S> for LogLimit {
         });
         let mut budgets = self.budgets.lock().unwrap_or_else(PoisonError::into_inner);
         let budget = budgets.entry((event.metadata().callsite(), peer)).or_insert(LINE_BUDGET);
-        let is_allowed = budget.try_charge(1, self.start.elapsed().as_micros() as u64);
-        DROPPED_LOG_LINE_COUNT.fetch_add(u64::from(!is_allowed), Ordering::Relaxed);
-        is_allowed
+        budget.try_charge(1, self.start.elapsed().as_micros() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tracing_subscriber::layer::SubscriberExt;
+
+    use super::*;
+
+    #[test]
+    fn flood_about_one_peer_hides_no_line_about_another() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(file.reopen().unwrap())).finish();
+        let start = Instant::now();
+        tracing::subscriber::with_default(subscriber.with(LogLimit::new()), || {
+            for peer in std::iter::repeat_n("flooder", 10_000).chain(["other"]) {
+                tracing::warn!(peer, "dropped a frame");
+            }
+        });
+        let text = std::fs::read_to_string(file.path()).unwrap();
+        let expected_counts = 201..=202 + start.elapsed().as_secs() as usize;
+        assert!(expected_counts.contains(&text.lines().count()) && text.contains("other"), "{text}");
     }
 }
