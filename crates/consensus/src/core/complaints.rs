@@ -18,6 +18,7 @@ struct ViewJudgement {
     has_turn: bool,
     /// Why to end the view now.
     objection: Option<ComplaintReason>,
+    /// The view has counted as a suspicion already, or this verifier was paused in it.
     has_suspicion: bool,
     is_midterm_judged: bool,
     /// By view, the complaints that were sent during this view.
@@ -32,6 +33,9 @@ pub(super) struct Judge {
     view: ViewJudgement,
     overdue_term_count: u64,
     ping_us: u64,
+    last_input_us: u64,
+    /// After a pause of this process, the leader's messages may still be queued until this time.
+    resume_end_us: u64,
 }
 
 impl Judge {
@@ -43,6 +47,8 @@ impl Judge {
             view: ViewJudgement::default(),
             overdue_term_count: 0,
             ping_us: 0,
+            last_input_us: 0,
+            resume_end_us: 0,
         }
     }
 }
@@ -58,6 +64,13 @@ impl Core {
                     self.outbox.send(Recipients::Node(sequencer), Message::Ping { sent_us: now_us });
                 }
             }
+        }
+        // The standbys' heartbeats alone would have caused inputs.
+        if now_us
+            > std::mem::replace(&mut self.judge.last_input_us, now_us) + 2 * self.config.heartbeat_interval_us
+        {
+            self.judge.resume_end_us = now_us + self.config.heartbeat_interval_us;
+            self.judge.view.has_suspicion = true;
         }
         if self.can_judge() {
             self.judge_leader();
@@ -82,7 +95,10 @@ impl Core {
             self.judge.view.is_midterm_judged = true;
             self.judge_pace(leader);
         }
-        if self.judge.view.objection.is_some() || self.rules.has_timed_out() {
+        if self.judge.view.objection.is_some()
+            || self.rules.has_timed_out()
+            || !self.clock.poll_deadline(self.judge.resume_end_us)
+        {
             return;
         }
         if self.peers.is_connected(leader) && self.poll_silence(leader) {
@@ -171,7 +187,7 @@ impl Core {
     /// Call it before the state of `ended_view` is reset.
     pub(super) fn judge_ended_view(&mut self, ended_view: u64) {
         let (leader, now_us) = (self.genesis.get_view_sequencer(ended_view), self.clock.get_now_us());
-        if self.has_overdue_envelope() {
+        if self.has_aged_envelope() {
             self.judge.overdue_term_count += 1;
         } else if self.view.has_finality {
             self.judge.overdue_term_count = 0;
@@ -220,7 +236,10 @@ impl Core {
     /// Complains about the listed sequencers that follow the current one, so that their certificates are ready when
     /// its term ends. A view that has begun ends only for what happens in it.
     fn send_complaints(&mut self) {
-        let (view, objection) = (self.rules.get_view(), self.judge.view.objection);
+        let (view, leader) = (self.rules.get_view(), self.get_view_sequencer());
+        let has_standby =
+            self.genesis.get_sequencers().any(|node| node != leader && self.is_sequencer_live(node));
+        let objection = self.judge.view.objection.filter(|_| has_standby);
         let mut complaints = Vec::from_iter(objection.map(|reason| (view, reason)));
         let mut has_alternative = objection.is_none() && self.judge.view.has_turn;
         for next_view in (view..=u64::MAX).skip(1).take(self.get_cycle_length() as usize - 1) {

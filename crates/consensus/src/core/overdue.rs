@@ -42,6 +42,11 @@ struct ViewEnvelopes {
     proposal_count: u64,
     /// On a verifier: the standbys that still had an overdue envelope after the leader had cut further blocks.
     witnesses: BTreeSet<NodeIndex>,
+    /// On a verifier: an overdue envelope is so old that its client has tried every sequencer. A standby can hold
+    /// back a younger one, in order to report it.
+    has_aged_envelope: bool,
+    /// On a verifier: the leader was paused or out of capacity at some time.
+    has_excuse: bool,
     /// When this node learned that an envelope is overdue.
     overdue_us: Option<u64>,
     /// On the leader: by verifier, how many envelopes it has relayed.
@@ -95,7 +100,7 @@ impl OverdueState {
 
     /// An honest leader that was paused or out of capacity gets the whole timeout again.
     pub fn restart_timers(&mut self, now_us: u64) {
-        self.view.proposal_count = 0;
+        (self.view.proposal_count, self.view.has_excuse) = (0, true);
         for (_, stage) in self.view.reports.values_mut() {
             if matches!(stage, Stage::Relayed { .. } | Stage::Rechecking { .. }) {
                 *stage = Stage::Relayed { since_us: now_us, proposal_count: 0, late_block: None };
@@ -106,10 +111,28 @@ impl OverdueState {
 
 impl Core {
     /// Follows the measured latency. A faulty leader can raise that, but only up to the progress timeout.
-    pub(super) fn get_overdue_timeout_us(&self) -> u64 {
+    fn get_relay_timeout_us(&self) -> u64 {
         let timeout_us = (3 * self.overdue.finality_latency_us).min(self.config.progress_timeout_us);
         timeout_us.max(self.config.min_overdue_timeout_us)
-            + u64::from(self.genesis.block_interval_ms.unwrap_or(0)) * 1000
+    }
+
+    fn get_block_interval_us(&self) -> u64 {
+        u64::from(self.genesis.block_interval_ms.unwrap_or(0)) * 1000
+    }
+
+    pub(super) fn get_overdue_timeout_us(&self) -> u64 {
+        self.get_relay_timeout_us() + self.get_block_interval_us()
+    }
+
+    /// Whether the leader is cutting full blocks, at least one in `spacing_us`. The timeout would not do as the
+    /// spacing: a faulty leader could raise it, and gather ordinary load into full blocks.
+    fn is_leader_saturated(&self, spacing_us: u64) -> bool {
+        let spacing_us = spacing_us + self.get_block_interval_us();
+        self.overdue.full_block_us.is_some_and(|time_us| self.clock.get_now_us() < time_us + spacing_us)
+    }
+
+    pub(super) fn has_aged_envelope(&self) -> bool {
+        self.overdue.view.has_aged_envelope
     }
 
     pub(super) fn has_overdue_envelope(&self) -> bool {
@@ -129,7 +152,7 @@ impl Core {
 
     /// `id` is a new proposal of the current view.
     pub(super) fn time_proposal(&mut self, id: BlockId) {
-        let (now_us, timeout_us) = (self.clock.get_now_us(), self.get_overdue_timeout_us());
+        let (now_us, timeout_us) = (self.clock.get_now_us(), self.get_relay_timeout_us());
         if id.height > self.get_certified_height() {
             self.overdue.view.timed_proposal.get_or_insert((id.height, now_us));
         }
@@ -162,8 +185,8 @@ impl Core {
         }
         // The search dates an envelope when it first sees it, which is up to one interval late.
         let max_time_us = (now_us + interval_us).saturating_sub(self.get_overdue_timeout_us());
-        let is_leader_accountable =
-            self.view.entered_us.max(self.overdue.full_block_us.unwrap_or(0)) + interval_us <= max_time_us;
+        let is_leader_accountable = self.view.entered_us + interval_us <= max_time_us
+            && !self.is_leader_saturated(self.config.min_overdue_timeout_us);
         self.executor.push_search(self.rules.get_view());
         self.outbox.actions.push(Action::Execute(ExecutionRequest::FindOverdueEnvelope {
             leader: is_leader_accountable.then_some(leader),
@@ -199,10 +222,15 @@ impl Core {
         let now_us = self.clock.get_now_us();
         let next_us =
             now_us + self.config.min_overdue_timeout_us / 4 + self.get_report_pause_us(&envelope) / 2;
+        // Only verifiers know how long a full block takes them.
+        if self.is_leader_saturated(2 * self.judge.pace.get_last_local_us()) {
+            return;
+        }
         let report_us = self.overdue.report_times_us.entry(standby).or_default();
         let view = &mut self.overdue.view;
         let is_useful = view.reports.get(&standby).is_none_or(|(first_envelope, _)| {
-            view.proposal_count >= 2 && *first_envelope != envelope && !view.witnesses.contains(&standby)
+            let can_witness = view.proposal_count >= 2 && !view.witnesses.contains(&standby);
+            *first_envelope != envelope && (can_witness || !view.has_aged_envelope)
         });
         if now_us >= *report_us && is_useful {
             *report_us = next_us;
@@ -211,14 +239,21 @@ impl Core {
         }
     }
 
+    /// On a congested link, the blocks that arrive now were cut long ago.
+    fn explain_omission(&self) -> ComplaintReason {
+        if self.judge.pace.was_last_block_slow() { ComplaintReason::Slow } else { ComplaintReason::Censoring }
+    }
+
+    fn is_sequencer_majority(&self, count: usize) -> bool {
+        2 * count as u64 > self.get_cycle_length()
+    }
+
     /// Catches a leader that includes only what the verifiers relay. It takes the word of most sequencers, and the
     /// view runs on, because they may all be lying.
     fn record_witness(&mut self, standby: NodeIndex) {
         self.overdue.view.witnesses.insert(standby);
-        if 2 * self.overdue.view.witnesses.len() as u64 > self.get_cycle_length()
-            && !self.has_recent_mismatch()
-        {
-            self.list_sequencer(self.get_view_sequencer(), ComplaintReason::Censoring);
+        if self.is_sequencer_majority(self.overdue.view.witnesses.len()) && !self.has_recent_mismatch() {
+            self.list_sequencer(self.get_view_sequencer(), self.explain_omission());
         }
     }
 
@@ -269,6 +304,14 @@ impl Core {
         if self.role == Role::Sequencer {
             return self.overdue.view.required_envelopes.extend(is_admissible.then_some(envelope));
         }
+        let is_finality_late = (self.overdue.view.timed_proposal).is_some_and(|(_, arrival_us)| {
+            self.clock.get_now_us() >= arrival_us + self.get_relay_timeout_us() / 2
+        });
+        let is_overdue = is_admissible || (state == EnvelopeState::Unfinalized && is_finality_late);
+        let max_time_ms =
+            self.clock.now.wall_us.saturating_sub(2 * self.config.min_overdue_timeout_us) / 1000;
+        self.overdue.view.has_aged_envelope |= is_overdue
+            && envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms);
         let is_first = |_: &NodeIndex, report: &mut (Envelope, Stage)| report.0 == envelope;
         let Some((_, (_, stage))) = self.overdue.view.reports.extract_if(sender..=sender, is_first).next()
         else {
@@ -279,10 +322,8 @@ impl Core {
         };
         let (view, leader, now_us) =
             (self.rules.get_view(), self.get_view_sequencer(), self.clock.get_now_us());
-        let is_finality_late = (self.overdue.view.timed_proposal)
-            .is_some_and(|(_, arrival_us)| now_us >= arrival_us + self.get_overdue_timeout_us() / 2);
         let stage = match stage {
-            Stage::Checking if is_admissible || (state == EnvelopeState::Unfinalized && is_finality_late) => {
+            Stage::Checking if is_overdue => {
                 self.overdue.view.overdue_us.get_or_insert(now_us);
                 self.outbox
                     .send(Recipients::Node(leader), Message::Overdue { view, envelope: envelope.clone() });
@@ -293,15 +334,24 @@ impl Core {
             Stage::Rechecking { .. } if !is_admissible || self.has_recent_mismatch() => Stage::Closed,
             // One block can have been under construction all the time.
             Stage::Rechecking { since_us, proposal_count: 1 } => {
-                self.record_suspicion(ComplaintReason::Censoring);
+                self.record_suspicion(self.explain_omission());
                 Stage::Relayed { since_us, proposal_count: 1, late_block: None }
             }
             Stage::Rechecking { .. } => {
-                self.record_offence(leader, ComplaintReason::Censoring);
+                self.record_offence(leader, self.explain_omission());
                 Stage::Closed
             }
             stage => stage,
         };
         self.overdue.view.reports.insert(sender, (envelope, stage));
+        // The leader can end its term before it has cut the blocks that would prove more.
+        let relayed =
+            self.overdue.view.reports.values().filter(|(_, stage)| !matches!(stage, Stage::Checking));
+        if self.is_sequencer_majority(relayed.count())
+            && !self.overdue.view.has_excuse
+            && !self.has_recent_mismatch()
+        {
+            self.record_suspicion(self.explain_omission());
+        }
     }
 }

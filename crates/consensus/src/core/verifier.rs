@@ -200,12 +200,15 @@ impl Core {
             self.record_suspicion(ComplaintReason::Stalled);
             return true;
         }
-        if self.clock.poll_deadline(self.get_term_deadline_us(timeout_us)) {
+        let short_limit_us =
+            self.find_short_term_end_us().map(|end_us| end_us + 2 * self.config.resend_interval_us);
+        let has_overrun = self
+            .clock
+            .poll_deadline(self.get_term_deadline_us(timeout_us).min(short_limit_us.unwrap_or(u64::MAX)));
+        if has_overrun {
             self.record_suspicion(ComplaintReason::Overrun);
-            return true;
         }
-        let grace_us = 2 * self.config.resend_interval_us;
-        self.find_short_term_end_us().is_some_and(|end_us| self.clock.poll_deadline(end_us + grace_us))
+        has_overrun
     }
 
     fn get_progress_timeout_us(&self) -> u64 {

@@ -119,6 +119,10 @@ impl PaceMonitor {
         self.unlocked_blocks.retain(|block| block.id.height > height);
     }
 
+    pub fn was_last_block_slow(&self) -> bool {
+        self.slow_streak_us.is_some()
+    }
+
     pub fn has_slow_streak(&self) -> bool {
         self.slow_streak_us.is_some_and(|(first_us, last_us)| last_us >= first_us + MIN_STREAK_US)
     }

@@ -1,5 +1,5 @@
 //! A censor that includes what the verifiers time, and accuses every honest leader of censoring. Its evidence is a
-//! valid envelope that it never forwarded.
+//! valid envelope that it never forwarded, backdated with a client's key.
 
 use attestlog_consensus::{Message, Recipients};
 use attestlog_types::{NodeIndex, Operation, TransferId};
@@ -26,7 +26,7 @@ impl Adversary for Frame {
         if !context.world.checker.is_byzantine(context.get_genesis().get_view_sequencer(self.view)) {
             self.report_count += 1;
             let id = TransferId::new(
-                context.world.get_wall_us() / 1000,
+                context.world.get_wall_us() / 1000 - 300,
                 self.report_count << 16 | u128::from(context.node),
             );
             let envelope = context.cluster.sign_envelope(vec![Operation::new_transfer(id, 1, 2, 0)]);

@@ -32,6 +32,20 @@ fn require_bounds(setup: Setup, fault: SequencerFault, healthy: &FaultOutcome) -
 }
 
 #[test]
+fn sequencer_with_a_bad_link_is_skipped() {
+    let healthy = run_fault(create_setup(1), SequencerFault::None);
+    let delayed =
+        [20, 100, 300].map(|delay_ms| Uplink { delay_us: delay_ms * MILLISECOND, ..Uplink::default() });
+    let cases = delayed.map(|uplink| (uplink, ComplaintReason::Distant)).into_iter().chain([
+        (Uplink { bytes_per_second: Some(100_000), ..Uplink::default() }, ComplaintReason::Slow),
+        (Uplink { loss_probability: 0.05, ..Uplink::default() }, ComplaintReason::Lossy),
+    ]);
+    for (uplink, reason) in cases {
+        assert_eq!(require_bounds(create_setup(1), SequencerFault::Link(uplink), &healthy), Some(reason));
+    }
+}
+
+#[test]
 fn four_sites_skip_a_delayed_or_censoring_sequencer_and_no_healthy_one() {
     let healthy = run_fault(create_setup(4), SequencerFault::None);
     assert!(healthy.skip_reason.is_none() && !healthy.skips_honest_sequencer);
@@ -39,6 +53,17 @@ fn four_sites_skip_a_delayed_or_censoring_sequencer_and_no_healthy_one() {
     for fault in [SequencerFault::Link(uplink), SequencerFault::OneLiar(Behavior::Censor)] {
         assert!(require_bounds(create_setup(4), fault, &healthy).is_some());
     }
+}
+
+#[test]
+fn censor_is_skipped_with_a_fixed_block_interval() {
+    let setup = Setup { block_interval_ms: Some(200), ..create_setup(1) };
+    let healthy = run_fault(setup.clone(), SequencerFault::None);
+    assert!(healthy.skip_reason.is_none() && !healthy.skips_honest_sequencer);
+    let outcome = run_fault(setup, SequencerFault::OneLiar(Behavior::Censor));
+    assert!(
+        2 * outcome.p99_us <= 3 * healthy.p99_us && outcome.skip_reason == Some(ComplaintReason::Censoring)
+    );
 }
 
 #[test]
