@@ -167,6 +167,7 @@ impl Engine {
             self.seal_batch();
         }
         self.send_envelopes(send);
+        self.queue_probes();
         let deadlines = [
             self.batch.as_ref().map(|batch| batch.seal_time),
             self.submissions.get_next_deadline(),
@@ -184,8 +185,19 @@ impl Engine {
     }
 
     pub fn handle_lookup_report(&mut self, report: LookupReport) {
-        for request_id in self.recovery.apply_report(report, &mut self.submissions, self.now) {
+        let request_ids = self.recovery.apply_report(report, &mut self.submissions, self.now);
+        self.router.handle_found_envelopes(&request_ids, self.now.instant);
+        for request_id in request_ids {
             self.remove_envelope(request_id);
+        }
+    }
+
+    fn queue_probes(&mut self) {
+        for request_id in self.router.take_probes() {
+            if let Some(routed) = self.envelopes.get(&request_id).filter(|routed| routed.was_sent) {
+                let lookup = Lookup::from_parts(routed.parts.clone());
+                self.recovery.queue_lookup(Lookup { request_id: Some(request_id), is_probe: true, ..lookup });
+            }
         }
     }
 
@@ -381,6 +393,7 @@ impl Engine {
                 parts: routed.parts.clone(),
                 request_id: Some(request_id),
                 suspected_signer,
+                is_probe: false,
             });
         }
     }

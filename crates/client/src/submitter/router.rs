@@ -5,10 +5,13 @@
 //! from going to another sequencer.
 //!
 //! An envelope first takes one path: directly to the accepting sequencers, or through a standby. If its receipt
-//! is late, a hedge takes another path, and later ones take every path.
+//! is late, a hedge takes another path, and later ones take every path. Hedges are rationed, and none helps if the
+//! leader has finalized the envelope and withholds its receipt. So one very late envelope at a time is a probe, which
+//! takes every path and is looked up.
 
 mod channel;
 mod latency;
+mod probes;
 mod selector;
 mod sequencer;
 
@@ -20,6 +23,7 @@ use tokio::time::Instant;
 
 use channel::Channel;
 use latency::LatencyEstimator;
+use probes::Probes;
 use selector::{PathSelector, Selection};
 use sequencer::Sequencer;
 
@@ -72,6 +76,7 @@ pub(super) struct Router {
     hedged_operation_count: usize,
     /// When an envelope that no sequencer holds may be hedged again.
     next_refused_hedge_time: Option<Instant>,
+    probes: Probes,
 }
 
 impl Router {
@@ -86,6 +91,7 @@ impl Router {
             latency: LatencyEstimator::new(block_interval),
             hedged_operation_count: 0,
             next_refused_hedge_time: None,
+            probes: Probes::default(),
         }
     }
 
@@ -301,11 +307,12 @@ impl Router {
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
         route.timer = now + age.min(RESEND_INTERVAL);
         self.timers.insert((route.timer, request_id));
+        let is_probe = self.probes.try_start_probe(request_id, age.saturating_sub(hedge_delay), now);
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
         let is_unanswered = is_held && !route.was_overloaded;
         let is_permitted = (is_unanswered || self.next_refused_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
-        if !is_permitted {
+        if !is_permitted && !is_probe {
             if age >= RESEND_INTERVAL || (is_unanswered && age >= 4 * hedge_delay) {
                 self.route_to_leader(request_id);
             }
@@ -322,20 +329,18 @@ impl Router {
             route.selection.inspect(|selection| self.selector.record_lateness(*selection, age));
         }
         self.awaiting_leader.insert(request_id);
-        // The leader may be what is slow, so the first hedge of a forwarded envelope spares it a packet.
-        if is_first_hedge && first_forwarder.is_some_and(|index| self.selector.is_offering(index)) {
-            if self.route_to_forwarder(request_id, first_forwarder).is_none() {
-                self.route_to_leader(request_id);
-            }
-        } else if is_first_hedge {
-            if self.route_to_leader(request_id).is_none() && first_forwarder.is_none() {
-                self.route_to_forwarder(request_id, None);
-            }
-        } else {
+        if !is_first_hedge || is_probe {
             self.route_to_leader(request_id);
             for standby in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_standby()) {
                 standby.queue_envelope(Path::Forwarded, request_id, operation_count);
             }
+        } else if first_forwarder.is_some_and(|index| self.selector.is_offering(index)) {
+            // The leader may be what is slow, so the first hedge of a forwarded envelope spares it a packet.
+            if self.route_to_forwarder(request_id, first_forwarder).is_none() {
+                self.route_to_leader(request_id);
+            }
+        } else if self.route_to_leader(request_id).is_none() && first_forwarder.is_none() {
+            self.route_to_forwarder(request_id, None);
         }
     }
 

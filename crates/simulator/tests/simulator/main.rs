@@ -1,5 +1,6 @@
 //! The scenarios of `docs/simulator.md`. The safety checks run after every event of each of them.
 
+mod attacks;
 mod availability;
 mod carry_over;
 mod catch_up;

@@ -11,6 +11,8 @@ const MIN_TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(64);
 /// Keeps the trials of a client with little traffic from being most of that traffic.
 const MIN_ENVELOPES_PER_TRIAL: u32 = 16;
+/// Long enough that the receipts which a leader withholds each time stay below 1% of all.
+const STANDBY_PREFERENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Selection {
@@ -33,6 +35,8 @@ pub(super) struct PathSelector {
     /// them. The direct path is last, because it costs the leader packets.
     candidates: Vec<Candidate>,
     envelopes_since_trial: u32,
+    /// Until then, standbys need not offer forwarding.
+    preference_end_time: Option<Instant>,
 }
 
 impl PathSelector {
@@ -46,11 +50,16 @@ impl PathSelector {
             trial_interval: MIN_TRIAL_INTERVAL,
         };
         let candidates = order.into_iter().map(Some).chain([None]).map(create_candidate).collect();
-        Self { candidates, envelopes_since_trial: 0 }
+        Self { candidates, envelopes_since_trial: 0, preference_end_time: None }
     }
 
     pub fn set_offer(&mut self, index: usize, offers_forwarding: bool) {
         self.get_candidate(Some(index)).offers_forwarding = offers_forwarding;
+    }
+
+    /// A standby sends receipts from its own copy of the log, so a leader cannot withhold them.
+    pub fn prefer_standbys(&mut self, now: Instant) {
+        self.preference_end_time = Some(now + STANDBY_PREFERENCE);
     }
 
     /// Chooses among the standbys that offer forwarding and the direct path.
@@ -60,10 +69,11 @@ impl PathSelector {
         has_live_leader: bool,
         is_standby: impl Fn(usize) -> bool,
     ) -> Option<Selection> {
+        let needs_offer = self.preference_end_time.is_none_or(|time| time <= now);
         let is_eligible = |candidate: &Candidate| {
-            candidate
-                .forwarder
-                .map_or(has_live_leader, |index| candidate.offers_forwarding && is_standby(index))
+            candidate.forwarder.map_or(has_live_leader, |index| {
+                (candidate.offers_forwarding || !needs_offer) && is_standby(index)
+            })
         };
         let best = self.find_best(is_eligible)?;
         self.envelopes_since_trial = self.envelopes_since_trial.saturating_add(1);

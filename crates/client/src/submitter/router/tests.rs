@@ -294,3 +294,21 @@ fn slow_forwarder_gets_few_trials_and_is_used_again_once_repaired() {
     count_uses_of_forwarder(&mut fixture, 10, 64);
     assert!(count_uses_of_forwarder(&mut fixture, 10, 10) > 180);
 }
+
+#[test]
+fn one_late_envelope_is_probed_and_the_others_only_if_it_is_final() {
+    let mut fixture = Fixture::with_standbys(false);
+    (1..=3).for_each(|request_id| fixture.add_envelope(request_id));
+    for duration_ms in [0, 35, 35] {
+        fixture.advance_ms(duration_ms);
+    }
+    assert_eq!(fixture.router.take_probes(), BTreeSet::new());
+    fixture.advance_ms(70);
+    assert_eq!(fixture.router.take_probes(), BTreeSet::from([1]));
+
+    fixture.router.handle_found_envelopes(&[], fixture.now);
+    assert_eq!(fixture.router.take_probes(), BTreeSet::new());
+    fixture.router.handle_found_envelopes(&[1], fixture.now);
+    assert_eq!(fixture.router.take_probes(), BTreeSet::from([1, 2, 3]));
+    assert_eq!(fixture.send_envelope(4), [(1, 4)], "a standby is used without an offer");
+}

@@ -1,0 +1,30 @@
+//! The worst strategies that the search has found. Each broke a bound before it was fixed.
+
+use attestlog_simulator::{Attack, AttackOutcome, SECOND};
+
+use crate::RESUME_TIMEOUT_US;
+
+fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
+    Attack {
+        seed: 1,
+        faulty_sequencer_count,
+        has_faulty_verifiers: faulty_sequencer_count > 1,
+        offers_forwarding: false,
+        duration_us: 20 * SECOND,
+        strategy: strategy.parse().unwrap(),
+    }
+}
+
+fn require_max_delay(attack: Attack, max_us: u64) -> AttackOutcome {
+    let outcome = attack.run().unwrap();
+    assert!(outcome.max_us <= max_us, "{attack:?} achieved {outcome:?}");
+    outcome
+}
+
+#[test]
+fn leader_that_withholds_receipts_is_bypassed() {
+    let healthy = create_attack(1, "").run().unwrap();
+    let outcome = require_max_delay(create_attack(1, "receipt_delay=never"), SECOND);
+    assert!(outcome.p99_us <= healthy.p99_us * 3 / 2, "{outcome:?}, healthy {healthy:?}");
+    require_max_delay(create_attack(3, "receipt_delay=never"), RESUME_TIMEOUT_US);
+}
