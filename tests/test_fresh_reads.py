@@ -199,3 +199,39 @@ def test_reads_are_fresh_with_a_block_interval_and_across_a_restart(tmp_path):
         cluster.kill_nodes(*cluster.server_names)
         cluster.run_command("cluster", "up")
         assert cluster.fetch_json("/v1/accounts/10", server=SECOND_GATEWAY)["balance"] == "1000008"
+
+
+@pytest.mark.parametrize("is_longer", [False, True], ids=["shorter", "longer"])
+def test_running_gateway_does_not_serve_a_restored_log(tmp_path, is_longer):
+    """While the restored log overtakes the old one, the gateway is paused, so that it sees no lower block."""
+    data_directory, backup_directory = tmp_path / "cluster/data", tmp_path / "backup"
+    with start_cluster(tmp_path, *SMALL_CLUSTER_OPTIONS) as cluster:
+        cluster.run_command("cluster", "down")
+        shutil.copytree(data_directory, backup_directory)
+        cluster.run_command("cluster", "up")
+        if not is_longer:
+            cluster.run_command("bench", "--rate=500", "--duration=2s")
+        lost_height = pay(cluster, 2)["height"]
+        cluster.kill_nodes(*cluster.node_names)
+        gateway_pid = cluster.get_pids()[GATEWAY]
+        os.kill(gateway_pid, signal.SIGSTOP)
+        with ExitStack() as resume:
+            resume.callback(os.kill, gateway_pid, signal.SIGCONT)
+            shutil.rmtree(data_directory)
+            backup_directory.rename(data_directory)
+            for name in cluster.node_names:
+                cluster.run_command("cluster", "start", name)
+            while is_longer and cluster.get_status(OBSERVER).get("height", 0) < lost_height + 100:
+                cluster.run_command("bench", "--rate=500", "--duration=1s")
+
+        def has_stopped():
+            for path in ("/v1/accounts/2", "/v1/accounts/2?min_height=0"):
+                assert cluster.send_request(path)[0] == 503
+            return "log_changed" in [problem["kind"] for problem in cluster.fetch_status(GATEWAY).get("problems", [])]
+
+        wait_until(has_stopped, "the gateway names the cause")
+        status_code, problem = cluster.send_request("/v1/transfers", {"transfers": [make_transfer(1, 2, 1)]})
+        assert status_code == 503 and "restored from an older backup" in problem["detail"]
+        cluster.run_command("cluster", "stop", GATEWAY)
+        cluster.run_command("cluster", "up")
+        assert pay(cluster, 2)["status"] == "committed"

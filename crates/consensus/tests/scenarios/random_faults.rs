@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::cluster::{Cluster, MS, SECOND};
 
-fn apply_random_fault(cluster: &mut Cluster) {
+pub fn apply_random_fault(cluster: &mut Cluster) {
     let node = cluster.random.random_range(cluster.genesis.get_nodes());
     match (cluster.is_running(node), cluster.random.random_range(0..10)) {
         (false, _) => cluster.start_node(node),

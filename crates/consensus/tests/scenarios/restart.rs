@@ -8,7 +8,7 @@ use attestlog_types::{Certificate, GenesisNode, NodeIndex, Phase, Role, Vote};
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::node::Disk;
 
-fn wipe_node(cluster: &mut Cluster, node: NodeIndex) {
+pub fn wipe_node(cluster: &mut Cluster, node: NodeIndex) {
     cluster.kill_node(node);
     cluster.get_node(node).disk = Disk::new(DiskCondition::Empty);
     cluster.start_node(node);
