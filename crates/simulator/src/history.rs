@@ -75,6 +75,11 @@ impl Simulation {
         self.get_status(node).is_some_and(|status| status.ready && (has_gate || !status.amnesiac))
     }
 
+    /// Applies to each node from its next start.
+    pub fn enable_history_gate(&mut self) {
+        self.world.setup.core.has_history_gate = true;
+    }
+
     /// Returns 0 while `node` is down.
     pub fn count_missing_blocks(&self, node: NodeIndex) -> u64 {
         let runtime = self.processes[usize::from(node)].runtime.as_ref();

@@ -131,3 +131,49 @@ fn crash_during_the_catch_up_does_not_skip_the_gate() {
     }
     panic!("the wiped verifier was never ready before its disk failed");
 }
+
+/// Without the gate a node writes no record of it, like release 0.1.0.
+#[test]
+fn disks_without_a_gate_record_are_checked_once() {
+    let mut setup = create_setup(1, &[1; 4]);
+    setup.core.has_history_gate = false;
+    let mut simulation = start_with_history(setup);
+    wipe_groups(&mut simulation, [0, 1, 2].chunks(1)).unwrap();
+    let count_holders = |it: &Simulation| (0..4).filter(|node| it.count_missing_blocks(*node) == 0).count();
+    assert_eq!(count_holders(&simulation), 1);
+
+    simulation.enable_history_gate();
+    for node in simulation.get_genesis().get_nodes() {
+        simulation.crash_node(node, CrashMode::KeepUnsynced);
+        simulation.start_node(node, 0);
+    }
+    let are_ready =
+        |it: &Simulation| (0..4).all(|node| it.get_status(node).is_some_and(|status| status.ready));
+    simulation.run_until(RESUME_TIMEOUT_US, "the verifiers to be ready", are_ready).unwrap();
+    assert!(count_holders(&simulation) >= 3);
+}
+
+#[test]
+fn wiped_verifier_is_not_ready_while_it_is_amnesiac() {
+    let mut simulation = start_with_history(create_setup(1, &[1; 4]));
+    wipe_groups(&mut simulation, [&[0][..]]).unwrap();
+    assert!(!simulation.get_status(0).unwrap().amnesiac);
+}
+
+#[test]
+fn restored_verifier_waits_like_a_wiped_one() {
+    let mut simulation = start_with_history(create_setup(1, &[1; 4]));
+    simulation.lose_disk(1, DiskLoss::Restored);
+    let backup = simulation.copy_disk(1);
+    simulation.start_node(1, 0);
+    simulation.wait_for_honest_nodes(TIMEOUT_US).unwrap();
+    simulation.run_for(20 * SECOND).unwrap();
+    wipe_groups(&mut simulation, [&[0][..]]).unwrap();
+
+    simulation.lose_disk(1, DiskLoss::Old(backup));
+    simulation.start_node(1, 0);
+    simulation.run_until(TIMEOUT_US, "the restored verifier to wait", |it| is_gated(it, 1)).unwrap();
+    assert!(simulation.count_missing_blocks(1) > 0);
+    simulation.run_until(TIMEOUT_US, "its vote", |it| it.get_status(1).is_some_and(|it| it.voting)).unwrap();
+    assert_eq!(simulation.count_missing_blocks(1), 0);
+}
