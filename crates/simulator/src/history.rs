@@ -46,7 +46,11 @@ impl Simulation {
     /// least 64 blocks.
     pub fn grow_log(&mut self) -> Result<(), Violation> {
         const MIN_HEIGHT: u64 = 120;
-        let interval_us = std::mem::replace(&mut self.world.setup.submission_interval_us, 10 * MILLISECOND);
+        let interval_us = self.world.setup.submission_interval_us;
+        // With a fixed block interval, more load would only leave a backlog.
+        if self.world.setup.block_interval_ms.is_none() {
+            self.world.setup.submission_interval_us = 10 * MILLISECOND;
+        }
         let end_us = self.get_now_us() + 3 * SECOND;
         while self.get_certifiable_height() < MIN_HEIGHT && self.get_now_us() < end_us {
             self.run_for(100 * MILLISECOND)?;
