@@ -100,7 +100,8 @@ def test_wrong_clock_is_named(cluster, server, offset, text):
     with shift_clock(cluster, server, offset):
         problem = wait_for_problem(cluster, server, f"the clock of {server} is", text)["problem"]
         assert float(problem.split(f"{server} is ")[1].split()[0]) == pytest.approx(abs(int(offset[:-1])), abs=30)
-        expect_not_ready(cluster, server, "clock_skew")
+        assert cluster.read_metric(server, 'problem{kind="clock_skew"}') == 1
+        wait_until(lambda: probe_readiness(cluster, server)[0] == 200, f"{server} is ready with a wrong clock")
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 //! The `attestlog` binary.
 
+mod accept_clock;
 mod backup;
 mod cluster;
 mod demo;
@@ -71,6 +72,8 @@ enum Command {
     Restore(backup::RestoreArguments),
     /// Let a stopped verifier vote again after a third or more of the stake has lost or restored its disks.
     Recover(recover::RecoverArguments),
+    /// Let the cluster's time follow a large forward step of this machine's clock.
+    AcceptClock(accept_clock::AcceptClockArguments),
     /// Manage API tokens.
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -101,6 +104,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Backup(arguments) => backup::run_backup(&arguments),
         Command::Restore(arguments) => backup::run_restore(&arguments),
         Command::Recover(arguments) => recover::run_recover(&arguments),
+        Command::AcceptClock(arguments) => accept_clock::run_accept_clock(&arguments),
         Command::Token(command) => token::run_token_command(command),
         Command::Tool(command) => attestlog_tools::run_tool_command(&command),
     }

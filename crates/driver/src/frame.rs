@@ -1,6 +1,7 @@
 //! Every frame that one node sends to another.
 
 use attestlog_catchup::SyncMessage;
+use attestlog_clock::ClockMessage;
 use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
 use attestlog_replica::ForwardedBatch;
@@ -21,6 +22,7 @@ pub enum PeerFrame {
     CommitHeight(CommitHeightMessage),
     /// From a sequencer that lacks a quorum: the verifiers that it does not hear, in ascending order.
     SilentVerifiers(Vec<NodeIndex>),
+    Clock(ClockMessage),
 }
 
 /// `Query::CommitHeight` between nodes, for the freshness rounds that a node runs for its callers.
@@ -55,6 +57,9 @@ impl PeerFrame {
             FrameKind::CommitHeight => borsh::from_slice(payload)
                 .map(Self::CommitHeight)
                 .map_err(|error| DecodeError::new(format!("commit height message: {error}"))),
+            FrameKind::Clock => borsh::from_slice(payload)
+                .map(Self::Clock)
+                .map_err(|error| DecodeError::new(format!("clock message: {error}"))),
             FrameKind::SilentVerifiers => borsh::from_slice(payload)
                 .map(Self::SilentVerifiers)
                 .map_err(|error| DecodeError::new(format!("list of silent verifiers: {error}"))),
@@ -87,7 +92,9 @@ impl PeerFrame {
             },
             Self::Sync(_) => Lane::Sync,
             // The recipient's consensus thread would have to decode a frame of the Control lane.
-            Self::Forwarded(_) | Self::CommitHeight(_) | Self::SilentVerifiers(_) => Lane::Bulk,
+            Self::Forwarded(_) | Self::CommitHeight(_) | Self::Clock(_) | Self::SilentVerifiers(_) => {
+                Lane::Bulk
+            }
         }
     }
 }
@@ -104,6 +111,7 @@ mod tests {
             PeerFrame::Consensus(Message::CertificatesRequest),
             PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head)),
             PeerFrame::Forwarded(ForwardedBatch::default()),
+            PeerFrame::Clock(ClockMessage::Request { sent_us: 7 }),
             PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id: 7 }),
             PeerFrame::SilentVerifiers(vec![1, 2]),
         ];

@@ -52,7 +52,8 @@ impl FrameSummary {
                 return Ok(FrameClass::Reply);
             }
             (FrameKind::Sync, _, Lane::Sync) if tags[1] == SYNC_REPLY_TAG => return Ok(FrameClass::Reply),
-            (FrameKind::Sync, _, Lane::Sync) | (FrameKind::CommitHeight, _, Lane::Bulk) => (true, 0),
+            (FrameKind::Sync, _, Lane::Sync)
+            | (FrameKind::CommitHeight | FrameKind::Clock, _, Lane::Bulk) => (true, 0),
             (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
                 (is_from_sequencer && !genesis.is_sequencer(to), 0)
             }

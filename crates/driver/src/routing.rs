@@ -1,6 +1,7 @@
 //! Decides which worker handles a peer's frame. It runs on the thread that received the frame.
 
 use attestlog_catchup::SyncMessage;
+use attestlog_clock::ClockMessage;
 use attestlog_consensus::Input;
 use attestlog_replica::{BatchAdmission, Replica};
 use attestlog_types::{DecodeError, NodeIndex};
@@ -25,6 +26,8 @@ pub enum Delivery {
     },
     /// For this node's status. Each is a verifier, and appears once.
     SilentVerifiers(Vec<NodeIndex>),
+    /// For this node's `NodeClock`.
+    Clock(ClockMessage),
 }
 
 /// Fails if `from` may not send `frame` to this node.
@@ -41,6 +44,7 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         PeerFrame::CommitHeight(CommitHeightMessage::Reply { request_id, height }) => {
             Delivery::CommitHeight { request_id, height }
         }
+        PeerFrame::Clock(message) => Delivery::Clock(message),
         PeerFrame::SilentVerifiers(verifiers) => {
             if !verifiers.is_sorted_by(|a, b| a < b)
                 || verifiers.iter().any(|node| !replica.genesis.is_verifier(*node))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{ReadError, Reader, Submitter, get_unix_time_us};
+use attestlog_clock::find_wall_clock_problem;
 use attestlog_config::GATEWAY_NAME;
 use attestlog_types::health::{HeadTracker, HealthProblem, PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::wire::BlockSelector;
@@ -67,12 +68,8 @@ impl GatewayHealth {
                 format!("{}; restart the gateway to serve the new log", ReadError::LogChanged(change));
             problems.push(HealthProblem::new(ProblemKind::LogChanged, message));
         }
-        problems.extend(state.head.find_clock_problem(
-            genesis,
-            GATEWAY_NAME,
-            self.get_monotonic_us(),
-            get_unix_time_us(),
-        ));
+        let wall_offset_us = get_unix_time_us() as i64 - self.reader.get_time_us() as i64;
+        problems.extend(find_wall_clock_problem(genesis, GATEWAY_NAME, wall_offset_us));
         problems.extend(self.find_signer_problem(&state));
         problems.extend(self.find_sequencer_problem(&state));
         problems.extend(self.find_finality_problem(&state));
@@ -103,7 +100,7 @@ impl GatewayHealth {
                 let mut state = self.state.lock();
                 if let Ok(head) = &head {
                     state.has_advanced |= (1..head.header.height).contains(&state.head.get_height());
-                    state.head.record_head(&head.header, true, self.get_monotonic_us());
+                    state.head.record_height(head.header.height, self.get_monotonic_us());
                 }
                 state.head_error = head.err();
                 state.accepting_time = is_accepting.then(Instant::now).or(state.accepting_time);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use attestlog_client::{Reader, get_unix_time_us};
+use attestlog_client::Reader;
 use attestlog_config::GATEWAY_NAME;
 use attestlog_types::health::{
     HealthProblem, ProblemKind, describe_clock_offset, describe_problems, format_list,
@@ -52,7 +52,7 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     }
     status.ready = !problems.iter().any(|problem| problem.kind.blocks_readiness());
     status.head = status.head.filter(|_| status.ready);
-    (status.problems, status.clock_us) = (problems, get_unix_time_us());
+    (status.problems, status.clock_us) = (problems, reader.get_time_us());
     QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
 }
 
@@ -61,7 +61,7 @@ async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
     let (genesis, reader) = (reader.get_genesis(), &reader.with_timeout(DIAGNOSIS_TIMEOUT));
     let replies = join_all(genesis.get_nodes().map(|node| async move {
         let status = reader.read_status(node).await.ok()?;
-        Some((i128::from(status.clock_us) - i128::from(get_unix_time_us()), status))
+        Some((i128::from(status.clock_us) - i128::from(reader.get_time_us()), status))
     }))
     .await;
     let get_reply = |node: NodeIndex| replies[usize::from(node)].as_ref();

@@ -8,6 +8,7 @@
 //! | `bulk` | large blocks and catch-up traffic |
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
 //! | `clients` | the client port, forwarding and HTTP |
+//! | `clock` | keeping the cluster's time |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history`, `history-merge` | an observer's account history index |
 
@@ -18,6 +19,7 @@ mod catch_up_probe;
 mod catch_up_server;
 mod client_budget;
 mod clients;
+mod clock;
 mod event_loop;
 mod execution;
 #[cfg(feature = "fault-injection")]
@@ -39,4 +41,5 @@ mod startup;
 mod status;
 mod work_queue;
 
+pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock};
 pub use startup::run_node;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use attestlog_consensus::{Input, Time};
 use attestlog_driver::CatchUpEvent;
@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::catch_up::QueuedCatchUpEvent;
 use crate::catch_up_server::CatchUpServer;
+use crate::clock::SharedClock;
 use crate::fresh_reads::CommitHeightExchange;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
@@ -49,6 +50,7 @@ pub struct Shared {
     pub peer_inbox: PeerInbox<(Input, Option<OwnedSemaphorePermit>)>,
     pub catch_up_events: std::sync::mpsc::Sender<QueuedCatchUpEvent>,
     pub catch_up_server: CatchUpServer,
+    pub clock: SharedClock,
     pub start: Instant,
 }
 
@@ -77,8 +79,7 @@ impl Shared {
     }
 
     pub fn read_clocks(&self) -> Time {
-        let wall_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Time { monotonic_us: self.get_monotonic_us(), wall_us }
+        Time { monotonic_us: self.get_monotonic_us(), wall_us: self.clock.get_time_us() }
     }
 
     /// Starts a thread whose error stops the node.

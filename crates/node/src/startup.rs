@@ -26,6 +26,7 @@ use crate::catch_up::CatchUpThread;
 use crate::catch_up_probe::should_load_state;
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
+use crate::clock::{SharedClock, start_clock};
 use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
 use crate::forwarding::start_forwarding;
@@ -82,6 +83,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         peer_inbox: PeerInbox::new(genesis.nodes.len()),
         catch_up_events: catch_up_sender,
         catch_up_server: CatchUpServer::new(settings.serve_bytes_per_second),
+        clock: SharedClock::open(genesis.clone(), node, directory.get_node_directory(name)),
         start: Instant::now(),
     });
     let thread_count = get_worker_thread_count(config.worker_threads);
@@ -106,6 +108,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
     let network = start_peer_network(&shared, directory, name, key, &config.tuning, runtimes)?;
     shared.commit_heights.set_network(network.clone());
+    start_clock(&shared, network.clone())?;
     start_catch_up_server(&shared, network.clone())?;
     if let Some(probe) = probe {
         if should_load_state(&shared, &network, &catch_up_events, probe, settings.probe.timeout_us) {
@@ -131,6 +134,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     }
     .start(&shared)?;
     start_forwarding(&shared, &network, client_runtime.handle());
+    run_while_polling_runtime(&control_runtime, || shared.clock.wait_for_anchor());
     let driver =
         Driver::new(shared.replica.clone(), &settings, store.recovered, rand::random(), shared.read_clocks());
 

@@ -3,6 +3,7 @@
 mod problems;
 mod quorum;
 
+use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
 use attestlog_types::health::{HeadTracker, ProblemBoard};
@@ -13,7 +14,7 @@ use crate::shared::Shared;
 
 /// The log counts as stalled once no block has become final for this long.
 const STALL_AGE_US: u64 = 2_000_000;
-/// A head that is further below the highest certificate says nothing about the log's present time.
+/// A head that is further below the highest certificate is still catching up.
 const MAX_RECENT_HEAD_LAG: u64 = 16;
 
 /// Written by the driver.
@@ -78,7 +79,9 @@ impl Shared {
         let head = self.replica.chain.get_head();
         metrics.final_height.set(head.height as i64);
         metrics.final_timestamp_seconds.set(head.timestamp_us as f64 / 1e6);
-        metrics.clock_seconds.set(self.read_clocks().wall_us as f64 / 1e6);
+        let wall_seconds = MachineTime::read().wall_us as f64 / 1e6;
+        metrics.clock_seconds.set(wall_seconds);
+        metrics.clock_offset_seconds.set(wall_seconds - self.clock.get_time_us() as f64 / 1e6);
         metrics.certified_height.set(core.map_or(0, |core| core.certified_height) as i64);
         metrics.view.set(status.view as i64);
         metrics.ready.set(status.ready.into());
@@ -135,7 +138,7 @@ impl Shared {
         let is_latest = board
             .core
             .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
-        board.head.record_head(&head, is_latest, now_us);
+        board.head.record_height(head.height, now_us);
         // The core is ready for a moment before it learns of the failed load.
         let has_ledger = || self.replica.ledger.try_read().is_some_and(|ledger| ledger.is_some());
         board.state_load_error.take_if(|_| is_latest && has_ledger());

@@ -224,7 +224,7 @@ impl RandomRun {
                 process.crash_node(&mut simulation.world, CrashMode::KeepUnsynced);
             }
             let machine = &mut process.machine;
-            (machine.clock_offset_us, machine.slowdown, machine.remaining_actions) = (0, 1, None);
+            (machine.clock.wall_error_us, machine.slowdown, machine.remaining_actions) = (0, 1, None);
             machine.execution_fault = None;
             simulation.world.schedule_event(0, Event::Resume(index));
             simulation.world.schedule_event(0, Event::Start(index));
@@ -371,12 +371,10 @@ impl RandomRun {
 
     /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
     fn set_clock(&mut self, node: NodeIndex) {
-        let is_verifier = self.simulation.get_genesis().is_verifier(node);
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
-        let max_lead_us = if is_verifier { max_skew_us } else { HOUR_US };
         let max_offset_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
-        self.simulation.processes[usize::from(node)].machine.clock_offset_us =
-            self.rng.random_range(-max_offset_us..=max_offset_us).min(max_lead_us);
+        self.simulation.processes[usize::from(node)].machine.clock.wall_error_us =
+            self.rng.random_range(-max_offset_us..=max_offset_us);
     }
 
     /// Replaces the current partition with none, a two-way or one-way split, or random one-way links.

@@ -293,7 +293,7 @@ pub struct NodeStatus {
     pub catch_up: Option<CatchUpProgress>,
     /// What is wrong with the node or the log, most fundamental first.
     pub problems: Vec<HealthProblem>,
-    /// The node's wall clock, in microseconds since the Unix epoch.
+    /// The cluster's time as this server keeps it, in microseconds since the Unix epoch.
     pub clock_us: u64,
     /// The mean time from receiving a proposal to its finality, over about the last second.
     pub finality_latency_us: u64,

@@ -39,6 +39,9 @@ pub(super) struct Status {
     #[serde(flatten)]
     #[schema(inline, value_type = Head)]
     head: Head,
+    /// The cluster's time, which no step of a wall clock moves. New ids should have this time.
+    #[schema(value_type = String, format = DateTime)]
+    time: Time,
     view: u64,
     /// The name of the sequencer of `view`.
     sequencer: String,
@@ -128,6 +131,7 @@ impl Status {
             ready: status.ready,
             voting: status.voting,
             head: status.head.filter(|_| status.ready).map(Head::from).unwrap_or_default(),
+            time: Time(status.clock_us),
             view: status.view,
             sequencer: sequencer.map(|node| node.name.clone()).unwrap_or_default(),
             history_start_height: status.history_start_height,

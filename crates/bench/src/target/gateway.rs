@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use attestlog_client::set_cluster_time;
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
 use attestlog_types::{Operation, ResultCode, TransferId};
@@ -59,6 +60,12 @@ struct ResultReply<'a> {
 struct ReplyBody<'a> {
     #[serde(borrow)]
     results: Vec<ResultReply<'a>>,
+}
+
+#[derive(Deserialize)]
+struct StatusReply {
+    /// A gateway of release 0.1.0, the baseline of comparisons, has none.
+    time: Option<String>,
 }
 
 /// Whole groups. A transfer keeps its ticket until it has a final answer, and is pending if dropped before.
@@ -153,6 +160,12 @@ impl GatewayTarget {
                 "cannot reach the gateway (see --gateway-url, --gateway-ca and --gateway-token-file)",
             );
         }
+        // On an open connection, the reply is one round trip old at most.
+        if let Some(time) = target.fetch_status().await?.time {
+            set_cluster_time(
+                humantime::parse_rfc3339(&time)?.duration_since(UNIX_EPOCH)?.as_micros().try_into()?,
+            );
+        }
         Ok(target)
     }
 
@@ -216,8 +229,12 @@ impl GatewayTarget {
     }
 
     async fn check_status(self: Arc<Self>) -> Result<()> {
+        self.fetch_status().await.map(drop)
+    }
+
+    async fn fetch_status(&self) -> Result<StatusReply> {
         match self.client.send_request("/v1/status", None).await? {
-            (StatusCode::OK, _) => Ok(()),
+            (StatusCode::OK, body) => Ok(serde_json::from_slice(&body)?),
             (status, body) => Err(describe_refusal(status, &body)),
         }
     }

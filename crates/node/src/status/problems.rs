@@ -12,11 +12,10 @@ const MAX_HOUSEKEEPING_AGE_US: u64 = 30_000_000;
 impl Shared {
     /// Returns every current problem, most fundamental first.
     pub(super) fn list_problems(&self, board: &StatusBoard) -> Vec<HealthProblem> {
-        let (genesis, now) = (&self.replica.genesis, self.read_clocks());
-        let name = &genesis.get_node(self.replica.node).name;
+        let now = self.read_clocks();
         let mut problems = PROCESS_PROBLEMS.list_problems();
         problems.extend(board.problems.list_problems());
-        problems.extend(board.head.find_clock_problem(genesis, name, now.monotonic_us, now.wall_us));
+        problems.extend(self.clock.find_problem());
         problems.extend(find_driver_problem(board, now));
         problems.extend(match board.core {
             Some(core) => self.find_core_problem(board, &core, now),

@@ -1,6 +1,7 @@
 //! One machine: its disk and its clock, which survive a crash, and the node that runs on it.
 
 mod catch_up;
+mod clock;
 mod host;
 mod interception;
 mod relay;
@@ -22,6 +23,7 @@ use attestlog_types::{Envelope, NodeIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use self::clock::MachineClock;
 pub(crate) use self::relay::RelayTask;
 pub(crate) use self::runtime::NodeRuntime;
 use crate::adversaries::{Adversary, Context, Treatment};
@@ -54,7 +56,7 @@ pub(crate) struct Machine {
     pub node: NodeIndex,
     pub disk: MemoryFileSystem,
     pub has_disk_fault: bool,
-    pub clock_offset_us: i64,
+    pub clock: MachineClock,
     /// Multiplies the delays of execution and syncs.
     pub slowdown: u64,
     /// The node crashes after performing this many more actions of the core or of catch-up.
@@ -69,11 +71,10 @@ pub(crate) struct Machine {
 
 impl Machine {
     fn read_clocks(&self, world: &World) -> Time {
-        let offset_us =
-            self.clock_offset_us + self.adversary.as_ref().map_or(0, |it| it.get_clock_offset_us());
+        let offset_us = self.adversary.as_ref().map_or(0, |it| it.get_clock_offset_us());
         Time {
             monotonic_us: world.now_us - self.boot_us,
-            wall_us: world.get_wall_us().saturating_add_signed(offset_us),
+            wall_us: self.clock.get_time_us(world).saturating_add_signed(offset_us),
         }
     }
 
@@ -153,7 +154,7 @@ impl Process {
             node,
             disk,
             has_disk_fault: false,
-            clock_offset_us: 0,
+            clock: MachineClock::new(),
             slowdown: 1,
             remaining_actions: None,
             execution_fault: None,
@@ -177,6 +178,7 @@ impl Process {
         let machine = &mut self.machine;
         machine.boot_count += 1;
         machine.boot_us = world.now_us;
+        machine.clock.start_node_clock(world, machine.node);
         world.print_trace(format_args!("process {} starts", machine.index));
         match NodeRuntime::start(machine, world) {
             Ok(runtime) => {

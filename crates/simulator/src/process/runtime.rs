@@ -47,6 +47,7 @@ impl NodeRuntime {
         world: &mut World,
         task: Task,
     ) -> Result<(), Exit> {
+        machine.run_clock_step(world, &self.replica);
         match task {
             Task::Driver(event) => self.handle_event(machine, world, *event)?,
             Task::Frame { from, frame } => self.receive_frame(machine, world, from, *frame)?,
@@ -177,6 +178,10 @@ impl NodeRuntime {
             Delivery::Core(input) => self.handle_input(machine, world, input),
             Delivery::Server(job) => {
                 self.workers.push_server_job(machine, world, from, job);
+                Ok(())
+            }
+            Delivery::Clock(message) => {
+                machine.handle_clock_message(world, from, message);
                 Ok(())
             }
             Delivery::CatchUp(event) => self.handle_catch_up_event(machine, world, event),

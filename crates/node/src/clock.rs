@@ -1,0 +1,159 @@
+//! Runs the node's `NodeClock` on a thread of its own, and keeps its anchor in the node's directory.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US, read_boot_id};
+use attestlog_config::files::{read_optional_toml, write_toml};
+use attestlog_driver::PeerFrame;
+use attestlog_network::PeerNetwork;
+use attestlog_types::health::HealthProblem;
+use attestlog_types::{Genesis, NodeIndex};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::host::send_frame;
+use crate::shared::Shared;
+
+const ANCHOR_FILE_NAME: &str = "clock.toml";
+const ACCEPTANCE_FILE_NAME: &str = "clock-accepted.toml";
+/// How long an operator has to accept a step on half of the stake.
+pub const CLOCK_ACCEPTANCE_DURATION: Duration = Duration::from_secs(30 * 60);
+/// How long a node without an anchor delays its part in consensus. Afterwards it uses its best guess.
+const ANCHOR_TIMEOUT: Duration = Duration::from_secs(2);
+const UNANCHORED_STEP_INTERVAL: Duration = Duration::from_millis(20);
+/// The anchor is written again once it has changed by this much.
+const MAX_UNSTORED_CHANGE_US: i64 = 50_000;
+
+/// An offset from the boot clock, which means nothing after a reboot or on another machine.
+#[derive(Default, Deserialize, Serialize)]
+struct StoredOffset {
+    boot_id: String,
+    /// The boot clock when the file was written.
+    boot_us: u64,
+    offset_us: i64,
+}
+
+impl StoredOffset {
+    fn load(path: &Path) -> Result<Option<Self>> {
+        let stored: Self = read_optional_toml(path)?;
+        Ok(Some(stored).filter(|it| !it.boot_id.is_empty() && read_boot_id().as_ref() == Some(&it.boot_id)))
+    }
+
+    fn store(path: &Path, offset_us: i64) -> Result<()> {
+        let boot_id = read_boot_id().context("cannot read /proc/sys/kernel/random/boot_id")?;
+        write_toml(path, &Self { boot_id, boot_us: MachineTime::read_boot_us(), offset_us })
+    }
+}
+
+/// Makes the verifier in `node_directory` vouch for this machine's wall clock, for `CLOCK_ACCEPTANCE_DURATION`.
+/// Returns how far that clock is ahead of the verifier's time, and accepts nothing if it is not ahead.
+pub fn accept_wall_clock(node_directory: &Path) -> Result<i64> {
+    let path = node_directory.join(ANCHOR_FILE_NAME);
+    let anchor = StoredOffset::load(&path)?.with_context(|| {
+        format!("{} has no anchor of this boot: run the command on the node's machine", path.display())
+    })?;
+    let wall_offset_us = MachineTime::read().get_wall_offset_us();
+    if wall_offset_us > anchor.offset_us {
+        StoredOffset::store(&node_directory.join(ACCEPTANCE_FILE_NAME), wall_offset_us)?;
+    }
+    Ok(wall_offset_us - anchor.offset_us)
+}
+
+pub struct SharedClock {
+    clock: Mutex<NodeClock>,
+    /// A copy of the offset of `clock`, which the consensus thread reads for every input.
+    offset_us: AtomicI64,
+    node_directory: PathBuf,
+    /// Unset until the peer network has started.
+    network: OnceLock<PeerNetwork>,
+}
+
+impl SharedClock {
+    pub fn open(genesis: Arc<Genesis>, node: NodeIndex, node_directory: PathBuf) -> Self {
+        let anchor = StoredOffset::load(&node_directory.join(ANCHOR_FILE_NAME)).unwrap_or_else(|error| {
+            tracing::warn!("taking the time from the verifiers: {error:#}");
+            None
+        });
+        let clock = NodeClock::new(genesis, node, anchor.map(|it| it.offset_us), MachineTime::read());
+        let offset_us = clock.get_offset_us().into();
+        Self { clock: Mutex::new(clock), offset_us, node_directory, network: OnceLock::new() }
+    }
+
+    /// Returns the cluster's time in microseconds since the Unix epoch.
+    pub fn get_time_us(&self) -> u64 {
+        MachineTime::read_boot_us().saturating_add_signed(self.offset_us.load(Ordering::Relaxed))
+    }
+
+    /// Keeps a node that has just booted from stamping or judging a block by a wrong wall clock.
+    pub fn wait_for_anchor(&self) {
+        let deadline = Instant::now() + ANCHOR_TIMEOUT;
+        while self.clock.lock().get_anchor_us().is_none() && Instant::now() < deadline {
+            std::thread::sleep(UNANCHORED_STEP_INTERVAL / 4);
+        }
+    }
+
+    pub fn find_problem(&self) -> Option<HealthProblem> {
+        self.clock.lock().find_problem(MachineTime::read())
+    }
+
+    pub fn handle_message(&self, from: NodeIndex, message: ClockMessage) {
+        let reply = self.clock.lock().handle_message(from, message, MachineTime::read());
+        if let Some((reply, network)) = reply.zip(self.network.get()) {
+            send_frame(network, [from], &PeerFrame::Clock(reply));
+        }
+    }
+
+    fn load_accepted_offset(&self) -> Option<i64> {
+        let accepted = StoredOffset::load(&self.node_directory.join(ACCEPTANCE_FILE_NAME)).ok()??;
+        let age = Duration::from_micros(MachineTime::read_boot_us().checked_sub(accepted.boot_us)?);
+        (age < CLOCK_ACCEPTANCE_DURATION).then_some(accepted.offset_us)
+    }
+}
+
+pub fn start_clock(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Result<()> {
+    shared.clock.network.get_or_init(|| network.clone());
+    shared.spawn_thread("clock", move |shared| {
+        let mut stored_anchor_us = None;
+        loop {
+            let anchor_us = run_step(shared, &network);
+            let is_changed = |new_us: &i64| {
+                stored_anchor_us.is_none_or(|it: i64| (new_us - it).abs() > MAX_UNSTORED_CHANGE_US)
+            };
+            if let Some(anchor_us) = anchor_us.filter(is_changed) {
+                stored_anchor_us = Some(anchor_us);
+                let path = shared.clock.node_directory.join(ANCHOR_FILE_NAME);
+                if let Err(error) = StoredOffset::store(&path, anchor_us) {
+                    tracing::warn!("a restart will take the time from the verifiers: {error:#}");
+                }
+            }
+            std::thread::sleep(
+                anchor_us.map_or(UNANCHORED_STEP_INTERVAL, |_| Duration::from_micros(STEP_INTERVAL_US)),
+            );
+        }
+    })
+}
+
+/// Returns the anchor.
+fn run_step(shared: &Shared, network: &PeerNetwork) -> Option<i64> {
+    let (replica, accepted_offset_us) = (&shared.replica, shared.clock.load_accepted_offset());
+    let final_timestamp_us = replica.chain.get_head().timestamp_us;
+    let (request, step_us, anchor_us) = {
+        let mut clock = shared.clock.clock.lock();
+        clock.set_accepted_offset(accepted_offset_us);
+        let request = clock.run_step(MachineTime::read(), final_timestamp_us);
+        let previous_offset_us = shared.clock.offset_us.swap(clock.get_offset_us(), Ordering::Relaxed);
+        (request, clock.get_offset_us() - previous_offset_us, clock.get_anchor_us())
+    };
+    if step_us.unsigned_abs() > STEP_INTERVAL_US {
+        tracing::warn!(step_seconds = step_us as f64 / 1e6, "stepped to the verifiers' time");
+    }
+    if let Some(request) = request {
+        let verifiers = replica.genesis.get_verifiers().filter(|verifier| *verifier != replica.node);
+        send_frame(network, verifiers, &PeerFrame::Clock(request));
+    }
+    anchor_us
+}

@@ -1,0 +1,83 @@
+//! A machine's clocks, and the production `NodeClock` that keeps the cluster's time from them.
+
+use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
+use attestlog_driver::PeerFrame;
+use attestlog_replica::Replica;
+use attestlog_types::NodeIndex;
+use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+
+use super::Machine;
+use crate::SECOND;
+use crate::world::World;
+
+/// What a Byzantine verifier adds to the clocks that it reports, chosen by the seed.
+const LIES_US: [i64; 3] = [SECOND as i64 / 3, 9 * SECOND as i64, 3600 * SECOND as i64];
+
+pub(crate) struct MachineClock {
+    /// The wall clock minus the true time.
+    pub wall_error_us: i64,
+    /// The true time, since the simulation's start, that the boot clock has not counted.
+    uncounted_us: u64,
+    /// What the node has persisted during this boot.
+    anchor_us: Option<i64>,
+    /// `None` before the first start.
+    pub node_clock: Option<NodeClock>,
+    next_step_us: u64,
+}
+
+impl MachineClock {
+    /// The machine has the anchor of an earlier run.
+    pub fn new() -> Self {
+        let anchor_us = Some(GENESIS_TIMESTAMP_US as i64);
+        Self { wall_error_us: 0, uncounted_us: 0, anchor_us, node_clock: None, next_step_us: 0 }
+    }
+
+    pub fn read_machine_time(&self, world: &World) -> MachineTime {
+        let wall_us = world.get_wall_us().saturating_add_signed(self.wall_error_us);
+        MachineTime { boot_us: world.now_us - self.uncounted_us, wall_us }
+    }
+
+    pub fn get_time_us(&self, world: &World) -> u64 {
+        let now = self.read_machine_time(world);
+        let offset_us = self.node_clock.as_ref().map_or(now.get_wall_offset_us(), NodeClock::get_offset_us);
+        now.boot_us.saturating_add_signed(offset_us)
+    }
+
+    pub fn start_node_clock(&mut self, world: &World, node: NodeIndex) {
+        let (genesis, now) = (world.cluster.genesis.clone(), self.read_machine_time(world));
+        (self.node_clock, self.next_step_us) = (Some(NodeClock::new(genesis, node, self.anchor_us, now)), 0);
+    }
+}
+
+impl Machine {
+    /// Call it before every task. The driver's housekeeping causes one in each `STEP_INTERVAL_US`.
+    pub(super) fn run_clock_step(&mut self, world: &mut World, replica: &Replica) {
+        let (now, clock) = (self.clock.read_machine_time(world), &mut self.clock);
+        let Some(node_clock) = clock.node_clock.as_mut().filter(|_| world.now_us >= clock.next_step_us)
+        else {
+            return;
+        };
+        let request = node_clock.run_step(now, replica.chain.get_head().timestamp_us);
+        (clock.anchor_us, clock.next_step_us) = (node_clock.get_anchor_us(), world.now_us + STEP_INTERVAL_US);
+        let Some(request) = request else { return };
+        for verifier in replica.genesis.get_verifiers().filter(|verifier| *verifier != self.node) {
+            world.send_frame(self.index, verifier, PeerFrame::Clock(request), 0);
+        }
+    }
+
+    pub(super) fn handle_clock_message(&mut self, world: &mut World, from: NodeIndex, message: ClockMessage) {
+        let now = self.clock.read_machine_time(world);
+        let reply = self.clock.node_clock.as_mut().and_then(|clock| clock.handle_message(from, message, now));
+        let Some(mut reply) = reply else { return };
+        if let ClockMessage::Reply { time_us, wall_us, .. } = &mut reply
+            && self.adversary.is_some()
+        {
+            // All liars of a run pull in one direction.
+            let sign = if world.setup.seed.is_multiple_of(2) { 1 } else { -1 };
+            let lie_us = sign * LIES_US[(world.setup.seed / 2) as usize % LIES_US.len()];
+            *wall_us = self.clock.get_time_us(world).saturating_add_signed(lie_us);
+            *time_us = Some(*wall_us);
+        }
+        world.send_frame(self.index, from, PeerFrame::Clock(reply), 0);
+    }
+}
