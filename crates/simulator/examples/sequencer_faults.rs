@@ -39,6 +39,7 @@ fn list_faults(verifier_count: u64) -> Vec<SequencerFault> {
     };
     let lossy = Uplink { loss_probability: 0.05, ..Uplink::default() };
     let mut faults = vec![SequencerFault::None, SequencerFault::Kill, SequencerFault::Pause];
+    faults.extend([100, 300].map(|max_pause_ms| SequencerFault::Hiccups { max_pause_ms }));
     faults.extend(delayed.into_iter().chain([throttled, lossy]).map(SequencerFault::Link));
     faults.extend(Behavior::OF_SEQUENCERS.iter().copied().map(SequencerFault::OneLiar));
     faults.extend(Behavior::OF_SEQUENCERS.iter().copied().map(SequencerFault::ThreeLiars));
@@ -73,8 +74,8 @@ fn main() {
         let columns = [outcome.p50_us, outcome.p99_us, outcome.max_us, outcome.gap_us];
         let columns = columns.map(|time_us| format!("{:8.1}", time_us as f64 / 1000.0)).concat();
         let warning = if outcome.skips_honest_sequencer { ", and an honest sequencer" } else { "" };
-        format!("{columns}  {fault:?}; skipped: {:?}{warning}", outcome.skip_reason)
+        format!("{columns}{:8}  {fault:?}; skipped: {:?}{warning}", outcome.view_count, outcome.skip_reason)
     };
-    println!("     p50     p99     max     gap  (ms; p50 and p99 from 10 s after the fault starts)");
+    println!("     p50     p99     max     gap   views  (ms; p50 and p99 from 10 s after the fault starts)");
     faults.par_iter().map(measure_fault).collect::<Vec<_>>().iter().for_each(|row| println!("{row}"));
 }

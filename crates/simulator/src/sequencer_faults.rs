@@ -3,8 +3,9 @@
 use attestlog_consensus::ComplaintReason;
 use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
+use rand::Rng;
 
-use crate::{Behavior, SECOND, Setup, Simulation, Uplink, Violation};
+use crate::{Behavior, MILLISECOND, SECOND, Setup, Simulation, Uplink, Violation};
 
 /// Verifiers learn the normal pace first. Liars lie from the start.
 const WARM_UP_US: u64 = 5 * SECOND;
@@ -19,6 +20,10 @@ pub enum SequencerFault {
     Kill,
     /// Of the leader, for 3 s.
     Pause,
+    /// Every node pauses for up to this long about once a second, as on a busy machine.
+    Hiccups {
+        max_pause_ms: u64,
+    },
     /// Of the next leader.
     Link(Uplink),
     OneLiar(Behavior),
@@ -36,6 +41,7 @@ pub struct FaultOutcome {
     /// Why the faulty sequencer, or the first of them, is skipped at the end.
     pub skip_reason: Option<ComplaintReason>,
     pub skips_honest_sequencer: bool,
+    pub view_count: u64,
 }
 
 /// `setup` has equal stakes, four sequencers and at least one submitter. `duration_us` exceeds `DETECTION_US`.
@@ -74,8 +80,17 @@ pub fn run_sequencer_fault(
         _ => {}
     }
     let start_us = simulation.get_now_us();
-    simulation.run_for(duration_us)?;
+    while simulation.get_now_us() < start_us + duration_us {
+        if let SequencerFault::Hiccups { max_pause_ms } = fault {
+            let rng = &mut simulation.world.rng;
+            let (node, pause_ms) =
+                (rng.random_range(genesis.get_nodes()), rng.random_range(1..=max_pause_ms));
+            simulation.pause_node(node, pause_ms * MILLISECOND);
+        }
+        simulation.run_for(SECOND / genesis.nodes.len() as u64)?;
+    }
     let mut skipped = simulation.processes[0].machine.skipped_sequencers.clone();
+    let view_count = simulation.get_status(0).map_or(0, |status| status.view - view);
     simulation.set_submitting(false);
     simulation.run_for(DRAIN_US)?;
 
@@ -89,6 +104,7 @@ pub fn run_sequencer_fault(
         p99_us: latencies_us[latencies_us.len() * 99 / 100],
         max_us: simulation.list_payment_latencies_us(start_us).pop().unwrap_or(0),
         gap_us: times_us.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(duration_us),
+        view_count,
         skip_reason: skipped.remove(&faulty_sequencer),
         skips_honest_sequencer: skipped.keys().any(|sequencer| !liars.contains(sequencer)),
     })
