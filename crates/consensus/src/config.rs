@@ -37,10 +37,6 @@ pub struct CoreConfig {
     pub min_overdue_timeout_us: u64,
     /// How long a slow sequencer loses its turns at first. Worse and repeated offences cost up to 32 times as long.
     pub penalty_us: u64,
-    /// These three exist to compare the designs. See `journal/reputation.md`.
-    pub sends_complaints: bool,
-    pub reports_overdue_envelopes: bool,
-    pub has_adaptive_timeouts: bool,
     pub progress_timeout_us: u64,
     /// The cap of the exponential backoff of `progress_timeout_us`.
     pub max_progress_timeout_us: u64,
@@ -92,9 +88,6 @@ impl Default for CoreConfig {
             short_term_us: 500_000,
             min_overdue_timeout_us: 100_000,
             penalty_us: 30_000_000,
-            sends_complaints: true,
-            reports_overdue_envelopes: true,
-            has_adaptive_timeouts: true,
             progress_timeout_us: 500_000,
             max_progress_timeout_us: 2_000_000,
             heartbeat_interval_us: 50_000,

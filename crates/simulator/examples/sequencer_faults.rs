@@ -27,12 +27,6 @@ struct Arguments {
     block_interval_ms: Option<u32>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    #[arg(long)]
-    no_complaints: bool,
-    #[arg(long)]
-    no_reports: bool,
-    #[arg(long)]
-    fixed_timeouts: bool,
 }
 
 fn list_faults(verifier_count: u64) -> Vec<SequencerFault> {
@@ -62,13 +56,6 @@ fn create_setup(arguments: &Arguments) -> Setup {
         ..Setup::new(arguments.seed, &vec![1; arguments.verifiers], 4)
     };
     setup.core.term_us = arguments.term_ms * MILLISECOND;
-    setup.core.term_grace_us = setup.core.term_grace_us.min(setup.core.term_us * 2 / 5);
-    if arguments.term_ms < 1_000 {
-        setup.core.progress_timeout_us = 230 * MILLISECOND;
-    }
-    setup.core.sends_complaints = !arguments.no_complaints;
-    setup.core.reports_overdue_envelopes = !arguments.no_reports;
-    setup.core.has_adaptive_timeouts = !arguments.fixed_timeouts;
     setup
 }
 

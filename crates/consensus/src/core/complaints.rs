@@ -75,9 +75,7 @@ impl Core {
         if self.can_judge() {
             self.judge_leader();
         }
-        if self.config.sends_complaints {
-            self.send_complaints();
-        }
+        self.send_complaints();
     }
 
     /// A verifier that is catching up would blame the leader for its own delays.
@@ -147,8 +145,7 @@ impl Core {
 
     fn get_quick_silence_timeout_us(&self) -> u64 {
         let timeout_us =
-            (2 * self.judge.links.get_typical_gap_us() * u64::from(self.config.has_adaptive_timeouts))
-                .max(3 * self.config.heartbeat_interval_us);
+            (2 * self.judge.links.get_typical_gap_us()).max(3 * self.config.heartbeat_interval_us);
         timeout_us.min(self.config.silence_timeout_us)
     }
 

@@ -112,9 +112,7 @@ impl OverdueState {
 impl Core {
     /// Follows the measured latency. A faulty leader can raise that, but only up to the progress timeout.
     fn get_relay_timeout_us(&self) -> u64 {
-        let timeout_us =
-            (3 * self.overdue.finality_latency_us * u64::from(self.config.has_adaptive_timeouts))
-                .min(self.config.progress_timeout_us);
+        let timeout_us = (3 * self.overdue.finality_latency_us).min(self.config.progress_timeout_us);
         timeout_us.max(self.config.min_overdue_timeout_us)
     }
 
@@ -181,10 +179,7 @@ impl Core {
     pub(super) fn search_overdue_envelope(&mut self) {
         let (leader, now_us) = (self.get_view_sequencer(), self.clock.get_now_us());
         let interval_us = self.config.min_overdue_timeout_us / 2;
-        let can_search = self.config.reports_overdue_envelopes
-            && leader != self.node
-            && self.is_ready()
-            && !self.executor.is_searching();
+        let can_search = leader != self.node && self.is_ready() && !self.executor.is_searching();
         if !can_search || !self.clock.poll_periodic(&mut self.overdue.search_us, interval_us) {
             return;
         }
