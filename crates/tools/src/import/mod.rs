@@ -9,6 +9,7 @@ mod overlap;
 mod progress;
 mod queries;
 mod record;
+mod references;
 mod results;
 mod totals;
 mod transfers;
