@@ -95,25 +95,6 @@ def test_edited_copy_and_results_file_are_refused(payroll, tmp_path):
     assert payroll.read_paid_amount() == 147
 
 
-def test_next_payroll_with_its_own_references_needs_no_name(payroll, tmp_path):
-    def write_file(name, *rows):
-        path = tmp_path / name
-        path.write_text("debit,credit,amount,reference\n" + "".join(f"{payroll.payer},{row}\n" for row in rows))
-        return path
-
-    payroll.run_import(path=write_file("january.csv", "2,100,JAN-001", "3,20,JAN-002"))
-    february = write_file("february.csv", "2,100,FEB-001", "3,25,FEB-002")
-    assert [payroll.run_import(path=february)["sent_count"] for _ in range(2)] == [2, 0]
-    for name, rows in {
-        "renumbered.csv": ["4,7,FEB-001", "2,100,FEB-002"],
-        "partly-edited.csv": ["2,100,MAR-001", "3,25,FEB-002"],
-        "truncated.csv": ["2,100,FEB-0"],
-        "blank.csv": ["2,100,"],
-    }.items():
-        assert "already paid" in payroll.run_refused_import(path=write_file(name, *rows)), name
-    assert payroll.read_paid_amount() == 120 + 125
-
-
 def test_identical_file_is_paid_again_only_under_a_new_name(payroll, tmp_path):
     payroll.run_import()
     first_results = payroll.results.read_text()

@@ -17,7 +17,6 @@ use crate::metrics::Metrics;
 use crate::status::read_status;
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
-const PROBLEM_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct VerifiedReads {
     /// Runs no round: the routes have run one, or the caller has passed `min_height`.
@@ -26,8 +25,6 @@ pub(crate) struct VerifiedReads {
     metrics: Arc<Metrics>,
     health: Arc<GatewayHealth>,
     is_past_fence: AtomicBool,
-    /// Whether the last problems refused fresh reads. It keeps the health's lock out of the other reads.
-    had_read_problem: AtomicBool,
 }
 
 impl VerifiedReads {
@@ -39,18 +36,9 @@ impl VerifiedReads {
             metrics,
             health,
             is_past_fence: false.into(),
-            had_read_problem: true.into(),
         });
         tokio::spawn(reads.clone().pass_restart_fence());
-        tokio::spawn(reads.clone().poll_problems());
         reads
-    }
-
-    async fn poll_problems(self: Arc<Self>) {
-        loop {
-            self.collect_problems();
-            tokio::time::sleep(PROBLEM_POLL_INTERVAL).await;
-        }
     }
 
     /// Raises the floor height to at least every height that an earlier process could have reported.
@@ -73,19 +61,6 @@ impl VerifiedReads {
             Box::pin(self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest)).await?;
         }
         Ok(())
-    }
-
-    /// While the status has `ready: false`, only a caller that passes `min_height` gets an answer.
-    async fn admit_fresh_read(&self) -> Result<(), QueryError> {
-        self.admit_read(0).await?;
-        let problems = self.had_read_problem.load(Ordering::SeqCst).then(|| self.collect_problems());
-        match problems.into_iter().flatten().find(is_read_problem) {
-            None => Ok(()),
-            Some(problem) => Err(QueryError::Unavailable(format!(
-                "the gateway is not ready: {}; a read with min_height=0 still answers",
-                problem.message
-            ))),
-        }
     }
 
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
@@ -188,14 +163,8 @@ impl VerifiedReads {
                 "waiting for a quorum of verifiers to confirm the final height",
             ));
         }
-        self.had_read_problem.store(problems.iter().any(is_read_problem), Ordering::SeqCst);
         problems
     }
-}
-
-/// A draining gateway keeps serving until its load balancer has noticed.
-fn is_read_problem(problem: &HealthProblem) -> bool {
-    problem.kind.blocks_readiness() && problem.kind != ProblemKind::Draining
 }
 
 async fn read_account(reader: &Reader, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
@@ -235,7 +204,7 @@ impl QueryService for VerifiedReads {
     }
 
     async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
-        self.admit_fresh_read().await?;
+        self.admit_read(0).await?;
         Ok(self.reader.confirm_fresh_height().await?)
     }
 
@@ -244,7 +213,7 @@ impl QueryService for VerifiedReads {
     }
 
     async fn read_fresh_account(&self, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
-        self.admit_fresh_read().await?;
+        self.admit_read(0).await?;
         read_account(&self.fresh_reader, id, with_proof).await
     }
 

@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, bail};
 use attestlog_client::Reader;
-use attestlog_types::{Domain, Hash, TransferId};
+use attestlog_types::{Domain, Hash, ResultCode, TransferId};
 
 use super::NEW_BATCH_ADVICE;
 use super::batch::{Batch, BatchName, get_payment_key};
 use super::input::InputRow;
 use super::journal::{Heading, Journal, read_heading, read_journal};
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
-use super::references::FileReferences;
 use super::results::visit_results;
 
 const JOURNAL_DOMAIN: Domain = Domain::new("attestlog/1/import-journal");
@@ -61,12 +60,7 @@ impl LocalEvidence {
     }
 
     /// For a batch that the ledger has no record of: fails if a local file suggests that `rows` were paid.
-    pub async fn check_unpaid(
-        &self,
-        reader: &Reader,
-        rows: &[&InputRow],
-        references: &FileReferences,
-    ) -> Result<()> {
+    pub async fn check_unpaid(&self, reader: &Reader, rows: &[&InputRow]) -> Result<()> {
         let Some((paths, heading)) = &self.source else { return Ok(()) };
         if let Some(error) = &self.journal_error {
             bail!(
@@ -91,7 +85,7 @@ impl LocalEvidence {
                 }
             }
         }
-        self.check_results_files(reader, &results_paths, rows, references).await
+        self.check_results_files(reader, &results_paths, rows).await
     }
 
     /// The ids are looked up because a results file does not name its cluster.
@@ -100,39 +94,35 @@ impl LocalEvidence {
         reader: &Reader,
         paths: &BTreeSet<PathBuf>,
         rows: &[&InputRow],
-        references: &FileReferences,
     ) -> Result<()> {
-        let mut rows_by_key = HashMap::<_, Vec<_>>::new();
-        rows.iter()
-            .for_each(|row| rows_by_key.entry(get_payment_key(&row.operation)).or_default().push(*row));
+        let lines: HashMap<_, _> =
+            rows.iter().map(|row| (get_payment_key(&row.operation), row.line)).collect();
         let own_ids: HashSet<_> = self.released_ids.iter().flatten().flatten().collect();
         for path in paths {
             let mut suspects = Vec::new();
             // A file that is not a results file is no evidence.
             let _ = visit_results(path, |result| {
-                if let Some(equal_rows) = rows_by_key
+                if let Some(line) = lines
                     .get(&result.key)
                     .filter(|_| !result.has_batch_record && !own_ids.contains(&result.id))
                 {
-                    suspects.push((result.id, equal_rows));
+                    suspects.push((result.id, *line));
                 }
             });
             for suspects in suspects.chunks(LOOKUP_ID_COUNT) {
                 let ids: Vec<_> = suspects.iter().map(|(id, _)| *id).collect();
                 let advice =
                     || format!("the rows may repeat those in {}. {NEW_BATCH_ADVICE}", path.display());
-                for ((id, equal_rows), state) in
+                for ((id, line), state) in
                     suspects.iter().zip(look_up_ids(reader, &ids).await.with_context(advice)?)
                 {
-                    let (row, status) = match state {
-                        IdState::Logged(receipt) => (
-                            equal_rows.iter().find(|row| references.is_paid_by(row, receipt.get_entry())),
-                            "paid",
-                        ),
-                        IdState::Open => (equal_rows.first(), "sent"),
-                        IdState::Expired => continue,
+                    let status = match state {
+                        IdState::Logged(receipt) if receipt.get_entry().result == ResultCode::Committed => {
+                            "paid"
+                        }
+                        IdState::Open => "sent",
+                        IdState::Logged(_) | IdState::Expired => continue,
                     };
-                    let Some(line) = row.map(|row| row.line) else { continue };
                     bail!(
                         "nothing more was sent: line {line} was already {status} with id {id}; {}",
                         advice()

@@ -9,7 +9,6 @@ mod overlap;
 mod progress;
 mod queries;
 mod record;
-mod references;
 mod results;
 mod totals;
 mod transfers;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_types::ResultCode;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -11,7 +12,6 @@ use super::batch::{Batch, BatchName, Lease};
 use super::input::InputRow;
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
 use super::record::{BatchRecord, BatchStore};
-use super::references::FileReferences;
 use crate::cutoff::format_time;
 use crate::output::create_progress_bar;
 
@@ -30,7 +30,6 @@ pub async fn check_other_batches(
     record: &BatchRecord,
     start_index: u32,
     rows: &[&InputRow],
-    references: &FileReferences,
 ) -> Result<()> {
     let first_index = record.leases.first().map(|lease| lease.index);
     let mut indexes: Vec<_> = (start_index.max(first_index.unwrap_or(0))..record.lease_count).collect();
@@ -68,9 +67,7 @@ pub async fn check_other_batches(
     }
     let progress_bar = create_progress_bar(indexes.len() as u64, "earlier imports");
     let check_index = async |index| {
-        check_lease(store, store.load_lease(index).await?, rows, references)
-            .await
-            .inspect(|()| progress_bar.inc(1))
+        check_lease(store, store.load_lease(index).await?, rows).await.inspect(|()| progress_bar.inc(1))
     };
     // The newest first, since a copy usually repeats a recent import.
     stream::iter(indexes.into_iter().rev())
@@ -84,28 +81,18 @@ pub fn describe_time(lease: Lease) -> String {
     format_time(lease.get_time_ms() * 1000)
 }
 
-async fn check_lease(
-    store: &BatchStore,
-    lease: Lease,
-    rows: &[&InputRow],
-    references: &FileReferences,
-) -> Result<()> {
+async fn check_lease(store: &BatchStore, lease: Lease, rows: &[&InputRow]) -> Result<()> {
     // Read first, so that the lookups include every outcome of a finished lease.
     let is_finished = store.is_finished(lease).await?;
-    if check_unpaid(store, lease, rows, references).await? && !is_finished {
+    if check_unpaid(store, lease, rows).await? && !is_finished {
         wait_until_closed(store, lease, rows[0]).await?;
-        check_unpaid(store, lease, rows, references).await?;
+        check_unpaid(store, lease, rows).await?;
     }
     Ok(())
 }
 
 /// Returns whether any id of `rows` under `lease` is still open.
-async fn check_unpaid(
-    store: &BatchStore,
-    lease: Lease,
-    rows: &[&InputRow],
-    references: &FileReferences,
-) -> Result<bool> {
+async fn check_unpaid(store: &BatchStore, lease: Lease, rows: &[&InputRow]) -> Result<bool> {
     let (mut has_open_id, mut paid_lines) = (false, Vec::new());
     for rows in rows.chunks(LOOKUP_ID_COUNT) {
         let ids: Vec<_> = rows.iter().map(|row| lease.derive_id(row)).collect();
@@ -114,7 +101,7 @@ async fn check_unpaid(
         })?;
         for (row, state) in rows.iter().zip(states) {
             match state {
-                IdState::Logged(receipt) if references.is_paid_by(row, receipt.get_entry()) => {
+                IdState::Logged(receipt) if receipt.get_entry().result == ResultCode::Committed => {
                     paid_lines.push(row.line)
                 }
                 IdState::Open => has_open_id = true,
@@ -125,7 +112,7 @@ async fn check_unpaid(
     if let Some(line) = paid_lines.first() {
         bail!(
             "nothing more was sent: another import at {} already paid {} of these {} rows (the same debit, credit \
-             and amount, and no clearly different reference), the first on line {line}. Remove the paid rows. {NEW_BATCH_ADVICE}",
+             and amount), the first on line {line}. Remove the paid rows. {NEW_BATCH_ADVICE}",
             describe_time(lease),
             paid_lines.len(),
             rows.len()

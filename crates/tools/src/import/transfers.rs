@@ -9,7 +9,6 @@ use super::local_evidence::LocalEvidence;
 use super::overlap::check_other_batches;
 use super::progress::{Progress, RowState};
 use super::record::BatchStore;
-use super::references::FileReferences;
 
 /// Fresh ids expire again only if this machine's clock is far behind, or the cluster stalls repeatedly.
 pub const MAX_EXPIRY_COUNT: usize = 3;
@@ -43,7 +42,6 @@ impl Payment<'_> {
             && self.progress.list_unresolved_groups().is_empty()
             && self.progress.states.iter().any(RowState::is_rejected);
         let last_attempt = self.progress.attempt + u32::from(is_retry_due);
-        let references = FileReferences::new(&self.progress.rows);
         let (mut checked_count, mut expiry_count) = (0, 0);
         loop {
             let is_retry = self.progress.attempt < last_attempt;
@@ -59,11 +57,10 @@ impl Payment<'_> {
                 "{MAX_EXPIRY_COUNT} ids in a row expired; check this machine's clock, and run the same command again"
             );
             let due_rows: Vec<_> = due_indexes.iter().map(|index| &self.progress.rows[*index]).collect();
-            check_other_batches(&self.store, &self.batch, &record, checked_count, &due_rows, &references)
-                .await?;
+            check_other_batches(&self.store, &self.batch, &record, checked_count, &due_rows).await?;
             checked_count = record.lease_count;
             if record.leases.is_empty() {
-                self.evidence.check_unpaid(&self.store.reader, &due_rows, &references).await?;
+                self.evidence.check_unpaid(&self.store.reader, &due_rows).await?;
             }
             let Some(submitter) = self.submitter else {
                 if is_retry {
