@@ -86,11 +86,28 @@ def test_directories_that_link_to_one_file_change_it_concurrently(cluster, tmp_p
     assert (tmp_path / "tokens.toml").is_symlink()
 
 
-def test_revocation_that_would_miss_a_hard_link_fails(cluster, tmp_path):
-    copy = copy_gateway_files(cluster, tmp_path)
-    os.link(tmp_path / "tokens.toml", tmp_path / "link")
-    result = copy.try_command("token", "revoke", "client")
-    assert result.returncode == 1 and "hard links" in result.stderr, result
+@pytest.mark.parametrize("kind", ["hard-link", "bind-mount"])
+def test_gateway_that_holds_only_the_inode_never_misses_a_revocation(cluster, tmp_path, kind):
+    host, container = (copy_gateway_files(cluster, tmp_path / name) for name in ["host", "container"])
+    path, container_path = host.directory / "tokens.toml", container.directory / "tokens.toml"
+    container_path.unlink()
+    with path.open() as file:
+        if kind == "hard-link":
+            os.link(path, container_path)
+        else:
+            # Like a bind mount, this path stays on its inode when the file is replaced. It needs no privilege.
+            container_path.symlink_to(f"/proc/{os.getpid()}/fd/{file.fileno()}")
+        with cluster.replace_process(GATEWAY, command=container.build_command(GATEWAY)):
+            for name in ["first", "second"]:
+                token = create_token(host, name)
+                assert try_payment(cluster, token) == 200
+                host.run_command("token", "revoke", name)
+                assert try_payment(cluster, token) == 401
+            if kind == "bind-mount":
+                token = create_token(host, "removed-by-a-rename")
+                assert try_payment(cluster, token) == 200
+                os.replace(shutil.copy(cluster.directory / "tokens.toml", tmp_path), path)
+                wait_until(lambda: try_payment(cluster, token) == 503, "the replacement is noticed", 30)
 
 
 def test_invalid_file_stops_every_token_and_the_readiness(cluster):

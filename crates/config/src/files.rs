@@ -3,8 +3,8 @@
 mod atomic_file;
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +24,40 @@ pub fn write_file(path: &Path, contents: &str) -> Result<()> {
     let mut file = AtomicFile::create(path)?;
     file.append(contents.as_bytes())?;
     file.commit()
+}
+
+/// Like [`write_file`] for an existing file, but keeps its inode, so that hard links and bind mounts of the file
+/// see `contents` too. `path` names a complete file throughout. The caller must exclude other writers.
+pub(crate) fn rewrite_inode(path: &Path, contents: &str) -> Result<()> {
+    let inode_path = path.with_added_extension("attestlog-link");
+    let rewrite = || -> Result<()> {
+        // An interrupted call leaves the link. Removing it lets mounts of that inode see that it is deleted.
+        if inode_path.exists() {
+            fs::remove_file(&inode_path)?;
+        }
+        fs::hard_link(path, &inode_path)?;
+        write_file(path, contents)?;
+        let mut inode = open_for_rewrite(&inode_path)?;
+        // Padding makes this one write, so a reader of the inode never sees it empty.
+        let padding = "\n".repeat((inode.metadata()?.len() as usize).saturating_sub(contents.len()));
+        inode.write_all(format!("{contents}{padding}").as_bytes())?;
+        inode.set_len(contents.len() as u64)?;
+        inode.sync_all()?;
+        fs::rename(&inode_path, path)?;
+        Ok(sync_parent(path)?)
+    };
+    rewrite().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Also opens a file that its owner has made read-only, and leaves its mode unchanged.
+fn open_for_rewrite(path: &Path) -> io::Result<File> {
+    let open_file = || File::options().write(true).open(path);
+    open_file().or_else(|_| {
+        let permissions = path.metadata()?.permissions();
+        fs::set_permissions(path, fs::Permissions::from_mode(permissions.mode() | 0o200))?;
+        let file = open_file();
+        fs::set_permissions(path, permissions).and(file)
+    })
 }
 
 /// Creates `path` with mode 0600. Fails if it exists, because a secret cannot be recomputed.

@@ -63,20 +63,14 @@ impl TokenFile {
         // Several cluster directories may link to one file, so the lock is beside the file itself.
         let target = files::follow_symlinks(path)?;
         let _lock = files::lock_parent_directory(&target)?;
-        let link_count = target.metadata().ok().map(|metadata| metadata.nlink());
-        ensure!(
-            link_count.is_none_or(|count| count == 1),
-            "{} has other hard links, which would keep the previous tokens; replace them with symbolic links",
-            target.display()
-        );
         let mut file = files::read_optional_toml(&target)?;
         update(&mut file)?;
-        files::write_toml(&target, &file)?;
-        if link_count.is_none() {
-            // The file holds no secret, and the umask must not hide it from a server that runs as another user.
-            std::fs::set_permissions(&target, Permissions::from_mode(files::PUBLIC_MODE))?;
+        if target.exists() {
+            return files::rewrite_inode(&target, &toml::to_string(&file)?);
         }
-        Ok(())
+        files::write_toml(&target, &file)?;
+        // The file holds no secret, and the umask must not hide it from a server that runs as another user.
+        Ok(std::fs::set_permissions(&target, Permissions::from_mode(files::PUBLIC_MODE))?)
     }
 }
 
@@ -177,6 +171,16 @@ fn index_tokens(file: &TokenFile) -> HashMap<[u8; 32], Scopes> {
 }
 
 fn read_file_version(path: &Path) -> Result<FileVersion> {
-    let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+    let read_metadata = || path.metadata().with_context(|| format!("cannot read {}", path.display()));
+    let mut metadata = read_metadata()?;
+    if metadata.nlink() == 0 {
+        // A rename may have replaced the file between the path's resolution and the `stat`.
+        metadata = read_metadata()?;
+    }
+    ensure!(
+        metadata.nlink() > 0,
+        "{} is a mount of a file that has been replaced or deleted; mount it again, or mount its directory",
+        path.display()
+    );
     Ok((metadata.dev(), metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
 }
