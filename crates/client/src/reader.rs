@@ -6,6 +6,7 @@ mod chain;
 mod connection;
 mod failover;
 mod fresh;
+mod history;
 mod lookup;
 mod state;
 mod time;
@@ -21,7 +22,8 @@ use tokio::time::{Instant, timeout};
 
 pub use accounts::AccountRead;
 pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
-pub use lookup::{HistoryPage, iter_outcomes};
+pub use history::HistoryPage;
+pub use lookup::iter_outcomes;
 pub use state::VerifiedManifest;
 
 use crate::clock::ClusterClock;

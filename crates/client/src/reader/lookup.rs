@@ -1,10 +1,9 @@
-//! Reads of log entries by id and by account.
+//! Reads of log entries by id.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 
-use attestlog_types::wire::{Answer, LoggedEntry, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
+use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
 use attestlog_types::{AbsenceStatement, BlockReceipt, NodeIndex, TransferId};
 use futures_util::stream::{self, StreamExt};
 
@@ -18,16 +17,6 @@ pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
 const PARTITION_PERIOD_MS: u64 = 256;
 const MAX_CONCURRENT_QUERIES: usize = 32;
-
-/// Entries that name one account, in log order.
-#[derive(Clone, Debug)]
-pub struct HistoryPage {
-    /// The observer's claim of its final height.
-    pub height: u64,
-    pub entries: Vec<LoggedEntry>,
-    /// The `from_position` of the next page, or `None` on the last.
-    pub next_position: Option<u64>,
-}
 
 /// What the replies so far say about one id.
 #[derive(Default)]
@@ -230,53 +219,6 @@ impl Reader {
             } else if pruned_ids.contains(id) {
                 evidence.pruned_stake += stake;
                 evidence.is_reported_pruned = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns up to `limit` entries that name `account`, from an observer. Every committed or rejected
-    /// entry is checked against its receipt. Nothing proves that the observer left none out.
-    pub async fn read_account_history(
-        &self,
-        account: u64,
-        time_range_us: Range<u64>,
-        from_position: u64,
-        limit: u32,
-    ) -> Result<HistoryPage, ReadError> {
-        self.ensure_fresh().await?;
-        let Range { start: from_us, end: to_us } = time_range_us;
-        let judge = |node, reply: QueryReply| {
-            let Answer::AccountHistory { entries, next_position } = reply.answer else {
-                return Err(make_mismatch_error());
-            };
-            let is_requested = |logged: &LoggedEntry| {
-                let operation = &logged.entry.operation;
-                (operation.debit == account || operation.credit == account)
-                    && logged.position >= from_position
-                    && (from_us..to_us).contains(&logged.timestamp_us)
-            };
-            check_match(entries.len() <= limit as usize && entries.iter().all(is_requested))?;
-            check_match(entries.is_sorted_by(|first, second| first.position < second.position))?;
-            Ok(Verdict::Accept((node, HistoryPage { height: reply.height, entries, next_position })))
-        };
-        let query = Query::AccountHistory { account, from_us, to_us, from_position, limit };
-        let (node, page) = self.query_nodes(self.get_min_height(), query, None, judge).await?;
-        self.check_history(node, &page.entries).await?;
-        Ok(page)
-    }
-
-    async fn check_history(&self, node: NodeIndex, entries: &[LoggedEntry]) -> Result<(), ReadError> {
-        let outcomes: Vec<_> = entries.iter().filter(|logged| logged.entry.result.is_outcome()).collect();
-        let Some(last) = outcomes.last() else { return Ok(()) };
-        let ids: Vec<_> = outcomes.iter().map(|logged| logged.entry.operation.id).collect();
-        let results = self.with_min_height(last.height).lookup_ids(&ids).await?;
-        for (logged, result) in outcomes.into_iter().zip(results) {
-            if !matches!(result, LookupResult::Found(receipt) if receipt.to_logged_entry() == *logged) {
-                self.get_connection(node).demote_node();
-                let message =
-                    format!("no receipt confirms the history entry at position {}", logged.position);
-                return Err(self.make_node_error(node, NodeError::InvalidReply(message)));
             }
         }
         Ok(())

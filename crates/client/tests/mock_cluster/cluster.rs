@@ -54,15 +54,16 @@ pub struct MockCluster {
 impl MockCluster {
     /// All nodes are honest, and the first sequencer accepts.
     pub fn start() -> Self {
+        Self::start_with_observers(1)
+    }
+
+    pub fn start_with_observers(observer_count: usize) -> Self {
         let keys = Arc::new(TestCluster::with_changes(&STAKES, 2, 10, |document| {
             document.timestamp_us = get_unix_time_us() - 3_600_000_000;
-            let public_key = derive_test_key("observer-0").get_public_key();
-            document.nodes.push(GenesisNode {
-                name: "observer-0".into(),
-                role: Role::Observer,
-                stake: 0,
-                public_key,
-            });
+            for name in (0..observer_count).map(|index| format!("observer-{index}")) {
+                let public_key = derive_test_key(&name).get_public_key();
+                document.nodes.push(GenesisNode { name, role: Role::Observer, stake: 0, public_key });
+            }
         }));
         let nodes = keys.genesis.get_nodes().map(|node| Node {
             is_accepting: node == FIRST_SEQUENCER,

@@ -6,6 +6,7 @@ mod cluster;
 mod exactly_once;
 mod failover;
 mod fresh_reads;
+mod history;
 mod linked_groups;
 mod reads;
 mod restored_log;
