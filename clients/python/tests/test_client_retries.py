@@ -125,9 +125,34 @@ def test_balance_below_the_height_of_a_receipt_is_rejected(start_server):
     assert gateway.requests[-1][0].endswith("min_height=9")
 
 
+def deny_account(handler):
+    handler.send_response(404)
+    handler.end_headers()
+    handler.wfile.write(b'{"detail": "account 1 does not exist", "height": 9}')
+
+
+@pytest.mark.parametrize(
+    ("gateways", "nodes", "expected_status_code"),
+    [
+        ([deny_account, 503], [], 404),
+        ([503], [deny_account, deny_account], 404),
+        ([], [deny_account], 404),
+        ([503], [deny_account], None),
+        ([], [deny_account, 503], None),
+        ([404], [], None),
+        ([401], [401, deny_account], 401),
+    ],
+)
+def test_one_node_or_a_wrong_url_cannot_deny_an_account(start_server, gateways, nodes, expected_status_code):
+    client = create_client(*map(start_server, gateways), nodes=list(map(start_server, nodes)))
+    with pytest.raises(RequestError if expected_status_code else UnavailableError) as raised:
+        client.read_account(1, timeout=20 if expected_status_code else 1)
+    assert getattr(raised.value, "status_code", None) == expected_status_code
+
+
 def test_balance_of_another_account_and_a_false_404_cause_failover(start_server):
     honest = start_server({"proof": VECTORS["balance_proof"]})
-    assert create_client(start_server(404), honest).read_account(BALANCE_ACCOUNT_ID).balance == 1_000_000
+    assert create_client(start_server(deny_account), honest).read_account(BALANCE_ACCOUNT_ID).balance == 1_000_000
     with pytest.raises(UnavailableError, match="expected 1"):
         create_client(honest).read_account(1, timeout=1)
 

@@ -5,7 +5,7 @@ import logging
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TypeVar
 from urllib.parse import urlsplit
 
@@ -70,6 +70,9 @@ class Server:
             except (ValueError, RecursionError) as error:
                 raise VerificationError(f"reply is not JSON: {error}") from error
         message = f"HTTP {status_code}: {reply[:500].decode(errors='replace')}"
+        if status_code == 404 and path.startswith("/v1/accounts/") and b'"height"' not in reply:
+            # A wrong base URL or a proxy also gives 404, which must not read as an unknown account.
+            raise UnavailableError(f"{message}; it states no height, so it is not from the log")
         if status_code in _REFUSAL_CODES:
             raise RequestError(message, status_code)
         raise UnavailableError(message, min(float(retry_after), _MAX_RETRY_AFTER) if retry_after.isdecimal() else 0.0)
@@ -92,8 +95,9 @@ class Server:
 
 
 class ServerPool:
-    def __init__(self, servers: Sequence[Server]) -> None:
+    def __init__(self, servers: Sequence[Server], gateway_urls: Collection[str] = ()) -> None:
         self.servers = servers
+        self._gateway_urls = {url.rstrip("/") for url in gateway_urls}
 
     @property
     def urls(self) -> set[str]:
@@ -120,15 +124,13 @@ class ServerPool:
     def run_read(self, read: Callable[[Server, Deadline], T], deadline: Deadline) -> T:
         """Returns the first result of `read` that raises no AttestlogError."""
         failures: dict[Server, str] = {}
-        refusing_servers: set[Server] = set()
+        refusals: dict[Server, RequestError] = {}
         while deadline.remaining:
-            refusal = None
             for server, attempt_deadline in self.iter_attempts(deadline, _READ_TIMEOUT):
                 try:
                     result = read(server, attempt_deadline)
                 except RequestError as error:
-                    refusal = error
-                    refusing_servers.add(server)
+                    refusals[server] = error
                     failures[server] = f"{server.url}: {error}"
                 except AttestlogError as error:
                     description = server.record_failure(error)
@@ -138,13 +140,25 @@ class ServerPool:
                 else:
                     server.record_success()
                     return result
-            if refusal and 2 * len(refusing_servers) >= len(self.servers):
+            if refusal := self._find_confirmed_refusal(refusals):
                 raise refusal
-            if refusal:
+            if refusals:
                 # A refusal starts no backoff, because it would delay unrelated requests.
                 time.sleep(min(_MAX_BACKOFF / 4, deadline.remaining))
             self.wait_for_server(deadline)
         raise UnavailableError("timeout without a verified reply; " + "; ".join(failures.values()))
+
+    def _find_confirmed_refusal(self, refusals: dict[Server, RequestError]) -> RequestError | None:
+        """No proof shows an absence, so a 404 needs more than half of the servers, or half with a gateway.
+
+        A gateway has confirmed it with a third of the stake, while a node speaks only for itself.
+        """
+        not_found = {server: error for server, error in refusals.items() if error.status_code == 404}
+        has_gateway = any(server.url in self._gateway_urls for server in not_found)
+        if 2 * len(not_found) + has_gateway > len(self.servers):
+            return next(iter(not_found.values()))
+        errors = [error for server, error in refusals.items() if server not in not_found]
+        return errors[-1] if errors and 2 * len(refusals) >= len(self.servers) else None
 
 
 def get_field(reply: object, name: str, expected_type: type[T]) -> T:

@@ -33,8 +33,8 @@ class Client:
     """Trusts `genesis` and no server. It can be shared by threads, and used after `fork`.
 
     Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
-    `node_urls`. `timeout` is the
-    duration of a call in seconds, retries included. `min_height` is the `verified_height` of an earlier client.
+    `node_urls`. `timeout` is the duration of a call in seconds, retries included. `min_height` is the
+    `verified_height` of an earlier client.
 
     `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.
     """
@@ -62,7 +62,7 @@ class Client:
             ssl_context = ssl.create_default_context(cafile=ca_file)
         gateways, nodes = dict.fromkeys(gateway_urls, gateway_token), dict.fromkeys(node_urls, node_token)
         self._gateways, self._nodes, self._readers = (
-            ServerPool([Server(url, token, ssl_context) for url, token in tokens_by_url.items()])
+            ServerPool([Server(url, token, ssl_context) for url, token in tokens_by_url.items()], gateways)
             for tokens_by_url in (gateways, nodes, gateways | nodes)
         )
         self._verifier = ProofVerifier(genesis)
