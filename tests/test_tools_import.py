@@ -6,6 +6,8 @@ import signal
 import subprocess
 import uuid
 
+from test_tools_export import ACCOUNTS, TRANSFERS
+
 from harness.cluster import wait_until
 from harness.workload import generate_id
 
@@ -82,7 +84,14 @@ def test_rows_get_new_ids_only_after_proven_expiry(start_local_cluster):
 
     cluster.run_command("cluster", "up")
     assert cluster.run_json("import", "transfers", path)["statuses"] == {"committed": row_count}
-    assert read_rows(results)[-1]["id"][:13] != last_id[:13]
+    final_rows = read_rows(results)
+    assert final_rows[-1]["id"][:13] != last_id[:13]
+    row_pairs = zip(first_rows, final_rows, strict=True)
+    replaced_ids = [first["id"] for first, final in row_pairs if first["id"] not in ("", final["id"])]
+    assert replaced_ids
+    for start in range(0, len(replaced_ids), 1024):
+        lookup = cluster.fetch_json("/v1/transfers/lookup", {"ids": replaced_ids[start : start + 1024]})
+        assert {result["status"] for result in lookup["results"]} == {"expired"}
     assert cluster.run_json("balance", 1)["balance"] == str(1_000_000 - 5 * row_count)
 
     path.write_text("debit,credit,amount\n1,2,100\n1,3,2\n")
@@ -132,3 +141,13 @@ def test_spreadsheet_files_give_the_same_rows_or_name_the_cause(start_local_clus
             ["1", "2", "1500", "committed", ""],
             ["3", "11", "5", "rejected", "unknown_account"],
         ]
+
+
+def test_extreme_ids_and_amounts_are_paid_exactly(start_local_cluster, tmp_path):
+    (tmp_path / "accounts.csv").write_text(ACCOUNTS)
+    cluster = start_local_cluster("--accounts-file=accounts.csv")
+    text = "debit,credit,amount\n" + "".join("{},{},{}\n".format(*transfer) for transfer in TRANSFERS)
+    assert "1 of 4 rows were rejected" in import_contents(cluster, "transfers", text.encode())
+    outcomes = export_outcomes(cluster)
+    assert [tuple(int(row[name]) for name in ("debit", "credit", "amount")) for row in outcomes] == TRANSFERS
+    assert [row["reason"] for row in outcomes] == ["", "", "overflow", ""]

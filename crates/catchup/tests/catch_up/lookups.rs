@@ -41,6 +41,10 @@ fn lookup_has_one_receipt_for_each_block_and_skips_duplicate_entries() {
             if entry.result.is_outcome() && ids.contains(&entry.operation.id) {
                 assert!(receipt.proves_links(index), "position {}", receipt.get_position(index));
                 actual.push((receipt.get_position(index), *entry));
+            } else {
+                let position = receipt.get_position(index);
+                let is_adjacent = expected.iter().any(|(other, _)| other.abs_diff(position) == 1);
+                assert!(is_adjacent, "position {position} is neither an outcome nor its neighbor");
             }
         }
     }
