@@ -48,7 +48,7 @@ def check_payment_survived(cluster, payment, result):
         assert (found["status"], found["position"]) == ("committed", result["position"])
 
 
-@pytest.mark.parametrize("max_replay_entries", [None, 300], ids=["replay", "state-sync"])
+@pytest.mark.parametrize("max_replay_entries", [None, 1000], ids=["replay", "state-sync"])
 def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(cluster, max_replay_entries):
     if max_replay_entries:
         cluster.apply_tuning(max_replay_entries=max_replay_entries)
@@ -60,6 +60,7 @@ def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(clu
         cluster.run_command("recover", name, "--accept-risk")
         cluster.run_command("cluster", "start", name)
     check_payment_survived(cluster, payment, result)
+    assert ("starting a state sync" in cluster.read_output(VERIFIERS[0])) == bool(max_replay_entries)
 
 
 def test_recover_with_last_view_asks_an_observer_that_is_not_ready(cluster):
