@@ -81,8 +81,9 @@ observer, 1 million accounts, 30.2 million entries and then 5,000 transfers/s, d
 | Four groups of two or three nodes | 23.8, 5.2, 27.3, 2.9 s | |
 
 Afterwards `audit --replay` passed on all seven verifiers, with 31.7 to 32.0 million entries as the load went on. The harness's `random`
-scenario passed with its wipes restored (one seed, 120 s, four wipes). About 4,400 simulator seeds gave no `LostHistory` and no node stuck at
-its gate.
+scenario passed with its wipes restored (one seed, 120 s, four wipes). Of simulator seeds 1,000 to 5,499 at e78db70, none broke a safety
+check, and 19 waited too long for a receipt. Of the 16 that I replayed, 14 offer more load than their block limit and interval allow, 7 of
+those without a round of wipes. The other two have a twin and a lying sequencer, and their cause is unknown.
 
 ## What remains
 
