@@ -65,14 +65,32 @@ Commit ef6eb5f holds the three variants.
 - **The round itself is cheap.** The Rust client had its quorum after 0.6 ms at the median and its certificate after 1.0 ms. Most of the
   rest is the wait for the next round.
 - **The gateway was the surprise.** With four threads its rounds had a p99 of 11 to 13 ms until the quorum, against 5 with eight. It was
-  nearly saturated by HTTP, and each reply queued behind requests. A local cluster's gateway now gets a quarter of the cores. The
-  spacing also grows while quorums are slow, which saved 7 to 10% of all loopback packets on a starved host; a gain in latency was not shown.
+  nearly saturated by HTTP, and each reply queued behind requests. A local cluster's gateway now gets a quarter of the cores.
 - **Overlapping** was expected to win. But about whenever a block is in flight, the read is repeated, so p99 keeps both round trips and
   the proofs are made twice. It gained 0.3 ms for the Rust client and lost 1 ms at the gateway. It may win on an idle log across sites, which was not measured.
 - **One quorum** saved 4% of the packets, not a third of the round's: the slowest of 21 often missed the hedge. The median was 0.7 ms worse.
 - **The lock instead of the sent `Commit`** (commit 1c516a5) leads by one disk sync, which reads then wait for. The one comparison ran on a
   starved host and shows no gain: p99 of 62, 34 and 28 ms for the lock, and 124, 38 and 40 ms. The sent vote is kept by reasoning, for slow disks.
-- A series of four runs of the final version was void: the hypervisor withheld 12 to 40 cores, and reads took seconds before and after the change.
+
+Commit f3d2dac adopted one node for each height, and let the spacing grow to half of the last quorum's delay, to relieve a saturated gateway.
+On a quiet host that only lengthened the tail, so it was removed:
+
+| Gateway | Variant | Three runs | Payments' p99 |
+| --- | --- | --- | --- |
+| 8 threads | No round | 3.7/8.5, 3.9/8.7, 4.0/8.8 | 38, 26, 27 |
+| | Growing spacing | 6.0/13.3, 6.2/14.5, 6.0/12.6 | 27, 26, 27 |
+| | **Fixed spacing** | 5.9/11.8, 6.1/12.8, 6.0/12.6 | 24, 26, 25 |
+| 4 threads | No round | 3.8/7.9, 4.0/8.1, 4.1/8.3 | 24, 25, 28 |
+| | Growing spacing | 7.4/14.4, 8.1/15.6, 8.7/16.5 | 26, 27, 30 |
+
+Two series compared f3d2dac with 1b032a2, which precedes fresh reads and some other changes. In the first, the hypervisor withheld 12 to 40 cores and gateway
+reads took up to seconds with both. In the second, runs of 6 s, it withheld up to 1.3 cores, and the difference was much larger than above. The cause
+was not isolated; each was the first load on a new cluster, and the old gateway had four threads.
+
+| Path | Before | Payments' p99 | After | Payments' p99 |
+| --- | --- | --- | --- | --- |
+| Gateway | 3.3/8.0, 3.5/10.1, 3.4/9.0 | 26, 28, 25 | 7.8/20.7, 8.7/20.9*, 7.7/19.2 | 45, 46*, 48 |
+| Rust client | 4.6/22* (7 cores withheld), 2.6/6.1, 2.6/6.9 | 92*, 26, 32 | 4.9/11.4*, 4.9/11.6, 5.0/17.2* | 31*, 30, 49* |
 
 ## Balances above a node's head
 

@@ -19,9 +19,6 @@ use crate::{FreshnessError, NodeError};
 /// Limits one caller to about 16,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
 const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(64);
 const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
-/// The spacing grows to half of the time that a quorum took to reply, up to this. A saturated caller then spends
-/// less on rounds, and so does a distant one, whose reads gain little from frequent rounds.
-const MAX_ADAPTED_SPACING: Duration = Duration::from_millis(8);
 /// A waiting read joins another round this often, because replies get lost and locks get abandoned.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
@@ -43,7 +40,7 @@ pub trait RoundTransport: Send + Sync + 'static {
 pub struct FreshnessRounds<T> {
     genesis: Arc<Genesis>,
     transport: T,
-    min_spacing: Duration,
+    spacing: Duration,
     schedule: Mutex<Schedule>,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
@@ -54,8 +51,7 @@ struct Schedule {
     /// The round that reads join. It has not started.
     open_round: Option<Arc<Round>>,
     round_count: u64,
-    next_start_time: Option<Instant>,
-    last_quorum_duration: Duration,
+    last_start_time: Option<Instant>,
 }
 
 pub(crate) struct Round {
@@ -117,7 +113,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         Arc::new(Self {
             genesis,
             transport,
-            min_spacing: spacing.max(MIN_ROUND_SPACING),
+            spacing: spacing.max(MIN_ROUND_SPACING),
             schedule: Mutex::default(),
             confirmed: watch::Sender::new((0, 0)),
         })
@@ -173,10 +169,9 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     /// Returns the time at which the open round is due, if that is in the future.
     fn start_round_if_due(self: &Arc<Self>, schedule: &mut Schedule) -> Option<Instant> {
         let now = Instant::now();
-        let due_time = schedule.next_start_time.filter(|time| now < *time);
+        let due_time = schedule.last_start_time.map(|time| time + self.spacing).filter(|time| now < *time);
         if let Some(round) = schedule.open_round.take_if(|_| due_time.is_none()) {
-            let spacing = (schedule.last_quorum_duration / 2).min(MAX_ADAPTED_SPACING).max(self.min_spacing);
-            schedule.next_start_time = Some(now + spacing);
+            schedule.last_start_time = Some(now);
             tokio::spawn(timeout(MAX_ROUND_DURATION, self.clone().run_round(round)));
         }
         due_time
@@ -184,7 +179,6 @@ impl<T: RoundTransport> FreshnessRounds<T> {
 
     async fn run_round(self: Arc<Self>, round: Arc<Round>) {
         let (genesis, transport) = (&self.genesis, &self.transport);
-        let start_time = Instant::now();
         transport.prefetch_finality();
         let query_verifier =
             |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
@@ -198,11 +192,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                 Some((verifier, reply)) = queries.next() => {
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, genesis.get_stake(verifier), reply);
-                    let had_quorum = quorum_height.is_some();
                     quorum_height = find_quorum_bound(genesis, &replies.heights);
-                    if !had_quorum && quorum_height.is_some() {
-                        self.schedule.lock().last_quorum_duration = start_time.elapsed();
-                    }
                 }
                 () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
                     self.confirmed.send_if_modified(|latest| {
