@@ -9,6 +9,7 @@ mod adversaries;
 mod attack;
 mod checks;
 mod client;
+mod clock_faults;
 mod faults;
 mod history;
 mod network;

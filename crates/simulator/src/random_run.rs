@@ -149,7 +149,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: shutdown", RandomRun::shut_down_node),
     ("fault: pause", RandomRun::pause_node),
     ("fault: slow disk and executor", RandomRun::slow_node),
-    ("fault: clock jump", RandomRun::set_clock),
+    ("fault: clock jump", RandomRun::disturb_clocks),
     ("fault: partition", RandomRun::partition_network),
     ("fault: unreliable links", RandomRun::degrade_links),
     ("fault: sequencer cut off from the submitters", RandomRun::cut_off_from_submitters),
@@ -370,11 +370,25 @@ impl RandomRun {
     }
 
     /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
-    fn set_clock(&mut self, node: NodeIndex) {
+    /// Steps one wall clock or all, and may reboot the machine of `node` or pause it without its boot clock.
+    fn disturb_clocks(&mut self, node: NodeIndex) {
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
-        let max_offset_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
-        self.simulation.processes[usize::from(node)].machine.clock.wall_error_us =
-            self.rng.random_range(-max_offset_us..=max_offset_us);
+        let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
+        let error_us = self.rng.random_range(-max_error_us..=max_error_us);
+        let nodes =
+            if self.rng.random() { self.simulation.get_genesis().get_nodes() } else { node..node + 1 };
+        nodes.for_each(|node| self.simulation.set_wall_clock_error(node, error_us));
+        let duration_us = self.draw_duration();
+        match self.rng.random_range(0..3) {
+            0 if self.simulation.can_disturb_time(node) => {
+                self.simulation.reboot_machine(node);
+                self.simulation.start_node(node, duration_us);
+            }
+            1 if self.simulation.can_disturb_time(node) => {
+                self.simulation.pause_virtual_machine(node, duration_us)
+            }
+            _ => {}
+        }
     }
 
     /// Replaces the current partition with none, a two-way or one-way split, or random one-way links.

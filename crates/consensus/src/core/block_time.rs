@@ -38,11 +38,12 @@ impl Core {
         self.clock.now.wall_us.saturating_add(u64::from(self.genesis.max_clock_skew_ms) * 1000)
     }
 
+    pub fn get_max_block_age_us(&self) -> u64 {
+        compute_max_block_age_us(&self.genesis, self.count_failed_cycles())
+    }
+
     fn get_min_timestamp_us(&self) -> u64 {
-        self.clock
-            .now
-            .wall_us
-            .saturating_sub(compute_max_block_age_us(&self.genesis, self.count_failed_cycles()))
+        self.clock.now.wall_us.saturating_sub(self.get_max_block_age_us())
     }
 
     /// An attestation covers the block's ancestors, so each that no quorum has accepted must have arrived in time.

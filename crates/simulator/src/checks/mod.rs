@@ -1,6 +1,7 @@
 //! Checks the promises from outside the replicas, using only what nodes send, publish and answer.
 
 mod answers;
+mod block_time;
 mod chain;
 // The ledger's tests compare the ledger with this model, which shares no code with it.
 #[path = "../../../ledger/tests/ledger/model.rs"]
@@ -62,6 +63,7 @@ pub(crate) struct Checker {
     /// The first violation.
     pub violation: Option<Violation>,
     pub chain: ReferenceChain,
+    block_times: block_time::BlockTimes,
     /// Byzantine verifiers are assumed to sign every vote and timeout, whether or not they send it.
     byzantine_nodes: BTreeSet<NodeIndex>,
     /// Verifiers with an injected execution fault, which may attest an invalid block.
@@ -87,6 +89,7 @@ impl Checker {
         Self {
             now_us: 0,
             violation: None,
+            block_times: Default::default(),
             chain: ReferenceChain::new(cluster.genesis.clone()),
             byzantine_nodes,
             diverging_nodes: BTreeSet::new(),

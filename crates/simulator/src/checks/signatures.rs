@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{HandoverCertificate, Message, Proposal, TimeoutSet, TimeoutSignature};
-use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::{Certificate, Hash, NodeIndex, Phase, Vote};
 
 use super::{Checker, ViolationKind};
@@ -18,6 +17,7 @@ impl Checker {
     pub fn observe_message(&mut self, from: NodeIndex, message: &Message) {
         if let Message::Proposal { block: Some(block), .. } = message {
             self.chain.insert_block(block);
+            self.record_proposal_time(block.get_hash());
         }
         match message {
             _ if self.is_byzantine(from) => {}
@@ -106,14 +106,7 @@ impl Checker {
 
     fn check_block(&self, hash: Hash) -> Result<(), String> {
         self.chain.compute_state(hash)?;
-        // A verifier's own clock may be ahead by as much as it tolerates.
-        let max_timestamp_us = GENESIS_TIMESTAMP_US + self.now_us + 2 * self.get_max_clock_skew_us();
-        match self.chain.find_block(hash).map(|known| known.get_header().timestamp_us) {
-            Some(timestamp_us) if timestamp_us > max_timestamp_us => {
-                Err(format!("its timestamp {timestamp_us} us is after {max_timestamp_us} us"))
-            }
-            _ => Ok(()),
-        }
+        self.check_block_times(hash)
     }
 
     /// Iterates over the votes that honest verifiers sent, each with its signers.

@@ -1,5 +1,7 @@
 //! A machine's clocks, and the production `NodeClock` that keeps the cluster's time from them.
 
+use std::ops::Range;
+
 use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_driver::PeerFrame;
 use attestlog_replica::Replica;
@@ -16,8 +18,10 @@ const LIES_US: [i64; 3] = [SECOND as i64 / 3, 9 * SECOND as i64, 3600 * SECOND a
 pub(crate) struct MachineClock {
     /// The wall clock minus the true time.
     pub wall_error_us: i64,
-    /// The true time, since the simulation's start, that the boot clock has not counted.
-    uncounted_us: u64,
+    /// The machine has rebooted, or its boot clock has stopped.
+    pub was_disturbed: bool,
+    /// The periods of the simulation that the boot clock does not count, in order.
+    uncounted_periods_us: Vec<Range<u64>>,
     /// What the node has persisted during this boot.
     anchor_us: Option<i64>,
     /// `None` before the first start.
@@ -29,12 +33,22 @@ impl MachineClock {
     /// The machine has the anchor of an earlier run.
     pub fn new() -> Self {
         let anchor_us = Some(GENESIS_TIMESTAMP_US as i64);
-        Self { wall_error_us: 0, uncounted_us: 0, anchor_us, node_clock: None, next_step_us: 0 }
+        Self {
+            wall_error_us: 0,
+            was_disturbed: false,
+            uncounted_periods_us: Vec::new(),
+            anchor_us,
+            node_clock: None,
+            next_step_us: 0,
+        }
     }
 
     pub fn read_machine_time(&self, world: &World) -> MachineTime {
         let wall_us = world.get_wall_us().saturating_add_signed(self.wall_error_us);
-        MachineTime { boot_us: world.now_us - self.uncounted_us, wall_us }
+        let count_elapsed_us =
+            |period: &Range<u64>| period.end.min(world.now_us).saturating_sub(period.start);
+        let uncounted_us: u64 = self.uncounted_periods_us.iter().map(count_elapsed_us).sum();
+        MachineTime { boot_us: world.now_us - uncounted_us, wall_us }
     }
 
     pub fn get_time_us(&self, world: &World) -> u64 {
@@ -46,6 +60,17 @@ impl MachineClock {
     pub fn start_node_clock(&mut self, world: &World, node: NodeIndex) {
         let (genesis, now) = (world.cluster.genesis.clone(), self.read_machine_time(world));
         (self.node_clock, self.next_step_us) = (Some(NodeClock::new(genesis, node, self.anchor_us, now)), 0);
+    }
+
+    pub fn reboot(&mut self, world: &World) {
+        self.uncounted_periods_us = Vec::from_iter(Some(0..world.now_us));
+        (self.anchor_us, self.node_clock, self.was_disturbed) = (None, None, true);
+    }
+
+    pub fn stop_boot_clock(&mut self, world: &World, duration_us: u64) {
+        let start_us = self.uncounted_periods_us.last().map_or(0, |period| period.end).max(world.now_us);
+        self.uncounted_periods_us.push(start_us..start_us.max(world.now_us + duration_us));
+        self.was_disturbed = true;
     }
 }
 

@@ -100,6 +100,11 @@ impl Host for SimulatedHost<'_> {
             .adversary
             .iter()
             .for_each(|adversary| adversary.update_config(self.world, core.get_config_mut()));
+        if self.world.cluster.genesis.is_verifier(self.machine.node)
+            && !self.world.checker.is_byzantine(self.machine.node)
+        {
+            self.world.checker.observe_max_block_age(core.get_max_block_age_us());
+        }
         let block_count = core.count_uncertified_blocks() as u64;
         self.world.record_usage(self.machine.index, |usage| usage.retained_blocks = block_count);
     }

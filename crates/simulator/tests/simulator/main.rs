@@ -5,6 +5,7 @@ mod availability;
 mod carry_over;
 mod catch_up;
 mod client_paths;
+mod clocks;
 mod divergence;
 mod history;
 mod random;

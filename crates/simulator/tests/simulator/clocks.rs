@@ -1,0 +1,130 @@
+//! Payments of the production submitter while clocks step, stop and lie.
+
+use attestlog_simulator::{Behavior, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_storage::CrashMode;
+use attestlog_types::NodeIndex;
+
+use crate::{RESUME_TIMEOUT_US, start_cluster};
+
+const VERIFIER_COUNT: NodeIndex = 7;
+const NODE_COUNT: NodeIndex = VERIFIER_COUNT + 4;
+const HOUR_US: i64 = 3600 * SECOND as i64;
+
+fn create_setup(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed, &[1; VERIFIER_COUNT as usize], 4);
+    (setup.submitter_count, setup.payment_interval_us) = (2, 100 * MILLISECOND);
+    setup
+}
+
+fn set_wall_clock_errors(simulation: &mut Simulation, nodes: &[NodeIndex], error_us: i64) {
+    nodes.iter().for_each(|node| simulation.set_wall_clock_error(*node, error_us));
+}
+
+/// Returns the highest latency of the payments from `from_us` on, and requires a receipt for each.
+fn finish_payments(simulation: &mut Simulation, from_us: u64) -> u64 {
+    simulation.set_submitting(false);
+    let is_paid = |it: &Simulation| it.get_payments().iter().all(|payment| payment.receipt_us.is_some());
+    simulation.run_until(RESUME_TIMEOUT_US, "a receipt for every payment", is_paid).unwrap();
+    simulation.set_submitting(true);
+    let latency_us = *simulation.list_payment_latencies_us(from_us).last().unwrap();
+    println!("highest latency: {latency_us} us");
+    latency_us
+}
+
+#[track_caller]
+fn require_true_time(simulation: &Simulation, nodes: impl IntoIterator<Item = NodeIndex>) {
+    for node in nodes {
+        let error_us = simulation.get_time_error_us(node);
+        assert!(error_us.unsigned_abs() < 20 * MILLISECOND, "node {node} is off by {error_us} us");
+    }
+}
+
+#[test]
+fn step_of_all_clocks_or_a_minority_delays_no_payment_and_survives_restarts() {
+    let all_nodes = Vec::from_iter(0..NODE_COUNT);
+    for (seed, (nodes, error_us)) in (0..)
+        .zip([&all_nodes[..], &[0, 1, 2, 7, 8, 9]].into_iter().flat_map(|it| [(it, HOUR_US), (it, -HOUR_US)]))
+    {
+        let mut simulation = start_cluster(create_setup(seed));
+        let step_us = simulation.get_now_us();
+        set_wall_clock_errors(&mut simulation, nodes, error_us);
+        simulation.run_for(20 * SECOND).unwrap();
+        assert!(finish_payments(&mut simulation, step_us) < 50 * MILLISECOND);
+        for node in 0..NODE_COUNT {
+            let is_named = simulation.find_clock_problem(node).is_some_and(|text| text.contains("3600.0 s"));
+            assert_eq!(is_named, nodes.contains(&node), "node {node}");
+        }
+
+        // Every process restarts, and all machines but a blocking set reboot.
+        for node in 0..NODE_COUNT {
+            match node {
+                4..VERIFIER_COUNT => simulation.crash_node(node, CrashMode::KeepUnsynced),
+                _ => simulation.reboot_machine(node),
+            }
+            simulation.start_node(node, u64::from(node) * 100 * MILLISECOND);
+        }
+        simulation.run_for(38 * SECOND).unwrap();
+        require_true_time(&simulation, 0..NODE_COUNT);
+        set_wall_clock_errors(&mut simulation, nodes, 0);
+        simulation.run_for(2 * SECOND).unwrap();
+        assert!(finish_payments(&mut simulation, step_us) < RESUME_TIMEOUT_US);
+        assert!((0..NODE_COUNT).all(|node| simulation.find_clock_problem(node).is_none()));
+    }
+}
+
+#[test]
+fn only_sequencer_with_a_wrong_clock_adds_no_latency() {
+    for error_us in [0, -30 * SECOND as i64, 3 * SECOND as i64] {
+        let mut simulation = Simulation::new(Setup { sequencer_count: 1, ..create_setup(1) });
+        simulation.set_wall_clock_error(VERIFIER_COUNT, error_us);
+        simulation.reboot_machine(VERIFIER_COUNT);
+        simulation.run_for(60 * SECOND).unwrap();
+        require_true_time(&simulation, [VERIFIER_COUNT]);
+        assert!(finish_payments(&mut simulation, 2 * SECOND) < 50 * MILLISECOND);
+    }
+}
+
+#[test]
+fn cold_start_with_all_clocks_behind_resumes_on_their_correction() {
+    let (mut simulation, nodes) = (start_cluster(create_setup(1)), Vec::from_iter(0..NODE_COUNT));
+    set_wall_clock_errors(&mut simulation, &nodes, -HOUR_US);
+    for node in 0..NODE_COUNT {
+        simulation.reboot_machine(node);
+        simulation.start_node(node, SECOND);
+    }
+    simulation.run_for(59 * SECOND).unwrap();
+    assert!(simulation.find_clock_problem(0).unwrap().contains("behind the last block"));
+    set_wall_clock_errors(&mut simulation, &nodes, 0);
+    let correction_us = simulation.get_now_us();
+    simulation.wait_for_new_payments(RESUME_TIMEOUT_US).unwrap();
+    println!("resumed after {} us", simulation.get_now_us() - correction_us);
+}
+
+#[test]
+fn paused_virtual_machines_heal_although_verifiers_lie_about_the_time() {
+    // The seed selects the direction and the size of the lie.
+    for seed in 0..6 {
+        let mut setup = create_setup(seed);
+        setup.adversaries.insert(0, Behavior::FalseTime);
+        let mut simulation = start_cluster(setup);
+        for node in [2, 3, 7, 8] {
+            simulation.pause_virtual_machine(node, 20 * SECOND);
+        }
+        simulation.run_for(22 * SECOND).unwrap();
+        require_true_time(&simulation, 1..NODE_COUNT);
+        simulation.wait_for_new_payments(RESUME_TIMEOUT_US).unwrap();
+    }
+}
+
+/// After a stall, the parent's timestamp is no bound. The checker fails on a block that is too old.
+#[test]
+fn lying_sequencer_cannot_date_a_block_back_into_a_stall() {
+    for seed in 0..24 {
+        let mut setup = create_setup(seed);
+        setup.adversaries.extend([7, 10].map(|node| (node, Behavior::FalseTime)));
+        let mut simulation = start_cluster(setup);
+        (0..NODE_COUNT).for_each(|node| simulation.pause_node(node, 10 * SECOND));
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.wait_for_new_payments(RESUME_TIMEOUT_US).unwrap();
+    }
+}
