@@ -120,6 +120,15 @@ pub enum Message {
         view: u64,
         envelope: Envelope,
     },
+
+    /// Asks for a block that is not final, and for its ancestors.
+    ChainRequest {
+        height: u64,
+        block_hash: Hash,
+        max_blocks: u32,
+    },
+    /// Each block is followed by its parent. It has the limits of `FinalBlocks`.
+    Chain(Vec<Arc<Block>>),
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.
@@ -150,7 +159,7 @@ impl Message {
             | Self::Block(_)
             | Self::Dissent(_)
             | Self::Overdue { .. } => TrafficClass::Bulk,
-            Self::FinalBlocks { .. } => TrafficClass::Sync,
+            Self::FinalBlocks { .. } | Self::Chain(_) => TrafficClass::Sync,
             _ => TrafficClass::Control,
         }
     }
@@ -160,7 +169,7 @@ impl Message {
         let (field, length, limit) = match self {
             Self::Timeout(timeout) => ("tips", timeout.tips.len(), MAX_REPORTED_TIPS),
             Self::Tips { tips, .. } => ("tips", tips.len(), MAX_REPORTED_TIPS),
-            Self::FinalBlocks { blocks, .. } => ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize),
+            Self::FinalBlocks { blocks, .. } | Self::Chain(blocks) => ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize),
             Self::Dissent(dissent) => ("entry_digests", dissent.trace.entry_digests.len(), MAX_BLOCK_ENTRIES),
             _ => return Ok(()),
         };

@@ -93,7 +93,7 @@ impl Core {
                 self.divergence.record_trace(id, trace)
             }
             (Some(Request::Load), ExecutionResult::Loaded(block)) => {
-                block.into_iter().for_each(|block| self.handle_fetched_block(block))
+                block.into_iter().for_each(|block| self.handle_fetched_block(None, block))
             }
             (Some(Request::Check { view, sender }), ExecutionResult::Checked(envelope, state)) => {
                 if view == self.rules.get_view() {

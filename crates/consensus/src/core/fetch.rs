@@ -1,4 +1,4 @@
-//! Fetches single blocks by hash: the missing ancestors of a base, a proposal or a reported tip.
+//! Fetches blocks by hash: the missing ancestors of a base, a proposal or a reported tip.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,7 +7,10 @@ use attestlog_types::{Block, NodeIndex};
 
 use super::Core;
 use crate::block_tree::{BlockId, RETAINED_DEPTH, get_block_id, get_parent_id};
-use crate::{Action, ExecutionRequest, Message, Recipients};
+use crate::{Action, ExecutionRequest, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
+
+/// A request asks for this many blocks for each descendant that was missing too.
+const CHAIN_GROWTH: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Fetcher {
@@ -19,6 +22,19 @@ struct Fetch {
     missed_us: u64,
     next_request_us: u64,
     request_count: usize,
+    /// How many descendants were fetched before this block, and who sent its child.
+    descendant_count: u32,
+    supplier: Option<NodeIndex>,
+}
+
+impl Fetch {
+    /// A faulty leader can leave a long chain to a few verifiers, and a round trip for each block outlasts a view.
+    fn create_request(&self, BlockId { height, hash: block_hash }: BlockId) -> Message {
+        match self.descendant_count * CHAIN_GROWTH {
+            0 => Message::BlockRequest { height, block_hash },
+            max_blocks => Message::ChainRequest { height, block_hash, max_blocks },
+        }
+    }
 }
 
 impl Core {
@@ -34,7 +50,7 @@ impl Core {
         let is_urgent = self.get_carry_over_target().is_some();
         let retry_us = self.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
         for (id, holders) in missing_blocks {
-            let new_fetch = Fetch { missed_us: now_us, next_request_us: now_us, request_count: 0 };
+            let new_fetch = Fetch { missed_us: now_us, next_request_us: now_us, request_count: 0, descendant_count: 0, supplier: None };
             let mut fetch = self.fetcher.fetches.get(&id).copied().unwrap_or(new_fetch);
             let is_evicted = self.tree.is_evicted(id);
             let delay_us = if is_urgent || is_evicted { 0 } else { self.get_fetch_delay_us(id) };
@@ -42,11 +58,13 @@ impl Core {
                 && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
             {
                 let peers = self.list_fetch_peers(holders);
-                let next_peer = peers.get(fetch.request_count % peers.len().max(1)).copied();
-                let sampled_peer = is_urgent.then(|| self.sampler.draw_verifier(&self.genesis));
+                let next_peer = fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
+                // Faulty peers can be first in the order, and a faulty supplier can send one block at a time.
+                let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
+                let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.genesis));
+                let sampled_peer = sampled_peer.filter(|peer| *peer != self.node);
                 for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer)) {
-                    let request = Message::BlockRequest { height: id.height, block_hash: id.hash };
-                    self.outbox.send(Recipients::Node(peer), request);
+                    self.outbox.send(Recipients::Node(peer), fetch.create_request(id));
                 }
                 fetch.request_count += 1;
                 if is_evicted {
@@ -123,14 +141,31 @@ impl Core {
         }
     }
 
-    pub(super) fn handle_fetched_block(&mut self, block: Arc<Block>) {
+    pub(super) fn handle_chain_request(&mut self, from: NodeIndex, id: BlockId, max_blocks: u32) {
+        let mut byte_count = 0;
+        let ancestors = self.tree.iter_ancestors(id).take(u64::from(max_blocks).min(RETAINED_DEPTH) as usize);
+        let blocks: Vec<_> = (ancestors.map(|node| node.block.clone()))
+            .take_while(|block| {
+                let has_capacity = byte_count < MAX_FINAL_BLOCKS_BYTES;
+                byte_count += block.as_bytes().len();
+                has_capacity
+            })
+            .collect();
+        match blocks.is_empty() {
+            true => self.handle_block_request(from, id),
+            false => self.outbox.send(Recipients::Node(from), Message::Chain(blocks)),
+        }
+    }
+
+    /// `supplier` is `None` for a block from the local disk.
+    pub(super) fn handle_fetched_block(&mut self, supplier: Option<NodeIndex>, block: Arc<Block>) {
         let id = get_block_id(&block);
         if !self.is_block_expected(id) {
             return;
         }
         // The parent was sent before this block, so it is not in transit either.
         if let Some(fetch) = self.fetcher.fetches.remove(&id) {
-            let parent_fetch = Fetch { next_request_us: 0, request_count: 0, ..fetch };
+            let parent_fetch = Fetch { next_request_us: 0, request_count: 0, descendant_count: fetch.descendant_count + 1, supplier, ..fetch };
             self.fetcher.fetches.entry(get_parent_id(&block)).or_insert(parent_fetch);
         }
         self.tree.insert_block(block);

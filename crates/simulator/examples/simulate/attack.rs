@@ -26,6 +26,9 @@ pub struct AttackArguments {
     /// Honest sequencers offer forwarding, as they do with many clients
     #[arg(long)]
     forwarding: bool,
+    /// Four sites with a round trip of 30 ms
+    #[arg(long)]
+    sites: bool,
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(11..=3600))]
     seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -41,6 +44,7 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         faulty_sequencer_count: arguments.sequencers,
         has_faulty_verifiers: !arguments.honest_verifiers,
         offers_forwarding: arguments.forwarding,
+        has_sites: arguments.sites,
         duration_us: arguments.seconds * SECOND,
         strategy: arguments.strategy,
     };

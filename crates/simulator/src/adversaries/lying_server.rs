@@ -102,6 +102,7 @@ impl Adversary for LyingServer {
                 Some(Message::Heartbeat { view: u64::MAX, certified_height: u64::MAX })
             }
             Message::Block(_) => None,
+            Message::Chain(blocks) => Some(Message::Chain(blocks.into_iter().rev().collect())),
             message => Some(message),
         };
         replacement.into_iter().for_each(|message| context.send_message(to, message));

@@ -23,7 +23,7 @@ impl Adversary for Withheld {
                 let period = 2 + proposal.view % 3;
                 Message::Proposal { proposal, block: block.filter(|_| is_selected(proposal.height, period)) }
             }
-            (Self::Bodies, Message::Block(_) | Message::FinalBlocks { .. }) => return,
+            (Self::Bodies, Message::Block(_) | Message::Chain(_) | Message::FinalBlocks { .. }) => return,
             (Self::Certificates, Message::Certificate(it)) if it.vote.phase == Phase::Commit => return,
             (Self::CertificatesFromMost, Message::Certificate(it)) if !is_selected(it.vote.height, 4) => {
                 return;
