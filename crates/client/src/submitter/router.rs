@@ -136,7 +136,7 @@ impl Router {
 
     /// Removes an envelope whose valid receipt sequencer `index` sent, and judges the paths that it took.
     pub fn handle_receipt(&mut self, index: usize, request_id: RequestId, now: Instant) {
-        let Some(&Route { operation_count, start_time, selection, first_hedge_time, .. }) =
+        let Some(&Route { operation_count, start_time, selection, first_hedge_time, was_overloaded, .. }) =
             self.routes.get(&request_id)
         else {
             return;
@@ -151,6 +151,9 @@ impl Router {
         let is_stalled = first_hedge_time.is_some_and(|time| now - time > self.latency.get_hedge_delay());
         if let Some(selection) = selection.filter(|_| !is_stalled) {
             self.selector.record_receipt(selection, now - start_time, now);
+            if let Some(forwarder) = selection.forwarder.filter(|it| *it != index && was_overloaded) {
+                self.bypass_forwarder(forwarder);
+            }
         }
         self.latency.record_receipt(start_time, now);
         let was_overtaken = |sequencer: &Sequencer| {
@@ -163,6 +166,15 @@ impl Router {
             && let Some(overtaken) = self.sequencers.iter().position(was_overtaken)
         {
             self.suspect_sequencer(overtaken);
+        }
+    }
+
+    /// A hedge got through while standby `index` claimed an overload, so what waits for it takes another path.
+    fn bypass_forwarder(&mut self, index: usize) {
+        for request_id in mem::take(&mut self.sequencers[index].channels[Path::Forwarded as usize].queued) {
+            if self.route_to_forwarder(request_id, Some(index)).is_none() {
+                self.route_to_leader(request_id);
+            }
         }
     }
 
@@ -309,16 +321,16 @@ impl Router {
         self.timers.insert((route.timer, request_id));
         let is_probe = self.probes.try_start_probe(request_id, age.saturating_sub(hedge_delay), now);
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let is_unanswered = is_held && !route.was_overloaded;
-        let is_permitted = (is_unanswered || self.next_refused_hedge_time.is_none_or(|time| time <= now))
+        let is_rationed = route.was_overloaded;
+        let is_permitted = (!is_rationed || self.next_refused_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted && !is_probe {
-            if age >= RESEND_INTERVAL || (is_unanswered && age >= 4 * hedge_delay) {
+            if age >= RESEND_INTERVAL || (!is_rationed && is_held && age >= 4 * hedge_delay) {
                 self.route_to_leader(request_id);
             }
             return;
         }
-        if !is_unanswered {
+        if is_rationed {
             self.next_refused_hedge_time = Some(now + hedge_delay);
         }
         let (operation_count, is_first_hedge) = (route.operation_count, route.first_hedge_time.is_none());

@@ -271,6 +271,8 @@ fn overload_stays_with_the_forwarder_except_for_one_hedge() {
     assert_eq!(fixture.advance_ms(0), [(1, 1), (1, 2), (1, 3)]);
     (1..=3).for_each(|request_id| fixture.refuse_envelope(1, request_id, RefusalKind::Overloaded));
     assert_eq!(fixture.advance_ms(35), [(1, 1), (2, 1)]);
+    fixture.receive_receipt_after_ms(10, 2, 1);
+    assert_eq!(fixture.advance_ms(0), [(2, 2), (2, 3)], "the hedge has disproved the overload");
 }
 
 /// Sends an envelope every 50 ms. Returns how many went to forwarder 1, which takes `latency_ms`.
