@@ -169,7 +169,9 @@ impl Message {
         let (field, length, limit) = match self {
             Self::Timeout(timeout) => ("tips", timeout.tips.len(), MAX_REPORTED_TIPS),
             Self::Tips { tips, .. } => ("tips", tips.len(), MAX_REPORTED_TIPS),
-            Self::FinalBlocks { blocks, .. } | Self::Chain(blocks) => ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize),
+            Self::FinalBlocks { blocks, .. } | Self::Chain(blocks) => {
+                ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize)
+            }
             Self::Dissent(dissent) => ("entry_digests", dissent.trace.entry_digests.len(), MAX_BLOCK_ENTRIES),
             _ => return Ok(()),
         };

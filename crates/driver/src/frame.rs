@@ -75,8 +75,11 @@ impl PeerFrame {
     pub fn expects_reply(&self) -> bool {
         matches!(
             self,
-            Self::Consensus(Message::BlockRequest { .. } | Message::FinalBlocksRequest { .. })
-                | Self::Sync(SyncMessage::Request(_))
+            Self::Consensus(
+                Message::BlockRequest { .. }
+                    | Message::ChainRequest { .. }
+                    | Message::FinalBlocksRequest { .. }
+            ) | Self::Sync(SyncMessage::Request(_))
         )
     }
 

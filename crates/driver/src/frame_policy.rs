@@ -48,7 +48,8 @@ impl FrameSummary {
         let is_verifier_to_sequencer = genesis.is_verifier(from) && genesis.is_sequencer(to);
         // `content_bytes` is what the frame may hold besides signature lists. The lane limits a reply.
         let (is_permitted, content_bytes) = match (kind, message_kind, lane) {
-            (_, Some(MessageKind::Block), Lane::Bulk) | (_, Some(MessageKind::FinalBlocks), Lane::Sync) => {
+            (_, Some(MessageKind::Block), Lane::Bulk)
+            | (_, Some(MessageKind::Chain | MessageKind::FinalBlocks), Lane::Sync) => {
                 return Ok(FrameClass::Reply);
             }
             (FrameKind::Sync, _, Lane::Sync) if tags[1] == SYNC_REPLY_TAG => return Ok(FrameClass::Reply),
@@ -61,7 +62,14 @@ impl FrameSummary {
                 (is_from_sequencer && genesis.is_sequencer(to), MAX_BLOCK_BYTES)
             }
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
-            (_, None | Some(MessageKind::Block | MessageKind::FinalBlocks | MessageKind::Dissent), _)
+            (
+                _,
+                None
+                | Some(
+                    MessageKind::Block | MessageKind::Chain | MessageKind::FinalBlocks | MessageKind::Dissent,
+                ),
+                _,
+            )
             | (_, _, Lane::Sync) => (false, 0),
             (_, Some(MessageKind::Overdue), _) => {
                 (is_from_sequencer || is_verifier_to_sequencer, MAX_ENVELOPE_BYTES)
@@ -121,7 +129,7 @@ mod tests {
             classify(MessageKind::FinalBlocks, 8 << 20, Lane::Sync, verifier),
             Some(FrameClass::Reply)
         );
-        for kind in [MessageKind::FinalBlocks, MessageKind::Block, MessageKind::Dissent] {
+        for kind in [MessageKind::FinalBlocks, MessageKind::Chain, MessageKind::Block, MessageKind::Dissent] {
             assert_eq!(classify(kind, 200, Lane::Control, verifier), None);
         }
         for bytes in [&[][..], &[0], &[0, 255], &[255, 0]] {

@@ -75,7 +75,10 @@ fn handle_peer_input(
     input: Input,
 ) -> Result<(), Infallible> {
     match input {
-        Input::Message { message: Message::Block(_) | Message::Chain(_) | Message::FinalBlocks { .. }, .. } => {
+        Input::Message {
+            message: Message::Block(_) | Message::Chain(_) | Message::FinalBlocks { .. },
+            ..
+        } => {
             return driver.handle_event(host, DriverEvent::Input(input));
         }
         Input::Message { .. } if host.network.is_overdrawn(peer, Lane::Control) => return Ok(()),

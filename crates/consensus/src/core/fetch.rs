@@ -50,7 +50,13 @@ impl Core {
         let is_urgent = self.get_carry_over_target().is_some();
         let retry_us = self.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
         for (id, holders) in missing_blocks {
-            let new_fetch = Fetch { missed_us: now_us, next_request_us: now_us, request_count: 0, descendant_count: 0, supplier: None };
+            let new_fetch = Fetch {
+                missed_us: now_us,
+                next_request_us: now_us,
+                request_count: 0,
+                descendant_count: 0,
+                supplier: None,
+            };
             let mut fetch = self.fetcher.fetches.get(&id).copied().unwrap_or(new_fetch);
             let is_evicted = self.tree.is_evicted(id);
             let delay_us = if is_urgent || is_evicted { 0 } else { self.get_fetch_delay_us(id) };
@@ -58,7 +64,8 @@ impl Core {
                 && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
             {
                 let peers = self.list_fetch_peers(holders);
-                let next_peer = fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
+                let next_peer =
+                    fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
                 // Faulty peers can be first in the order, and a faulty supplier can send one block at a time.
                 let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
                 let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.genesis));
@@ -165,7 +172,13 @@ impl Core {
         }
         // The parent was sent before this block, so it is not in transit either.
         if let Some(fetch) = self.fetcher.fetches.remove(&id) {
-            let parent_fetch = Fetch { next_request_us: 0, request_count: 0, descendant_count: fetch.descendant_count + 1, supplier, ..fetch };
+            let parent_fetch = Fetch {
+                next_request_us: 0,
+                request_count: 0,
+                descendant_count: fetch.descendant_count + 1,
+                supplier,
+                ..fetch
+            };
             self.fetcher.fetches.entry(get_parent_id(&block)).or_insert(parent_fetch);
         }
         self.tree.insert_block(block);

@@ -219,7 +219,9 @@ impl Core {
             Message::ChainRequest { height, block_hash, max_blocks } => {
                 self.handle_chain_request(from, BlockId { height, hash: block_hash }, max_blocks);
             }
-            Message::Chain(blocks) => blocks.into_iter().for_each(|block| self.handle_fetched_block(Some(from), block)),
+            Message::Chain(blocks) => {
+                blocks.into_iter().for_each(|block| self.handle_fetched_block(Some(from), block))
+            }
             Message::FinalBlocksRequest { from_height, max_blocks } => {
                 self.handle_final_blocks_request(from, from_height, max_blocks);
             }

@@ -10,6 +10,7 @@ fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
         faulty_sequencer_count,
         has_faulty_verifiers: faulty_sequencer_count > 1,
         offers_forwarding: false,
+        has_sites: false,
         duration_us: 20 * SECOND,
         strategy: strategy.parse().unwrap(),
     }
@@ -27,4 +28,14 @@ fn leader_that_withholds_receipts_is_bypassed() {
     let outcome = require_max_delay(create_attack(1, "receipt_delay=never"), SECOND);
     assert!(outcome.p99_us <= healthy.p99_us * 3 / 2, "{outcome:?}, healthy {healthy:?}");
     require_max_delay(create_attack(3, "receipt_delay=never"), RESUME_TIMEOUT_US);
+}
+
+#[test]
+fn long_chain_that_few_verifiers_hold_is_fetched_within_a_view() {
+    let strategy = "proposal_targets=minority omits_bodies=yes lock_delay=290 finality_delay=never reply_delay=never \
+        envelope_delay=never victim_ratio=16 receipt_delay=480 verifier_behavior=ExtremeValues vote_delay=never \
+        false_relays=yes";
+    for has_sites in [false, true] {
+        require_max_delay(Attack { has_sites, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+    }
 }

@@ -71,7 +71,8 @@ impl Member {
                 Parameter::EndTermDelay
             }
             Message::Certificates(_)
-            | Message::Block(_) | Message::Chain(_)
+            | Message::Block(_)
+            | Message::Chain(_)
             | Message::FinalBlocks { .. }
             | Message::Tips { .. } => Parameter::ReplyDelay,
             Message::Pong { .. } => Parameter::PongDelay,
