@@ -60,6 +60,9 @@ impl PathSelector {
     /// A standby sends receipts from its own copy of the log, so a leader cannot withhold them.
     pub fn prefer_standbys(&mut self, now: Instant) {
         self.preference_end_time = Some(now + STANDBY_PREFERENCE);
+        let direct = self.get_candidate(None);
+        (direct.trial_interval, direct.next_trial_time) =
+            (MAX_TRIAL_INTERVAL, Some(now + MAX_TRIAL_INTERVAL));
     }
 
     /// Chooses among the standbys that offer forwarding and the direct path.
