@@ -19,8 +19,8 @@ pub const SLEW_DIVISOR: u64 = 100;
 const MIN_POLL_INTERVAL_US: u64 = 500_000;
 /// Limits a node to about 30 requests a second in a cluster of any size.
 const POLL_INTERVAL_PER_VERIFIER_US: u64 = 32_000;
-/// A node without an anchor polls this many times as often.
-const UNANCHORED_POLL_FACTOR: u64 = 5;
+/// The first requests precede the connections, so the interval starts at this and doubles.
+const FIRST_POLL_INTERVAL_US: u64 = 20_000;
 const SAMPLE_LIFETIME_POLLS: u64 = 4;
 /// If wall clocks disagree at a cold start, the time to wait for more verifiers, which may have anchors.
 const COLD_START_DELAY_US: u64 = 2_000_000;
@@ -54,6 +54,7 @@ pub struct NodeClock {
     min_time_us: u64,
     /// Since when a quorum has been answering a node without an anchor.
     quorum_us: Option<u64>,
+    start_us: u64,
     last_step_us: u64,
     next_poll_us: u64,
 }
@@ -70,6 +71,7 @@ impl NodeClock {
             readings: BTreeMap::new(),
             min_time_us: 0,
             quorum_us: None,
+            start_us: now.boot_us,
             last_step_us: now.boot_us,
             next_poll_us: now.boot_us,
         }
@@ -127,8 +129,8 @@ impl NodeClock {
         }
         self.last_step_us = now.boot_us;
         (now.boot_us >= self.next_poll_us).then(|| {
-            let factor = if self.is_anchored { 1 } else { UNANCHORED_POLL_FACTOR };
-            self.next_poll_us = now.boot_us + poll_interval_us / factor;
+            let uptime_us = now.boot_us.saturating_sub(self.start_us);
+            self.next_poll_us = now.boot_us + uptime_us.clamp(FIRST_POLL_INTERVAL_US, poll_interval_us);
             ClockMessage::Request { sent_us: now.boot_us }
         })
     }

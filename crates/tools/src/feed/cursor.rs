@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use attestlog_clock::read_boot_id;
 use attestlog_config::files::{PRIVATE_MODE, sync_parent};
 use attestlog_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -40,10 +41,6 @@ impl Cursor {
     pub fn get_delivered_position(&self) -> u64 {
         if self.boot_id.is_some() && self.boot_id == read_boot_id() { self.written } else { self.synced }
     }
-}
-
-pub fn read_boot_id() -> Option<String> {
-    Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into())
 }
 
 pub fn get_default_cursor_path(output_path: &Path) -> PathBuf {

@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_client::{BlockCursor, get_unix_time_us};
+use attestlog_clock::read_boot_id;
 use attestlog_types::{Hash, Header};
 
-use super::cursor::{Cursor, CursorFile, open_locked, read_boot_id};
+use super::cursor::{Cursor, CursorFile, open_locked};
 use super::lines::{find_rotated_end, parse_position, read_first_position, read_tail, truncate_at_hole};
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
