@@ -48,9 +48,9 @@ Through PgBouncer in transaction mode, the release left its session setting on a
 ## `sslmode=require`
 
 The release verified every certificate against the system's authorities, so it failed against a private authority where
-`psql` works, and it ignored `PGSSLMODE`. The modes now mean what they mean in libpq. That makes `require` weaker for someone
-who relied on a public authority, so the changelog says to use `verify-full`. With `SSL_CERT_FILE` set, which was the
-documented way to name a private authority, `require` still verifies.
+`psql` works, and it ignored `PGSSLMODE`. The modes now mean what they mean in libpq. At first that made `require` weaker for
+someone who relied on a public authority, with only a line in the changelog. So `require` in the connection string verifies again, as
+it does with `SSL_CERT_FILE` set, which was the documented way to name a private authority.
 
 rustls refuses a self-signed server certificate from `openssl req -x509`, because it is marked as an authority. The sink
 accepts it when `sslrootcert` holds exactly that certificate.

@@ -130,6 +130,8 @@ def test_libpq_variables_password_file_and_ssl_modes(cluster, postgres_server, t
     ]:
         result = try_sink(**variables)
         assert result == "ok" if expected == "ok" else expected in result, (variables, result)
+    assert "pass its authority as sslrootcert" in try_sink("--database", "sslmode=require")
+    assert try_sink("--database", "sslmode=require", PGSSLROOTCERT=issuer) == "ok"
     restart_with_certificate("other")
     url = f"jdbc:postgresql://localhost:{server.port}/postgres?sslmode=verify-full&sslrootcert="
     assert try_sink("--database", f"{url}{other}", PGSSLMODE="disable") == "ok"

@@ -34,6 +34,8 @@ pub struct Server {
 pub fn load_servers(connection_string: &str) -> Result<Vec<Server>> {
     let mut parameters =
         Parameters::parse(connection_string).context("--database is not a connection string")?;
+    // Stricter than libpq: the variables and service files are shared with `psql`, but this string is the sink's own.
+    let must_verify = parameters.get_value("sslmode") == Some("require");
     add_defaults(&mut parameters)?;
     let lists = ["host", "hostaddr", "port"]
         .map(|name| (name, parameters.get_value(name).map_or(Vec::new(), |list| list.split(',').collect())));
@@ -50,7 +52,7 @@ pub fn load_servers(connection_string: &str) -> Result<Vec<Server>> {
             );
             server_parameters.0.insert(name, items[if is_shared { 0 } else { index }].into());
         }
-        let mut server = build_server(server_parameters)?;
+        let mut server = build_server(server_parameters, must_verify)?;
         if server_count > 1 {
             server.config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
@@ -106,7 +108,7 @@ fn read_service(service: &str) -> Result<Parameters> {
     anyhow::bail!("no service file defines the service that PGSERVICE or the connection string names")
 }
 
-fn build_server(mut parameters: Parameters) -> Result<Server> {
+fn build_server(mut parameters: Parameters, must_verify: bool) -> Result<Server> {
     let host = parameters.get_value("host").or(parameters.get_value("hostaddr"));
     let host = host.unwrap_or(DEFAULT_SOCKET_DIRECTORY).to_owned();
     let user = match parameters.get_value("user") {
@@ -114,7 +116,7 @@ fn build_server(mut parameters: Parameters) -> Result<Server> {
         None => whoami::username().context("cannot determine the user name; set PGUSER")?,
     };
     let is_socket = host.starts_with('/') && parameters.get_value("hostaddr").is_none();
-    let (ssl_mode, tls) = configure_tls(&parameters, is_socket)?;
+    let (ssl_mode, tls) = configure_tls(&parameters, is_socket, must_verify)?;
     if parameters.get_value("password").is_none() {
         let port = parameters.get_value("port").unwrap_or("5432");
         let file_host = if host == DEFAULT_SOCKET_DIRECTORY { "localhost" } else { &host };

@@ -21,7 +21,12 @@ use super::settings::find_home_file;
 use crate::trust_store::{has_custom_roots, load_certificates};
 
 /// As in libpq, a Unix socket uses no TLS, and naming authorities turns verification on in every mode.
-pub fn configure_tls(parameters: &Parameters, is_socket: bool) -> Result<(SslMode, MakeRustlsConnect)> {
+/// `must_verify` turns it on without them.
+pub fn configure_tls(
+    parameters: &Parameters,
+    is_socket: bool,
+    must_verify: bool,
+) -> Result<(SslMode, MakeRustlsConnect)> {
     let find_file =
         |name, default| parameters.get_value(name).map(PathBuf::from).or_else(|| find_home_file(default));
     let uses_system_roots = parameters.get_value("sslrootcert") == Some("system");
@@ -36,8 +41,10 @@ pub fn configure_tls(parameters: &Parameters, is_socket: bool) -> Result<(SslMod
     };
     let is_disabled = is_socket || ssl_mode == SslMode::Disable;
     let root_path = find_file("sslrootcert", ".postgresql/root.crt").filter(|_| !uses_system_roots);
-    let is_verified =
-        root_path.is_some() || (has_custom_roots() && mode == "require") || mode.starts_with("verify-");
+    let is_verified = must_verify
+        || root_path.is_some()
+        || (has_custom_roots() && mode == "require")
+        || mode.starts_with("verify-");
     let provider = create_tls_provider();
     let verifier = Verifier {
         roots: (is_verified && !is_disabled).then(|| load_certificates(root_path.as_deref())).transpose()?,
@@ -92,6 +99,13 @@ impl ServerCertVerifier for Verifier {
             // `openssl req -x509` marks a self-signed server certificate as an authority, which rustls refuses
             // after it has checked the dates. Here the user trusts exactly these bytes.
             Err(Error::InvalidCertificate(CertificateError::Other(_))) if roots.contains(certificate) => {}
+            Err(Error::InvalidCertificate(
+                cause @ (CertificateError::UnknownIssuer | CertificateError::Other(_)),
+            )) => {
+                return Err(Error::General(format!(
+                    "the server's certificate is not trusted ({cause}); pass its authority as sslrootcert"
+                )));
+            }
             result => result?,
         }
         if self.checks_name {
