@@ -141,7 +141,7 @@ impl Core {
 
     /// Returns when the leader must stop cutting, because an envelope is overdue.
     pub(super) fn find_short_term_end_us(&self) -> Option<u64> {
-        let term_us = self.config.short_term_us << self.count_failed_cycles().min(16);
+        let term_us = self.apply_backoff(self.config.short_term_us);
         Some(self.overdue.view.overdue_us?.max(self.view.entered_us + term_us))
     }
 

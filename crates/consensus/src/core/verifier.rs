@@ -195,7 +195,7 @@ impl Core {
                 if self.count_failed_cycles() >= 3 { self.config.resend_interval_us / 2 } else { 0 };
             return self.clock.poll_deadline(self.view.entered_us + delay_us);
         }
-        let timeout_us = self.get_progress_timeout_us();
+        let timeout_us = self.apply_backoff(self.config.progress_timeout_us);
         if self.clock.poll_deadline(self.get_progress_deadline_us(timeout_us)) {
             self.record_suspicion(ComplaintReason::Stalled);
             return true;
@@ -209,12 +209,6 @@ impl Core {
             self.record_suspicion(ComplaintReason::Overrun);
         }
         has_overrun
-    }
-
-    fn get_progress_timeout_us(&self) -> u64 {
-        let base_timeout_us = self.config.progress_timeout_us;
-        (base_timeout_us.saturating_mul(1 << self.count_failed_cycles().min(16)))
-            .min(self.config.max_progress_timeout_us.max(base_timeout_us))
     }
 
     /// No message extends this. It leaves a view as long for its first finality as the progress timer can.

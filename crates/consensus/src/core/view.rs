@@ -93,6 +93,15 @@ impl Core {
         self.view.failed_view_count / self.get_cycle_length()
     }
 
+    /// Doubles `base_timeout_us` for each failed cycle, but only in one view of `cycle length + 1`, which visits every
+    /// sequencer. So a slow cluster still moves, and faulty sequencers cannot each stall it for the longest timeout.
+    pub(super) fn apply_backoff(&self, base_timeout_us: u64) -> u64 {
+        let is_long_view = self.rules.get_view().is_multiple_of(self.get_cycle_length() + 1);
+        let doubling_count = if is_long_view { self.count_failed_cycles().min(16) } else { 0 };
+        (base_timeout_us.saturating_mul(1 << doubling_count))
+            .min(self.config.max_progress_timeout_us.max(base_timeout_us))
+    }
+
     /// Only the highest view of each sequencer's statements is kept. One about a distant view would displace
     /// all later ones, even after the sequencer is repaired. A node that lags this far gets them resent.
     pub(super) fn is_view_distant(&self, view: u64) -> bool {

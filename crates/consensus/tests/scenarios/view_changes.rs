@@ -53,7 +53,9 @@ fn thousands_of_failed_views_keep_the_timer_capped() {
     cluster.filter = Box::new(|_, _, message| !matches!(message, Message::Vote { .. }));
     let (start_us, last_view) = (cluster.now_us, cluster.get_view() + 2_000);
     cluster.wait_until(2_000 * 4 * SECOND, |cluster| cluster.get_view() >= last_view);
-    assert!(cluster.now_us - start_us > 2_000 * SECOND, "views must not speed up");
+    // One view in five has the longest timeout, and the others have the base timeout.
+    let expected_us = 400 * 2 * SECOND + 1_600 * 500 * MS;
+    assert!(cluster.now_us - start_us >= expected_us, "views must not speed up");
     cluster.filter = Box::new(|_, _, _| true);
     cluster.wait_until_healthy(5 * SECOND);
 }
