@@ -36,7 +36,7 @@ stays the same: 19 ms at 301 verifiers, which was not measured. A read pays half
 block that a third of the stake has voted for. The next certificate is long-polled from a sequencer during the round.
 
 So the added p99 is at least the spacing plus a round trip. With the 3.8 ms round trip of the reference cluster, a target of 5 ms
-cannot be met this way. That cluster was not measured.
+cannot be met this way.
 
 ## Measurements
 
@@ -91,6 +91,27 @@ was not isolated; each was the first load on a new cluster, and the old gateway 
 | --- | --- | --- | --- | --- |
 | Gateway | 3.3/8.0, 3.5/10.1, 3.4/9.0 | 26, 28, 25 | 7.8/20.7, 8.7/20.9*, 7.7/19.2 | 45, 46*, 48 |
 | Rust client | 4.6/22* (7 cores withheld), 2.6/6.1, 2.6/6.9 | 92*, 26, 32 | 4.9/11.4*, 4.9/11.6, 5.0/17.2* | 31*, 30, 49* |
+
+## On separate machines
+
+The reference cluster with `--real-traffic` at 25,000/s from four load hosts of 4 cores, each of which runs its own rounds. One run of 16 s for each row,
+in this order. The hypervisor withheld up to 22% of single machines, so only the larger differences count.
+
+| Variant | Payments p50/p99 ms | Reads p50/p99 ms | A load host's tunnel, % of a core |
+| --- | --- | --- | --- |
+| Every verifier, every 2 ms or half the last quorum's delay | 37/75 | 17/50 | 44 to 53 |
+| Every verifier, every 8 ms | 38/63 | 18/38 | 32 to 39 |
+| Release 0.1.0, whose reads are not fresh | 28/72 | 3.6/8.0 | 25 to 32 |
+| **A quorum and a tenth of the stake, highest stakes first, every 4 ms** | 32/65 | 14/34 | 32 to 47 |
+| The same every 8 ms | 32/61 | 16/37 | 29 to 40 |
+| No reads | 29/45 | | 18 to 29 |
+
+Where a packet costs something, the rounds slow payments, and asking fewer verifiers wins. It had lost on one machine, where it had no margin and
+hedged after 5 ms. With stakes of 1 to 3 it asks 19 of 31. The product uses 3 ms, between the two measured spacings. A read takes three exchanges
+in a row there (the round, the certificate, the balance), so it misses the aim of 5 ms more at p99 by about 20 ms.
+
+Not solved: each process runs its own rounds. Hundreds of backends that each read through the Rust client, without a gateway and without `min_height`,
+would send the verifiers about 20 requests for each read.
 
 ## Balances above a node's head
 

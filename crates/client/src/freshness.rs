@@ -1,9 +1,11 @@
 //! Finds a height that covers every receipt that existed when a read arrived. See `docs/fresh-reads.md`.
 //!
-//! A round asks every verifier for its commit height. A final block has `Commit` votes from a quorum, so any
+//! A round asks the verifiers for its commit height. A final block has `Commit` votes from a quorum, so any
 //! quorum of later replies includes an honest one with at least that block's height. The round is confirmed
 //! once a quorum has reported heights that the caller knows to be final. A false high reply is left out of that
 //! quorum, and a false low one cannot hide the honest one.
+
+mod query_order;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +17,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{FreshnessError, NodeError};
+use query_order::QueryOrder;
 
-/// Limits one caller to about 16,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
-const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(64);
+/// Limits one caller to at most 10,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
+const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(96);
 const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
+/// A round that is not confirmed by then asks the remaining verifiers too.
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// A waiting read joins another round this often, because replies get lost and locks get abandoned.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
@@ -42,6 +47,7 @@ pub struct FreshnessRounds<T> {
     transport: T,
     spacing: Duration,
     schedule: Mutex<Schedule>,
+    query_order: Mutex<QueryOrder>,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
 }
@@ -111,6 +117,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     pub fn new(genesis: Arc<Genesis>, transport: T) -> Arc<Self> {
         let spacing = ROUND_SPACING_PER_VERIFIER * u32::from(genesis.get_verifiers().end);
         Arc::new(Self {
+            query_order: Mutex::new(QueryOrder::new(&genesis, rand::random::<u16>().into())),
             genesis,
             transport,
             spacing: spacing.max(MIN_ROUND_SPACING),
@@ -182,7 +189,10 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         transport.prefetch_finality();
         let query_verifier =
             |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
-        let mut queries: FuturesUnordered<_> = genesis.get_verifiers().map(query_verifier).collect();
+        let start_time = Instant::now();
+        let (mut unanswered, others) = self.query_order.lock().split_verifiers(genesis, start_time);
+        let mut queries: FuturesUnordered<_> = unanswered.iter().copied().map(query_verifier).collect();
+        let (mut others, mut reports) = (others.into_iter(), Vec::new());
         let mut confirmed = self.confirmed.subscribe();
         let mut quorum_height = None;
         while quorum_height.is_some() || !queries.is_empty() {
@@ -190,6 +200,11 @@ impl<T: RoundTransport> FreshnessRounds<T> {
             tokio::select! {
                 biased;
                 Some((verifier, reply)) = queries.next() => {
+                    unanswered.retain(|other| *other != verifier);
+                    match reply {
+                        Ok(height) => reports.push((verifier, height)),
+                        Err(_) => queries.extend(others.next().map(query_verifier)),
+                    }
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, genesis.get_stake(verifier), reply);
                     quorum_height = find_quorum_bound(genesis, &replies.heights);
@@ -202,6 +217,13 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                     return;
                 }
                 _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
+                () = sleep_until(start_time + HEDGE_DELAY), if others.len() > 0 => {
+                    // The round waits for the silent ones, or for a height that may be false.
+                    let is_awaited = |height: &u64| quorum_height.is_some_and(|awaited| *height >= awaited);
+                    unanswered.extend(reports.iter().filter(|(_, height)| is_awaited(height)).map(|it| it.0));
+                    self.query_order.lock().demote_verifiers(&unanswered, Instant::now());
+                    queries.extend(others.by_ref().map(query_verifier));
+                }
             }
         }
     }
