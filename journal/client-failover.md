@@ -17,6 +17,8 @@ tested in virtual time.
 
 ## When to resend
 
+Hedges have since replaced the 1 s timer: see [client-paths.md](client-paths.md).
+
 A killed sequencer closes its connection, and an orderly one answers `NotSequencer`; both cause a resend at once. A paused
 sequencer says nothing, and still claims to accept.
 

@@ -66,6 +66,8 @@ fall from the earlier 202 to 263 ms.
 
 ## When the client gives up on a forwarder
 
+Superseded by [client-paths.md](client-paths.md).
+
 The first version had a fixed timeout of 250 ms, and sent an envelope directly after any refusal. On starved cores it collapsed:
 once latency passed 250 ms every envelope was sent twice, and the leader had all the packets again when it could least afford
 them. Two runs gave 22,500 and 16,800 final transfers/s of 25,000, with 207,000 and 527,000 resent. Direct submission also
