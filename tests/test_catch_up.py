@@ -168,6 +168,11 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
     height = cluster.wait_until_ready("verifier-0")["height"]
     wait_until(lambda: int(cluster.list_segments(archive)[-1].name.split("-")[1]) > height, "verifier-0 archives again")
 
+    snapshot_directory = cluster.get_data_directory("verifier-0") / "snapshots"
+    snapshot_directory.rename(cluster.working_directory / "snapshots")
+    status = cluster.wait_for_status("verifier-0", lambda status: "snapshot" in status.get("problem", ""), "reports it")
+    assert "maintenance" in [problem["kind"] for problem in status["problems"]]
+
 
 def test_online_backup_is_auditable_and_its_restore_is_amnesiac(cluster):
     cluster.wait_for_seconds_of_log(2)

@@ -18,11 +18,13 @@ def cluster(tmp_path):
         yield cluster
 
 
-def lose_payment(cluster):
+def lose_payment(cluster, filler_count=0):
     """Commits a payment after a backup and restores every node but the observer. Returns it and its result."""
     backup = cluster.working_directory / "backup"
     cluster.read_block(cluster.submit_transfers(make_transfer(1, 2, 1))[0]["height"] + 2, OBSERVER)
     backup_height = cluster.run_json("backup", OBSERVER, "--output", backup)["height"]
+    for _ in range(filler_count):
+        cluster.submit_transfers(make_transfer(1, 2, 1))
     cluster.read_block(backup_height + 10, OBSERVER)
     payment = make_transfer(3, 4, 250)
     (result,) = cluster.submit_transfers(payment)
@@ -52,7 +54,8 @@ def check_payment_survived(cluster, payment, result):
 def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(cluster, max_replay_entries):
     if max_replay_entries:
         cluster.apply_tuning(max_replay_entries=max_replay_entries)
-    payment, result = lose_payment(cluster)
+    # Each filler takes a block, so that the lost blocks span several replies.
+    payment, result = lose_payment(cluster, filler_count=200)
     for name in RESTORED_NODES:
         cluster.run_command("cluster", "start", name)
     for name in VERIFIERS[:3]:
@@ -60,7 +63,8 @@ def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(clu
         cluster.run_command("recover", name, "--accept-risk")
         cluster.run_command("cluster", "start", name)
     check_payment_survived(cluster, payment, result)
-    assert ("starting a state sync" in cluster.read_output(VERIFIERS[0])) == bool(max_replay_entries)
+    has_synced_state = any("installed the state" in cluster.read_output(name) for name in RESTORED_NODES)
+    assert has_synced_state == bool(max_replay_entries)
 
 
 def test_recover_with_last_view_asks_an_observer_that_is_not_ready(cluster):

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use attestlog_network::PeerConfig;
 use attestlog_types::{Genesis, SigningKey};
 
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
@@ -212,6 +213,25 @@ impl ClusterDirectory {
             peer: listen.peer.unwrap_or(derive_listen_address(&node.peer)?),
             client: listen.client.unwrap_or(derive_listen_address(&node.client)?),
             http: listen.http.unwrap_or(derive_http_listen_address(&node.http, &http)?),
+        })
+    }
+
+    /// Returns what the node `name` needs to join the peers at `addresses`.
+    pub fn load_peer_config(
+        &self,
+        name: &str,
+        genesis: &Arc<Genesis>,
+        addresses: &Addresses,
+    ) -> Result<PeerConfig> {
+        Ok(PeerConfig {
+            genesis: genesis.clone(),
+            node: genesis
+                .find_node(name)
+                .with_context(|| format!("the genesis has no node named {name:?}"))?,
+            key: self.load_node_key(name)?,
+            listen_address: self.load_listen_addresses(name)?.peer.to_string(),
+            peer_addresses: addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()).collect(),
+            dissemination: self.load_node_config(name)?.tuning.dissemination,
         })
     }
 

@@ -1,4 +1,4 @@
-//! Metrics of the peers' budgets. Only a peer that was throttled has series of its own.
+//! Metrics of the peers' budgets. Only sequencers and peers that were throttled have series of their own.
 
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -42,22 +42,18 @@ impl PeerMetrics {
         ];
         for lane in Lane::ALL {
             let raise_total = |family: &SecondsFamily, label, value: &str, total: Duration| {
-                if !total.is_zero() {
-                    let counter =
-                        family.get_or_create(&[(label, value.into()), ("lane", lane.get_name().into())]);
-                    counter.inc_by((total.as_secs_f64() - counter.get()).max(0.0));
-                }
+                let counter =
+                    family.get_or_create(&[(label, value.into()), ("lane", lane.get_name().into())]);
+                counter.inc_by((total.as_secs_f64() - counter.get()).max(0.0));
             };
             for (role, peers) in roles.clone() {
                 let mut max_time = Duration::ZERO;
                 for peer in peers {
                     let statistics = network.get_budget_statistics(peer, lane);
-                    raise_total(
-                        &self.throttled_seconds,
-                        "peer",
-                        &genesis.get_node(peer).name,
-                        statistics.throttled_time,
-                    );
+                    if genesis.is_sequencer(peer) || !statistics.throttled_time.is_zero() {
+                        let name = &genesis.get_node(peer).name;
+                        raise_total(&self.throttled_seconds, "peer", name, statistics.throttled_time);
+                    }
                     max_time = max_time.max(statistics.processor_time);
                 }
                 raise_total(&self.processor_seconds, "role", role, max_time);

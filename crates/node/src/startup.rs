@@ -6,16 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use attestlog_api::{ApiState, HttpListener, create_router};
 use attestlog_catchup::{CatchUp, Resources};
-use attestlog_config::{ClusterDirectory, NodeConfig, TuningConfig, get_worker_thread_count};
+use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
 use attestlog_consensus::Input;
 use attestlog_driver::{Driver, NodeSettings, StateProbe};
 use attestlog_ledger::{LedgerConfig, StateError, check_address_space};
-use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerConfig, PeerNetwork, Runtimes};
+use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
 use attestlog_storage::{
     RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
-use attestlog_types::SigningKey;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -71,7 +70,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let metrics = Metrics::new(genesis.is_sequencer(node));
     let shared = Arc::new(Shared {
-        replica: Arc::new(Replica::new(genesis.clone(), node, key.clone(), store.reader, &store.recovered)),
+        replica: Arc::new(Replica::new(genesis.clone(), node, key, store.reader, &store.recovered)),
         data_directory,
         liveness: VerifierLiveness::new(&genesis, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
@@ -106,7 +105,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let bulk_runtime = create_runtime("bulk", thread_count)?;
     let runtimes =
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
-    let network = start_peer_network(&shared, directory, name, key, &config.tuning, runtimes)?;
+    let network = start_peer_network(&shared, directory, name, runtimes)?;
     shared.commit_heights.set_network(network.clone());
     start_clock(&shared, network.clone())?;
     start_catch_up_server(&shared, network.clone())?;
@@ -153,20 +152,11 @@ fn start_peer_network(
     shared: &Arc<Shared>,
     directory: &ClusterDirectory,
     name: &str,
-    key: SigningKey,
-    tuning: &TuningConfig,
     runtimes: Runtimes,
 ) -> Result<PeerNetwork> {
     let genesis = &shared.replica.genesis;
     let addresses = directory.load_addresses()?;
-    let peer_config = PeerConfig {
-        genesis: genesis.clone(),
-        node: shared.replica.node,
-        key,
-        listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
-        peer_addresses: addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()).collect(),
-        dissemination: tuning.dissemination,
-    };
+    let peer_config = directory.load_peer_config(name, genesis, &addresses)?;
     let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
     let watched_network = network.clone();
     directory.watch_addresses(addresses, move |node, addresses| {

@@ -10,7 +10,7 @@ use anyhow::Result;
 use attestlog_config::{ClusterDirectory, NodeAddresses};
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
-use attestlog_network::{Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes};
+use attestlog_network::{Lane, PeerHandler, PeerNetwork, Runtimes};
 use attestlog_types::{Genesis, NodeIndex};
 use bytes::Bytes;
 use tokio::net::TcpStream;
@@ -43,15 +43,8 @@ impl PeerHandler for FrameSender {
 impl PeerClient {
     pub fn start(directory: &ClusterDirectory, genesis: &Arc<Genesis>, node: NodeIndex) -> Result<Self> {
         let (name, addresses) = (&genesis.get_node(node).name, directory.load_addresses()?);
+        let config = directory.load_peer_config(name, genesis, &addresses)?;
         let addresses = addresses.list_nodes(genesis)?;
-        let config = PeerConfig {
-            genesis: genesis.clone(),
-            node,
-            key: directory.load_node_key(name)?,
-            listen_address: directory.load_listen_addresses(name)?.peer.to_string(),
-            peer_addresses: addresses.iter().map(|node| node.peer.clone()).collect(),
-            dissemination: Default::default(),
-        };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let runtimes = Runtimes { control: runtime.handle().clone(), background: runtime.handle().clone() };
         let (sender, frames) = mpsc::sync_channel(MAX_QUEUED_FRAMES + 2 * addresses.len());

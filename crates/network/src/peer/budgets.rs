@@ -14,8 +14,9 @@ use crate::dissemination::{MAX_PAYLOAD_BYTES, compute_relay_bytes_per_second};
 
 /// Covers the backlog of a node that was paused for several times as long.
 const BURST_US: u64 = 5_000_000;
-/// Beyond this debt, what a peer has sent already is dropped instead of handled.
-pub(super) const MAX_DEBT: Duration = Duration::from_secs(1);
+/// Beyond this debt, what a peer has sent already is dropped instead of handled. One read can queue a hundred
+/// messages, which would keep the core busy for tens of milliseconds.
+pub(super) const MAX_DEBT: Duration = Duration::from_millis(10);
 /// Three times the blocks of 1,000,000 operations a second, which leaves room for repairs and forwarding.
 const SEQUENCER_BYTES_PER_SECOND: u64 = 200_000_000;
 /// What a peer's messages can make the core send back to it, which is mostly single blocks.

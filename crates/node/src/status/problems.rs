@@ -21,6 +21,10 @@ impl Shared {
             Some(core) => self.find_core_problem(board, &core, now),
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
         });
+        let failed_tasks = self.replica.chain.get_reader().list_maintenance_problems();
+        problems.extend(
+            failed_tasks.into_iter().map(|message| HealthProblem::new(ProblemKind::Maintenance, message)),
+        );
         problems.sort_by_key(|problem| problem.kind);
         problems
     }

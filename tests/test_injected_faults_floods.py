@@ -1,0 +1,75 @@
+"""A member that floods its peers, and relays that lie. `ATTESTLOG_FULL_SCALE=1` also checks the latency."""
+
+import re
+
+import pytest
+from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, VERIFIERS, FaultyCluster
+
+from harness.cluster import wait_until
+
+OBSERVER = "observer-0"
+NODES = [*VERIFIERS, *SEQUENCERS, OBSERVER]
+# The read caches take 128 MiB, and the allocator retains freed frames for 30 s.
+MAX_GROWTH_BYTES = 450 << 20
+MAX_LOG_BYTES = 1 << 20
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with FaultyCluster(tmp_path) as cluster:
+        yield cluster.start_cluster("--observers=1")
+
+
+def list_throttled_peers(cluster, name):
+    text = cluster.send_raw_request(name, "/metrics")[2].decode()
+    series = re.findall(r'^attestlog_peer_throttled_seconds_total\{peer="([^"]+)".* (\S+)$', text, re.MULTILINE)
+    return {peer for peer, seconds in series if float(seconds)}
+
+
+def run_load(cluster, seconds):
+    report = cluster.start_load(seconds)()
+    assert report["unresolved_count"] == report["expired_count"] == 0
+    return report["p99_ms"]
+
+
+def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster):
+    flooders = [OBSERVER, VERIFIERS[-1], SEQUENCERS[-1]]
+    honest_nodes = [name for name in NODES if name not in flooders]
+    seconds = 20 if IS_FULL_SCALE else 3
+    healthy_p99_ms = run_load(cluster, seconds)
+    assert not any(list_throttled_peers(cluster, name) for name in NODES)
+    initial_bytes = {name: cluster.read_metric(name, "resident_memory_bytes") for name in honest_nodes}
+
+    for flooder, flood in [*((name, "costly") for name in flooders), (VERIFIERS[-2], "empty")]:
+        cluster.set_faults([flooder], flood=flood)
+        wait_until(lambda flooder=flooder: flooder in list_throttled_peers(cluster, VERIFIERS[0]), f"{flooder} waits")
+        p99_ms = run_load(cluster, seconds)
+        print(f"{flooder}, {flood}: p99 {p99_ms} ms, and {healthy_p99_ms} ms without it")
+        assert not IS_FULL_SCALE or flooder in SEQUENCERS or p99_ms <= 1.5 * healthy_p99_ms
+        cluster.set_faults([flooder])
+
+    for name in honest_nodes:
+        assert list_throttled_peers(cluster, name) <= {*flooders, VERIFIERS[-2]}, name
+        assert len(cluster.read_output(name)) < MAX_LOG_BYTES, name
+        if name != VERIFIERS[-2]:
+            assert cluster.read_metric(name, "resident_memory_bytes") < initial_bytes[name] + MAX_GROWTH_BYTES, name
+    assert "the frame has 0 bytes" in cluster.read_output(VERIFIERS[0])
+    cluster.check_recovery()
+
+
+def test_large_control_frame_closes_the_connection_unread(cluster):
+    cluster.set_faults([OBSERVER], flood="oversized")
+    wait_until(lambda: "disconnected after an invalid frame" in cluster.read_output(VERIFIERS[0]), "a frame is refused")
+    run_load(cluster, 3)
+    assert all(len(cluster.read_output(name)) < MAX_LOG_BYTES for name in NODES)
+    cluster.check_recovery()
+
+
+def test_lying_relays_with_just_under_a_third_of_the_stake_lose_no_block(cluster):
+    cluster.apply_tuning(**{"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0})
+    for fault in ["corrupt", "withhold"]:
+        cluster.set_faults(VERIFIERS[:2], relay=fault)
+        print(f"{fault}: p99 {run_load(cluster, 3)} ms")
+        assert f"fault={fault.capitalize()}" in cluster.read_output(VERIFIERS[0])
+    assert not any(list_throttled_peers(cluster, name) - {*VERIFIERS[:2]} for name in NODES)
+    cluster.check_recovery()
