@@ -22,13 +22,13 @@ The Python tests, guides and harness of 0.1.0 ran against the binary and Python 
 
 Comparing both binaries found no removed option, metric, or top-level field of five HTTP replies and eight JSON reports.
 After `kill -9` of a 0.1.0 cluster, the new binary audited and started it, verified its receipts and balance proofs, restored its backup,
-resumed its import journals without paying again, and extended its sink table. A feed file in the old format resumed when cut by 0, 1, 2
+resumed its import journals without paying again, and extended its sink table and its archive. A feed file in the old format resumed when cut by 0, 1, 2
 and 40 bytes.
 
 ## Neighbors of the known faults
 
 These found no wrong payment or false reply: 25 odd payroll files (repeated headers, a total row, NUL and Ctrl-Z bytes, a missing last line
-break in each column), 21 submissions that regroup or repeat ids, 18 edits of receipts and balance proofs, 11 cut-offs, 8 connection
+break after several kinds of column), 17 submissions that regroup or repeat ids, 18 edits of receipts and balance proofs, 11 cut-offs, 8 connection
 strings with passwords, 4 proxy variables, 11 commands without a quorum, and closed or full standard streams.
 `verify` accepts any `read_height`, which describes the read and not the entry. `1,2,2,750` under a header with `reference` last is a
 valid row, and only a control total catches it.
@@ -41,7 +41,7 @@ valid row, and only a control total catches it.
 | One observer could omit history entries. | The reader merges all observers' pages, up to the position and height that all cover. Each history read now costs every observer a query. |
 | The Python client took one node's 404, or a proxy's, for an unknown account. | A 404 must state a height, and needs more than half of the servers, or half with a gateway. Before, a 401 counted as agreement. |
 | `sslmode=require` had stopped verifying the database. | In the connection string it verifies again. |
-| The log said "diverged" when a state could not be loaded. | That has its own reason. |
+| The log said "diverged" when a state could not be loaded. | It names that cause. |
 
 ## Tried and removed
 
@@ -79,5 +79,5 @@ and `min_height=0` must still answer.
 | `lookups.rs` | Accepted any extra entry in a receipt. Now only an outcome's neighbors. |
 | `test_recover.py` (new) | Its state-sync case could not start, and with a valid setting it replayed instead. It now asserts the sync. |
 
-The other changes that were read follow a deliberate change of behavior, or are stricter. Those to the tests of consensus restarts,
-retention, backfill and the network were not read.
+The other changes that were read follow a deliberate change of behavior, or are stricter.
+The fixtures of the consensus scenarios were not read.

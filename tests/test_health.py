@@ -152,6 +152,8 @@ def test_state_that_cannot_be_loaded_is_not_called_a_divergence(tmp_path):
         for name in cluster.node_names:
             cluster.run_command("cluster", "start", name)
         assert "diverge" not in wait_for_problem(cluster, "verifier-0", "genesis-accounts.bin")["problem"]
+        wait_until(lambda: "starting a state sync" in cluster.read_output("verifier-0"), "the state sync is logged")
+        assert "diverge" not in cluster.read_output("verifier-0").lower()
 
 
 def test_probed_gateway_fails_its_probe_and_still_pays_before_it_stops(cluster):

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Time};
+use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, StallReason, Time};
 use attestlog_replica::Replica;
 use attestlog_types::record::RecoveredState;
 
@@ -42,6 +42,8 @@ pub struct Driver {
     published_status: Option<CoreStatus>,
     next_housekeeping_us: u64,
     shutdown: Option<Shutdown>,
+    /// The core treats a state that could not be loaded like one that diverged, but the log must not.
+    is_state_unloadable: bool,
 }
 
 impl Driver {
@@ -65,6 +67,7 @@ impl Driver {
             published_status: None,
             next_housekeeping_us: now.monotonic_us,
             shutdown: None,
+            is_state_unloadable: false,
         }
     }
 
@@ -110,6 +113,11 @@ impl Driver {
                 self.handle_input(host, input)?;
                 self.report_pool_size(host)
             }
+            // A host sends it only after a failed load. Later damage arrives through the housekeeping.
+            DriverEvent::Input(input @ Input::StateDamaged) => {
+                self.is_state_unloadable = true;
+                self.handle_input(host, input)
+            }
             DriverEvent::Input(input) => self.handle_input(host, input),
             DriverEvent::PoolGrew => self.report_pool_size(host),
             DriverEvent::Shutdown => {
@@ -128,6 +136,7 @@ impl Driver {
     fn handle_input<H: Host>(&mut self, host: &mut H, input: Input) -> Result<(), H::Error> {
         let now = host.read_clocks();
         host.observe_input(&input);
+        self.is_state_unloadable &= !matches!(input, Input::StateInstalled { .. });
         let mut actions = std::mem::take(&mut self.actions);
         self.core.handle_input(now, input, &mut actions);
         #[cfg(feature = "fault-injection")]
@@ -160,7 +169,8 @@ impl Driver {
                 host.push_server_job(to, ServerJob::Replay { from_height, max_blocks });
             }
             Action::StartStateSync { reason, min_height } => {
-                tracing::info!(?reason, min_height, "starting a state sync");
+                let reason = self.describe_stall(StallReason::StateSync(reason));
+                tracing::info!(reason, min_height, "starting a state sync");
                 host.push_catch_up_event(CatchUpEvent::StartStateSync { min_height });
             }
             Action::CheckHistory => {
@@ -198,8 +208,17 @@ impl Driver {
         };
         if previous.as_ref().map(summarize) != Some(summarize(&status)) {
             let CoreStatus { ready, voting, view, final_height, .. } = status;
-            let problem = status.stall_reason.map(|reason| reason.to_string());
+            let problem = status.stall_reason.map(|reason| self.describe_stall(reason));
             tracing::info!(ready, voting, view, final_height, problem, "status changed");
+        }
+    }
+
+    fn describe_stall(&self, reason: StallReason) -> String {
+        match reason {
+            StallReason::StateSync(_) if self.is_state_unloadable => {
+                "downloading the state, because the one on disk cannot be loaded".into()
+            }
+            _ => reason.to_string(),
         }
     }
 
