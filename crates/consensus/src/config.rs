@@ -35,6 +35,8 @@ pub struct CoreConfig {
     pub short_term_us: u64,
     /// The least time for which an envelope may wait. Three times the latency of finality applies if that is longer.
     pub min_overdue_timeout_us: u64,
+    /// While an envelope has waited this long, every term is short and no sequencer loses its turn.
+    pub starvation_us: u64,
     /// How long a slow sequencer loses its turns at first. Worse and repeated offences cost up to 32 times as long.
     pub penalty_us: u64,
     pub progress_timeout_us: u64,
@@ -87,6 +89,7 @@ impl Default for CoreConfig {
             catch_up_wait_us: 200_000,
             short_term_us: 500_000,
             min_overdue_timeout_us: 100_000,
+            starvation_us: 1_000_000,
             penalty_us: 30_000_000,
             progress_timeout_us: 500_000,
             max_progress_timeout_us: 2_000_000,

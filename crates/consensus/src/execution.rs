@@ -41,18 +41,30 @@ pub enum ExecutionRequest {
     Load { height: u64, block_hash: Hash },
     /// Judges an envelope against the executor's latest block. Answered by `ExecutionResult::Checked`.
     CheckEnvelope(Envelope),
-    /// Looks at the valid envelopes that this standby forwarded and that are not final. Of those that have waited
-    /// since `max_time_us`, it returns one that went to `leader`, and forwards others there. Their wait then starts
-    /// again. Answered by `ExecutionResult::FoundOverdue`.
-    FindOverdueEnvelope {
-        /// `None` while the leader is not to blame, so that the request only dates the new envelopes.
-        leader: Option<NodeIndex>,
-        now_us: u64,
-        max_time_us: u64,
-        /// Chooses among several envelopes. Peers cannot predict it.
-        selector: u64,
-        quarantined_envelopes: Vec<Hash>,
-    },
+    /// Answered by `ExecutionResult::FoundOverdue`.
+    FindOverdueEnvelope(OverdueSearch),
+}
+
+/// Examines the valid envelopes that this standby forwarded and that are not final. It returns one that is starved, or
+/// overdue at `leader`, and forwards there those that went elsewhere. Times are monotonic.
+#[derive(Clone, Debug)]
+pub struct OverdueSearch {
+    pub leader: NodeIndex,
+    pub now_us: u64,
+    /// An envelope that was last forwarded or returned by this time is overdue. `None` while `leader` is not to blame.
+    pub overdue_time_us: Option<u64>,
+    /// An envelope that first arrived by this time is starved.
+    pub starved_time_us: Option<u64>,
+    /// Chooses among several envelopes. Peers cannot predict it.
+    pub selector: u64,
+    pub quarantined_envelopes: Vec<Hash>,
+}
+
+#[derive(Clone, Debug)]
+pub struct OverdueEnvelope {
+    pub envelope: Envelope,
+    /// False if the envelope is only starved.
+    pub blames_leader: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -65,7 +77,7 @@ pub enum ExecutionResult {
     /// `None` if the block is unreadable or not written yet.
     Loaded(Option<Arc<Block>>),
     Checked(Envelope, EnvelopeState),
-    FoundOverdue(Option<Envelope>),
+    FoundOverdue(Option<OverdueEnvelope>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,14 @@ use attestlog_types::NodeIndex;
 
 use crate::block_tree::BlockId;
 
+/// Why an envelope is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct EnvelopeCheck {
+    pub view: u64,
+    pub sender: NodeIndex,
+    pub blames_leader: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Request {
     Execute {
@@ -19,10 +27,7 @@ pub(crate) enum Request {
         id: BlockId,
     },
     Load,
-    Check {
-        view: u64,
-        sender: NodeIndex,
-    },
+    Check(EnvelopeCheck),
     Search {
         view: u64,
     },
@@ -75,7 +80,7 @@ impl ExecutorQueue {
     }
 
     pub fn is_checking(&self) -> bool {
-        self.requests.iter().any(|request| matches!(request, Request::Check { .. }))
+        self.requests.iter().any(|request| matches!(request, Request::Check(_)))
     }
 
     pub fn is_searching(&self) -> bool {
@@ -117,8 +122,8 @@ impl ExecutorQueue {
         self.requests.push_back(Request::Load);
     }
 
-    pub fn push_check(&mut self, view: u64, sender: NodeIndex) {
-        self.requests.push_back(Request::Check { view, sender });
+    pub fn push_check(&mut self, check: EnvelopeCheck) {
+        self.requests.push_back(Request::Check(check));
     }
 
     pub fn push_search(&mut self, view: u64) {

@@ -35,7 +35,7 @@ pub use config::{CoreConfig, StateSyncThreshold};
 pub use evidence::{Evidence, EvidenceError};
 pub use execution::{
     EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
-    MAX_BLOCK_ENVELOPES,
+    MAX_BLOCK_ENVELOPES, OverdueEnvelope, OverdueSearch,
 };
 pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};

@@ -74,19 +74,9 @@ impl Executor {
                 let state = check_envelope(&self.replica, &envelope);
                 ExecutionResult::Checked(envelope, state)
             }
-            ExecutionRequest::FindOverdueEnvelope {
-                leader,
-                now_us,
-                max_time_us,
-                selector,
-                quarantined_envelopes,
-            } => ExecutionResult::FoundOverdue(self.find_overdue_envelope(
-                leader,
-                now_us,
-                max_time_us,
-                selector,
-                &quarantined_envelopes,
-            )),
+            ExecutionRequest::FindOverdueEnvelope(search) => {
+                ExecutionResult::FoundOverdue(self.find_overdue_envelope(&search))
+            }
             ExecutionRequest::Trace { block } => {
                 let ledger = self.replica.ledger.read();
                 ExecutionResult::Traced(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_consensus::EnvelopeState;
+use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::{Envelope, Hash, NodeIndex};
 
 use crate::admission::check_envelope;
@@ -12,8 +12,6 @@ const MAX_WATCHED_BYTES: usize = 16 << 20;
 /// So that one client's forgeries cannot fill the sample. A small envelope counts as `MIN_ENVELOPE_BYTES`.
 const MAX_WATCHED_BYTES_PER_CLIENT: usize = 256 << 10;
 const MIN_ENVELOPE_BYTES: usize = 4 << 10;
-/// Its client has resent an older envelope several times.
-const MAX_AGE_US: u64 = 5_000_000;
 /// Bounds the signature checks of one search.
 const MAX_CHECKED_ENVELOPES: usize = 32;
 
@@ -26,6 +24,7 @@ struct WatchedEnvelope {
     /// `None` if it could not be forwarded.
     recipient: Option<NodeIndex>,
     was_refused: bool,
+    is_forwarded_anew: bool,
     /// The time of the first search that saw it, and that of the last forwarding or report.
     times_us: Option<(u64, u64)>,
 }
@@ -55,7 +54,8 @@ impl Watchlist {
     ) {
         if let Some(watched) = self.envelopes.get_mut(&pooled.hash) {
             if recipient.is_some() && std::mem::replace(&mut watched.recipient, recipient) != recipient {
-                watched.times_us = None;
+                // The next search dates it again, and the new recipient gets the whole timeout.
+                watched.is_forwarded_anew = true;
             }
         } else if self.byte_count < MAX_WATCHED_BYTES
             && self.bytes_by_client.get(&client).is_none_or(|bytes| *bytes < MAX_WATCHED_BYTES_PER_CLIENT)
@@ -65,7 +65,14 @@ impl Watchlist {
             let envelope = pooled.envelope.clone();
             self.envelopes.insert(
                 pooled.hash,
-                WatchedEnvelope { client, envelope, recipient, was_refused: false, times_us: None },
+                WatchedEnvelope {
+                    client,
+                    envelope,
+                    recipient,
+                    was_refused: false,
+                    is_forwarded_anew: false,
+                    times_us: None,
+                },
             );
         }
     }
@@ -90,68 +97,68 @@ impl Watchlist {
         }
     }
 
-    /// Dates the new envelopes and drops the old ones.
-    fn update_times(&mut self, now_us: u64) {
-        let expired = self.envelopes.iter_mut().filter_map(|(hash, watched)| {
-            (watched.times_us.get_or_insert((now_us, now_us)).0 + MAX_AGE_US <= now_us).then_some(*hash)
-        });
-        expired.collect::<Vec<_>>().iter().for_each(|hash| self.remove_envelope(hash));
+    /// Dates the new envelopes, and lists the late ones. If `selector` is even, the starved ones come first, the
+    /// longest unreported before the others. Otherwise the list starts at a point that the leader cannot predict, so that it cannot
+    /// include just the envelope that is reported next.
+    fn list_late_envelopes(&mut self, search: &OverdueSearch) -> Vec<Hash> {
+        let mut late = Vec::new();
+        for (hash, watched) in &mut self.envelopes {
+            let (_, last_us) = watched.times_us.get_or_insert((search.now_us, search.now_us));
+            if std::mem::take(&mut watched.is_forwarded_anew) {
+                *last_us = search.now_us;
+            }
+            let last_us = *last_us;
+            let is_starved = watched.is_starved(search);
+            late.extend((is_starved || watched.is_overdue(search)).then_some((!is_starved, last_us, *hash)));
+        }
+        late.sort_unstable();
+        let offset = (search.selector % 2) * (search.selector >> 32) % late.len().max(1) as u64;
+        late.rotate_left(offset as usize);
+        late.into_iter().map(|(.., hash)| hash).take(MAX_CHECKED_ENVELOPES).collect()
+    }
+}
+
+impl WatchedEnvelope {
+    fn is_starved(&self, search: &OverdueSearch) -> bool {
+        self.times_us.zip(search.starved_time_us).is_some_and(|((first_us, _), max_us)| first_us <= max_us)
     }
 
-    /// Lists the envelopes that have waited since `max_time_us`, oldest first or, if `selector` is odd, from a point
-    /// that the leader cannot predict. Otherwise it could include just the envelope that is reported next.
-    fn list_overdue(&self, max_time_us: u64, selector: u64) -> Vec<Hash> {
-        let dated = self.envelopes.iter().filter_map(|(hash, watched)| Some((watched.times_us?.1, *hash)));
-        let mut overdue: Vec<_> = dated.filter(|(time_us, _)| *time_us <= max_time_us).collect();
-        overdue.sort_unstable();
-        let offset = (selector % 2) * (selector >> 32) % overdue.len().max(1) as u64;
-        overdue.rotate_left(offset as usize);
-        overdue.into_iter().map(|(_, hash)| hash).take(MAX_CHECKED_ENVELOPES).collect()
+    fn is_overdue(&self, search: &OverdueSearch) -> bool {
+        self.times_us.zip(search.overdue_time_us).is_some_and(|((_, last_us), max_us)| last_us <= max_us)
     }
 }
 
 impl Executor {
-    /// See `ExecutionRequest::FindOverdueEnvelope`.
-    pub(crate) fn find_overdue_envelope(
-        &self,
-        leader: Option<NodeIndex>,
-        now_us: u64,
-        max_time_us: u64,
-        selector: u64,
-        quarantined_envelopes: &[Hash],
-    ) -> Option<Envelope> {
-        let submissions = &self.replica.submissions;
-        submissions.lock().watchlist.update_times(now_us);
-        let leader = leader?;
-        let hashes = submissions.lock().watchlist.list_overdue(max_time_us, selector);
-        let mut overdue_envelope = None;
+    pub(crate) fn find_overdue_envelope(&self, search: &OverdueSearch) -> Option<OverdueEnvelope> {
+        let (submissions, leader) = (&self.replica.submissions, Some(search.leader));
+        let hashes = submissions.lock().watchlist.list_late_envelopes(search);
+        let mut found = None;
         for hash in hashes {
-            let watched = submissions
+            let is_needed = |watched: &&WatchedEnvelope| found.is_none() || watched.recipient != leader;
+            let envelope = submissions
                 .lock()
                 .watchlist
                 .envelopes
                 .get(&hash)
-                .map(|it| (it.envelope.clone(), it.recipient));
-            let Some((envelope, recipient)) =
-                watched.filter(|(_, it)| *it != Some(leader) || overdue_envelope.is_none())
-            else {
-                continue;
-            };
+                .filter(is_needed)
+                .map(|it| it.envelope.clone());
+            let Some(envelope) = envelope else { continue };
             let state = check_envelope(&self.replica, &envelope);
             let mut submissions = submissions.lock();
-            if state == EnvelopeState::Inadmissible || quarantined_envelopes.contains(&hash) {
+            if state == EnvelopeState::Inadmissible || search.quarantined_envelopes.contains(&hash) {
                 submissions.watchlist.remove_envelope(&hash);
-            } else if let Some(watched) = submissions.watchlist.envelopes.get_mut(&hash) {
-                watched.recipient = Some(leader);
-                watched.times_us = watched.times_us.map(|(first_us, _)| (first_us, now_us));
-                match recipient == Some(leader) {
-                    true => overdue_envelope = Some(envelope),
-                    false => {
-                        submissions.forward_again(leader, WATCHLIST_CLIENT, PooledEnvelope { hash, envelope })
-                    }
-                }
+            }
+            let Some(watched) = submissions.watchlist.envelopes.get_mut(&hash) else { continue };
+            let is_at_leader = std::mem::replace(&mut watched.recipient, leader) == leader;
+            let blames_leader = is_at_leader && watched.is_overdue(search);
+            if found.is_none() && (blames_leader || watched.is_starved(search)) {
+                found = Some(OverdueEnvelope { envelope: envelope.clone(), blames_leader });
+            }
+            watched.times_us = watched.times_us.map(|(first_us, _)| (first_us, search.now_us));
+            if !is_at_leader {
+                submissions.forward_again(search.leader, WATCHLIST_CLIENT, PooledEnvelope { hash, envelope });
             }
         }
-        overdue_envelope
+        found
     }
 }

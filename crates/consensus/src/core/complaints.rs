@@ -9,8 +9,6 @@ use crate::reputation::{LinkMonitor, PaceMonitor, Penalties};
 use crate::{Complaint, ComplaintReason, CoreConfig, Message, Recipients};
 
 const PING_INTERVAL_HEARTBEATS: u64 = 5;
-/// After this many terms in a row with an overdue envelope, the listed sequencers may be the only honest ones.
-const MAX_OVERDUE_TERMS: u64 = 2;
 
 #[derive(Debug, Default)]
 struct ViewJudgement {
@@ -31,7 +29,6 @@ pub(super) struct Judge {
     pub pace: PaceMonitor,
     penalties: Penalties,
     view: ViewJudgement,
-    overdue_term_count: u64,
     ping_us: u64,
     last_input_us: u64,
     /// After a pause of this process, the leader's messages may still be queued until this time.
@@ -45,7 +42,6 @@ impl Judge {
             pace: PaceMonitor::default(),
             penalties: Penalties::new(config.penalty_us),
             view: ViewJudgement::default(),
-            overdue_term_count: 0,
             ping_us: 0,
             last_input_us: 0,
             resume_end_us: 0,
@@ -187,11 +183,6 @@ impl Core {
     /// Call it before the state of `ended_view` is reset.
     pub(super) fn judge_ended_view(&mut self, ended_view: u64) {
         let (leader, now_us) = (self.genesis.get_view_sequencer(ended_view), self.clock.get_now_us());
-        if self.has_aged_envelope() {
-            self.judge.overdue_term_count += 1;
-        } else if self.view.has_finality {
-            self.judge.overdue_term_count = 0;
-        }
         if !self.can_judge() {
             return;
         }
@@ -225,7 +216,7 @@ impl Core {
     /// Faulty verifiers can slow an honest leader's locks, and a link can be bad, so a listed sequencer may be the
     /// only honest one. It gets its turn whenever the others do not serve payments.
     fn trusts_reputation(&self) -> bool {
-        self.judge.overdue_term_count < MAX_OVERDUE_TERMS && self.count_failed_cycles() == 0
+        !self.has_starved_envelope() && self.count_failed_cycles() == 0
     }
 
     fn find_listing(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {

@@ -95,10 +95,8 @@ impl Core {
             (Some(Request::Load), ExecutionResult::Loaded(block)) => {
                 block.into_iter().for_each(|block| self.handle_fetched_block(None, block))
             }
-            (Some(Request::Check { view, sender }), ExecutionResult::Checked(envelope, state)) => {
-                if view == self.rules.get_view() {
-                    self.handle_envelope_state(sender, envelope, state);
-                }
+            (Some(Request::Check(check)), ExecutionResult::Checked(envelope, state)) => {
+                self.handle_envelope_state(check, envelope, state)
             }
             (Some(Request::Search { view }), ExecutionResult::FoundOverdue(envelope)) => {
                 envelope.into_iter().for_each(|envelope| self.report_overdue_envelope(view, envelope))

@@ -55,7 +55,7 @@ impl Core {
                 && self.judge.links.record_heartbeat(from, is_leading, now_us)
                 && is_leading
             {
-                self.overdue.restart_timers(now_us);
+                self.overdue.reports.restart_timers(now_us);
             }
             self.inform_lagging_sequencer(from, view, certified_height);
         }

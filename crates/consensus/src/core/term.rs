@@ -294,7 +294,7 @@ impl Core {
             unlocked_blocks: self.count_unlocked_blocks(term),
             unfinalized_blocks: term.tip.height.saturating_sub(self.get_certified_height()),
             pending_operations: self.sequencer.pending_operations
-                + usize::from(self.overdue.has_required_envelopes()),
+                + usize::from(self.overdue.relays.has_required_envelopes()),
             parent_cut_us: term.tip_cut_us,
             parent_timestamp_us: parent.timestamp_us,
         };
@@ -310,7 +310,10 @@ impl Core {
             timestamp_us: now.wall_us.max(pipeline.parent_timestamp_us.saturating_add(1)),
             max_operations: self.sequencer.operation_limit.current,
             quarantined_envelopes: self.divergence.list_quarantined_envelopes(now.monotonic_us),
-            required_envelopes: self.overdue.take_required_envelopes(self.sequencer.operation_limit.current),
+            required_envelopes: self
+                .overdue
+                .relays
+                .take_required_envelopes(self.sequencer.operation_limit.current),
             use_plain_path: self.divergence.has_tuned_path_fault,
         }));
     }

@@ -87,7 +87,7 @@ impl Executor {
                 ExecutionResult::Checked(envelope, state)
             }
             // This cluster's clients send to the leader alone.
-            ExecutionRequest::FindOverdueEnvelope { .. } => ExecutionResult::FoundOverdue(None),
+            ExecutionRequest::FindOverdueEnvelope(_) => ExecutionResult::FoundOverdue(None),
             ExecutionRequest::Trace { block } => {
                 let mut headers = self.chain.iter().chain(final_headers.iter().rev());
                 let parent = headers.find(|header| header.compute_hash() == block.get_header().parent_hash);

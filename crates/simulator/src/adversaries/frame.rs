@@ -26,7 +26,7 @@ impl Adversary for Frame {
         if !context.world.checker.is_byzantine(context.get_genesis().get_view_sequencer(self.view)) {
             self.report_count += 1;
             let id = TransferId::new(
-                context.world.get_wall_us() / 1000 - 300,
+                context.world.get_wall_us() / 1000 - 1_100,
                 self.report_count << 16 | u128::from(context.node),
             );
             let envelope = context.cluster.sign_envelope(vec![Operation::new_transfer(id, 1, 2, 0)]);

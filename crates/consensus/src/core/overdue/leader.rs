@@ -1,0 +1,55 @@
+//! The leader puts the envelopes that verifiers are timing into its next blocks.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use attestlog_types::{Envelope, MAX_BLOCK_BODY_BYTES, NodeIndex};
+
+use crate::MAX_BLOCK_ENVELOPES;
+use crate::core::Core;
+
+/// Of the current view.
+#[derive(Debug, Default)]
+pub(in crate::core) struct Relays {
+    /// By verifier, how many envelopes it has relayed.
+    counts: BTreeMap<NodeIndex, u64>,
+    distinct_envelopes: Vec<Envelope>,
+    required_envelopes: VecDeque<Envelope>,
+}
+
+impl Relays {
+    pub fn require_envelope(&mut self, envelope: Envelope) {
+        self.required_envelopes.push_back(envelope);
+    }
+
+    pub fn has_required_envelopes(&self) -> bool {
+        !self.required_envelopes.is_empty()
+    }
+
+    /// Takes the required envelopes that fit into one block, and at least one.
+    pub fn take_required_envelopes(&mut self, max_operations: usize) -> Vec<Envelope> {
+        let (mut operation_count, mut byte_count) = (0, 0);
+        let fitting = self.required_envelopes.iter().take(MAX_BLOCK_ENVELOPES).take_while(|envelope| {
+            operation_count += envelope.get_operations().len();
+            byte_count += envelope.as_bytes().len();
+            operation_count <= max_operations && byte_count <= MAX_BLOCK_BODY_BYTES
+        });
+        let count = fitting.count().max(usize::from(self.has_required_envelopes()));
+        self.required_envelopes.drain(..count).collect()
+    }
+}
+
+impl Core {
+    /// A standby can give each verifier a different envelope, so even one that a single verifier relays is required.
+    pub(super) fn handle_relay(&mut self, verifier: NodeIndex, envelope: Envelope) {
+        let (standby_count, relays) = (self.get_cycle_length() - 1, &mut self.overdue.relays);
+        let count = relays.counts.entry(verifier).or_default();
+        *count += 1;
+        if *count <= standby_count && !relays.distinct_envelopes.contains(&envelope) {
+            relays.distinct_envelopes.push(envelope.clone());
+            self.check_envelope(verifier, false, envelope);
+        }
+        if self.genesis.is_blocking(self.sum_stake(self.overdue.relays.counts.keys().copied())) {
+            self.overdue.overdue_us.get_or_insert(self.clock.get_now_us());
+        }
+    }
+}

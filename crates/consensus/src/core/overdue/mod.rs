@@ -1,0 +1,141 @@
+//! Envelopes that the leader has not finalized in time. See `journal/censorship.md`.
+//!
+//! A standby reports one that it forwarded to the verifiers. Each checks it, passes it to the leader, and shortens the
+//! term. A leader that still leaves it out is censoring. Only that is first-hand evidence: the standby may never have
+//! forwarded the envelope, so one standby's word can shorten a term and no more.
+//!
+//! Leaders control everything that excuses them: the age of the view, the latency and the size of the blocks. So an
+//! envelope that is *starved*, by its age alone, is reported without blame, and suspends the lists of sequencers.
+
+mod leader;
+mod standby;
+mod verifier;
+
+use attestlog_types::{Block, Envelope, NodeIndex, Role};
+
+use super::Core;
+use crate::block_tree::BlockId;
+use crate::executor_queue::EnvelopeCheck;
+use crate::{Action, EnvelopeState, ExecutionRequest, MAX_BLOCK_ENVELOPES};
+
+/// Limits the bandwidth and the signature checks that reports can take.
+const REPORT_BYTES_PER_US: u64 = 40;
+
+#[derive(Debug, Default)]
+pub(super) struct OverdueState {
+    pub relays: leader::Relays,
+    pub reports: verifier::Reports,
+    /// When this node learned that an envelope is overdue in the current view.
+    overdue_us: Option<u64>,
+    /// The height and the arrival time of one proposal of the current view that is not final.
+    timed_proposal: Option<(u64, u64)>,
+    /// A moving average of the time from a proposal to its finality certificate.
+    finality_latency_us: u64,
+    full_block_us: Option<u64>,
+    search_us: u64,
+}
+
+impl OverdueState {
+    pub fn reset_view(&mut self) {
+        (self.overdue_us, self.timed_proposal, self.relays) = Default::default();
+        self.reports.reset_view();
+    }
+
+    pub fn record_finality(&mut self, height: u64, now_us: u64) {
+        if let Some((_, arrival_us)) =
+            self.timed_proposal.take_if(|(timed_height, _)| *timed_height <= height)
+        {
+            self.finality_latency_us = (7 * self.finality_latency_us + now_us - arrival_us) / 8;
+        }
+    }
+}
+
+impl Core {
+    /// Follows the measured latency. A faulty leader can raise that, but only up to the progress timeout.
+    fn get_relay_timeout_us(&self) -> u64 {
+        let timeout_us = (3 * self.overdue.finality_latency_us).min(self.config.progress_timeout_us);
+        timeout_us.max(self.config.min_overdue_timeout_us)
+    }
+
+    fn get_block_interval_us(&self) -> u64 {
+        u64::from(self.genesis.block_interval_ms.unwrap_or(0)) * 1000
+    }
+
+    pub(super) fn get_overdue_timeout_us(&self) -> u64 {
+        self.get_relay_timeout_us() + self.get_block_interval_us()
+    }
+
+    /// Whether the leader is cutting full blocks, at least one in `spacing_us`. The timeout would not do as the
+    /// spacing: a faulty leader could raise it, and gather ordinary load into full blocks.
+    fn is_leader_saturated(&self, spacing_us: u64) -> bool {
+        let spacing_us = spacing_us + self.get_block_interval_us();
+        self.overdue.full_block_us.is_some_and(|time_us| self.clock.get_now_us() < time_us + spacing_us)
+    }
+
+    pub(super) fn has_recent_full_block(&self) -> bool {
+        self.is_leader_saturated(self.config.term_us.saturating_add(self.config.term_grace_us))
+    }
+
+    pub(super) fn has_overdue_envelope(&self) -> bool {
+        self.overdue.overdue_us.is_some()
+    }
+
+    /// Returns when the leader must stop cutting, because an envelope is overdue.
+    pub(super) fn find_short_term_end_us(&self) -> Option<u64> {
+        let term_us = self.apply_backoff(self.config.short_term_us);
+        Some(self.overdue.overdue_us?.max(self.view.entered_us + term_us))
+    }
+
+    /// `id` is a new proposal of the current view.
+    pub(super) fn time_proposal(&mut self, id: BlockId) {
+        let (now_us, timeout_us) = (self.clock.get_now_us(), self.get_relay_timeout_us());
+        if id.height > self.get_certified_height() {
+            self.overdue.timed_proposal.get_or_insert((id.height, now_us));
+        }
+        if self.has_overdue_envelope() {
+            self.overdue.reports.record_proposal(id, timeout_us, now_us);
+        }
+    }
+
+    /// Envelopes wait behind a full block for a good reason. Call it only for a valid block, which a sequencer cannot
+    /// pad with envelopes of its own.
+    pub(super) fn record_block_size(&mut self, block: &Block) {
+        if block.get_results().len() >= self.config.max_block_operations / 2
+            || block.get_body().get_envelopes().len() >= MAX_BLOCK_ENVELOPES
+        {
+            self.overdue.full_block_us = Some(self.clock.get_now_us());
+            self.overdue.reports.restart_timers(self.clock.get_now_us());
+        }
+    }
+
+    fn get_report_pause_us(&self, envelope: &Envelope) -> u64 {
+        envelope.as_bytes().len() as u64 * self.genesis.get_verifiers().len() as u64 / REPORT_BYTES_PER_US
+    }
+
+    pub(super) fn handle_overdue_envelope(&mut self, from: NodeIndex, view: u64, envelope: Envelope) {
+        let is_leading = view == self.rules.get_view() && self.node == self.get_view_sequencer();
+        if self.is_ready() && self.role == Role::Verifier && self.genesis.is_sequencer(from) {
+            self.handle_report(from, view, envelope);
+        } else if self.is_ready() && is_leading && self.genesis.is_verifier(from) {
+            self.handle_relay(from, envelope);
+        }
+    }
+
+    fn check_envelope(&mut self, sender: NodeIndex, blames_leader: bool, envelope: Envelope) {
+        self.executor.push_check(EnvelopeCheck { view: self.rules.get_view(), sender, blames_leader });
+        self.outbox.actions.push(Action::Execute(ExecutionRequest::CheckEnvelope(envelope)));
+    }
+
+    pub(super) fn handle_envelope_state(
+        &mut self,
+        check: EnvelopeCheck,
+        envelope: Envelope,
+        state: EnvelopeState,
+    ) {
+        if self.role == Role::Verifier {
+            self.judge_reported_envelope(check, envelope, state);
+        } else if check.view == self.rules.get_view() && state == EnvelopeState::Admissible {
+            self.overdue.relays.require_envelope(envelope);
+        }
+    }
+}
