@@ -171,6 +171,19 @@ fn cold_start_takes_the_stake_weighted_median() {
 }
 
 #[test]
+fn rebooted_majority_waits_for_anchors_that_answer_late() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.set_wall_errors(0..8, HOUR);
+    (0..4).for_each(|node| cluster.restart_node(node, true));
+    (5..7).for_each(|node| cluster.machines[node].is_up = false);
+    cluster.run_for(SECOND);
+    (5..7).for_each(|node| cluster.machines[node].is_up = true);
+    cluster.run_for(SECOND);
+    // A node may take its anchor from one that has just taken its own, which adds two one-way delays.
+    cluster.expect_errors_below(10 * SECOND, 30 * MS);
+}
+
+#[test]
 fn cold_start_before_the_last_block_follows_the_correction() {
     let mut cluster = Cluster::new(&[1; 4]);
     cluster.final_timestamp_us = START_US as u64;
