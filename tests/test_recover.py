@@ -25,7 +25,9 @@ def lose_payment(cluster, filler_count=0):
     backup_height = cluster.run_json("backup", OBSERVER, "--output", backup)["height"]
     for _ in range(filler_count):
         cluster.submit_transfers(make_transfer(1, 2, 1))
-    cluster.read_block(backup_height + 10, OBSERVER)
+    # A shorter gap is replayed at once, whatever max_replay_entries is.
+    while cluster.submit_transfers(make_transfer(1, 2, 1))[0]["height"] < backup_height + 300:
+        pass
     payment = make_transfer(3, 4, 250)
     (result,) = cluster.submit_transfers(payment)
     assert result["status"] == "committed"
