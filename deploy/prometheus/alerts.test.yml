@@ -116,6 +116,17 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: '{alertname="AttestlogHistoryAtRisk",instance="lasting"}', value: 1}]
 
+  - name: a wall clock that differs from the cluster's time alerts
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x20}
+      - {series: 'attestlog_problem{instance="stepped",kind="clock_skew"}', values: 0 1x20}
+      - {series: 'attestlog_problem{instance="corrected",kind="clock_skew"}', values: 0 1x3 0x16}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="AttestlogClockStep",instance="stepped"}', value: 1}]
+
   - name: missing targets alert
     promql_expr_test:
       - expr: *firing

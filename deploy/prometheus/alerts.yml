@@ -168,6 +168,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its data disk free."
 
+      # Unlike AttestlogClockSkew, this also fires when the clock of Prometheus has stepped with the others.
+      - alert: AttestlogClockStep
+        expr: max by (job, instance) (attestlog_problem{kind="clock_skew"}) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from the cluster's time; its /v1/status has the values."
+
       # A quarter of the default max_clock_skew. The difference includes the latency of the scrape request.
       - alert: AttestlogClockSkew
         expr: max by (job, instance) (abs(attestlog_clock_seconds - timestamp(attestlog_clock_seconds))) > 0.25
