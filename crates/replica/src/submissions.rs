@@ -184,9 +184,11 @@ impl Submissions {
                 self.pool.move_envelope(key, hash, origin);
                 *forwarded_key = None;
             }
+            // A client sends an unanswered envelope again in each term, which is no overload.
             waiters.retain(|other| match other {
+                _ if *other == waiter => false,
                 Waiter::Client(request) => self.clients.contains_key(&request.client),
-                Waiter::Forwarder(_) => *other != waiter,
+                Waiter::Forwarder(_) => true,
             });
             if waiters.len() == MAX_WAITERS_PER_ENVELOPE {
                 return Err(OVERLOADED);

@@ -276,3 +276,15 @@ fn malformed_batch_does_not_decode() {
         assert!(ForwardedBatch::decode(frame).is_err());
     }
 }
+
+#[test]
+fn request_that_is_repeated_in_every_term_is_not_refused_as_overload() {
+    let mut fixture = Fixture::new(1000);
+    let client = fixture.leader.add_client(fixture.sink.clone());
+    for _ in 0..2 * MAX_WAITERS_PER_ENVELOPE {
+        assert!(fixture.leader.submit_envelope(client, 7, fixture.create_envelope(7, 1)).is_ok());
+    }
+    fixture.take_writes();
+    fixture.finalize_pool();
+    assert_eq!(fixture.take_writes(), ["Finality, 7 at 0"]);
+}
