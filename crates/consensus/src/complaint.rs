@@ -6,6 +6,7 @@
 use attestlog_types::{Domain, Genesis, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// In ascending order of gravity.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, strum::IntoStaticStr,
 )]

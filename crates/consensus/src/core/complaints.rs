@@ -36,11 +36,11 @@ pub(super) struct Judge {
 }
 
 impl Judge {
-    pub fn new(config: &CoreConfig) -> Self {
+    pub fn new(config: &CoreConfig, sequencer_count: usize) -> Self {
         Self {
             links: LinkMonitor::new(config.heartbeat_interval_us),
             pace: PaceMonitor::default(),
-            penalties: Penalties::new(config.penalty_us),
+            penalties: Penalties::new(config.penalty_us, sequencer_count),
             view: ViewJudgement::default(),
             ping_us: 0,
             last_input_us: 0,
@@ -112,6 +112,7 @@ impl Core {
             self.view.progress_us + self.config.max_block_spacing_us + self.get_overdue_timeout_us();
         if self.judge.pace.find_stall_deadline_us(now_us).is_some_and(|it| self.clock.poll_deadline(it)) {
             self.judge.pace.record_stall(leader, now_us);
+            self.judge.penalties.record_warning(leader, now_us);
             self.judge.view.objection = Some(ComplaintReason::Slow);
         } else if is_on_probation && self.judge.pace.has_slow_streak() {
             self.record_offence(leader, ComplaintReason::Slow);
@@ -188,6 +189,9 @@ impl Core {
         }
         let (is_slow, duration_us) = (self.judge_pace(leader), now_us - self.view.entered_us);
         let has_objection = self.judge.view.objection.is_some();
+        if let Some(reason) = self.find_blame().filter(|_| !has_objection) {
+            self.suspect_leader(leader, reason);
+        }
         if self.view.has_finality {
             let is_complete = duration_us >= self.config.term_us / 2 && !self.has_overdue_envelope();
             if is_complete && is_slow == Some(false) && !has_objection && !self.judge.view.has_suspicion {

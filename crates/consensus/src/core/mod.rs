@@ -109,7 +109,7 @@ impl Core {
             peers: Peers::new(genesis.nodes.len(), config.silence_timeout_us),
             heartbeats: Default::default(),
             sampler: sampler::VerifierSampler::new(sampler_secret),
-            judge: complaints::Judge::new(&config),
+            judge: complaints::Judge::new(&config, genesis.get_sequencers().len()),
             skips: Default::default(),
             overdue: Default::default(),
             rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),

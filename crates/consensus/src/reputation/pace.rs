@@ -44,7 +44,7 @@ impl UnlockedBlock {
 
 impl Pace {
     fn get_threshold_us(&self, typical_wait_us: u64) -> u64 {
-        2 * typical_wait_us + self.local_us + MIN_EXCESS_US
+        typical_wait_us + (typical_wait_us / 2).max(MIN_EXCESS_US) + self.local_us
     }
 
     fn is_slow(&self, typical_wait_us: u64) -> bool {
@@ -117,6 +117,11 @@ impl PaceMonitor {
             self.samples.extend((self.samples.len() < MAX_TERM_SAMPLES).then_some(pace));
         }
         self.unlocked_blocks.retain(|block| block.id.height > height);
+    }
+
+    /// Returns when the oldest block that lacks a lock was proposed.
+    pub fn find_oldest_unlocked_us(&self) -> Option<u64> {
+        self.unlocked_blocks.front().map(|block| block.proposed_us)
     }
 
     pub fn was_last_block_slow(&self) -> bool {

@@ -67,6 +67,12 @@ fn censor_is_skipped_with_a_fixed_block_interval() {
 }
 
 #[test]
+fn hiccups_of_every_node_cost_no_sequencer_its_turns() {
+    let outcome = run_fault(create_setup(1), SequencerFault::Hiccups { max_pause_ms: 100 });
+    assert!(outcome.skip_reason.is_none() && !outcome.skips_honest_sequencer, "{outcome:?}");
+}
+
+#[test]
 fn killed_or_paused_leader_leaves_a_short_gap() {
     let setup = Setup { payment_interval_us: 10 * MILLISECOND, ..create_setup(1) };
     for (fault, max_gap_ms) in [(SequencerFault::Kill, 111), (SequencerFault::Pause, 250)] {

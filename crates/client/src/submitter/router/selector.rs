@@ -123,6 +123,8 @@ impl PathSelector {
     /// An envelope that took the selected path has had no receipt for `age`, and may never get one.
     pub fn record_lateness(&mut self, selection: Selection, age: Duration) {
         self.record_latency(selection, age);
+        // A lossy standby is late too rarely to raise its average, so it also loses its rank among the standbys.
+        self.candidates.sort_by_key(|it| (it.forwarder.is_none(), it.forwarder == selection.forwarder));
     }
 
     fn record_latency(&mut self, selection: Selection, latency: Duration) -> &mut Candidate {

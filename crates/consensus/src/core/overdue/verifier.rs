@@ -136,7 +136,10 @@ impl Core {
                 self.record_witness(check.sender);
             }
         } else if is_admissible || (state == EnvelopeState::Unfinalized && is_finality_late) {
-            self.relay_envelope(check, envelope);
+            self.relay_envelope(
+                EnvelopeCheck { blames_leader: check.blames_leader && is_admissible, ..check },
+                envelope,
+            );
         }
     }
 
@@ -145,16 +148,21 @@ impl Core {
         self.overdue.overdue_us.get_or_insert(since_us);
         let message = Message::Overdue { view, envelope: envelope.clone() };
         self.outbox.send(Recipients::Node(self.get_view_sequencer()), message);
+        // A leader that waits for votes cannot cut.
+        let unlocked_us = self.judge.pace.find_oldest_unlocked_us().unwrap_or(since_us);
+        let blames_leader = blames_leader && since_us < unlocked_us + self.get_relay_timeout_us() / 2;
         let reports = &mut self.overdue.reports.view;
         let relayed =
             RelayedEnvelope { envelope, blames_leader, since_us, proposal_count: 0, stage: Stage::Waiting };
         reports.relayed.insert(sender, relayed);
-        // The leader can end its term before it has cut the blocks that would prove more.
-        let blame_count =
-            reports.relayed.values().filter(|it| it.blames_leader && !reports.has_excuse).count();
-        if let Some(reason) = self.explain_omission().filter(|_| self.is_sequencer_majority(blame_count)) {
-            self.record_suspicion(reason);
-        }
+    }
+
+    /// Returns why to suspect the leader of the view that has just ended, if most sequencers blamed it. A censor can
+    /// end its term before it has cut the blocks that would prove more.
+    pub(in crate::core) fn find_blame(&self) -> Option<ComplaintReason> {
+        let reports = &self.overdue.reports.view;
+        let blame_count = reports.relayed.values().filter(|relayed| relayed.blames_leader).count();
+        self.explain_omission().filter(|_| !reports.has_excuse && self.is_sequencer_majority(blame_count))
     }
 
     fn judge_omission(&mut self, envelope: &Envelope, is_missing: bool) {
