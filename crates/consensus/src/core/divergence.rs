@@ -55,6 +55,8 @@ pub(super) struct DivergenceState {
     last_mismatch_us: Option<u64>,
     /// On a sequencer: the latest dissent of each verifier.
     dissents: BTreeMap<NodeIndex, Dissent>,
+    /// The dissents on the investigated block that a later one has replaced. Its report still needs them.
+    replaced_dissents: BTreeMap<NodeIndex, Dissent>,
     investigation: Option<Investigation>,
     /// Envelope hashes with their expiry times, oldest first.
     quarantine: VecDeque<(Hash, u64)>,
@@ -85,8 +87,19 @@ impl DivergenceState {
         }
     }
 
+    fn insert_dissent(&mut self, verifier: NodeIndex, dissent: Dissent) {
+        let investigated = self.investigation.as_ref().map(|current| get_block_id(&current.block));
+        let is_investigated = |dissent: &Dissent| Some(get_dissented_block(dissent)) == investigated;
+        if is_investigated(&dissent) {
+            self.replaced_dissents.remove(&verifier);
+        }
+        let replaced = self.dissents.insert(verifier, dissent).filter(is_investigated);
+        self.replaced_dissents.extend(replaced.map(|dissent| (verifier, dissent)));
+    }
+
     fn iter_traces(&self, id: BlockId) -> impl Iterator<Item = (NodeIndex, &ExecutionTrace)> {
-        let dissents = self.dissents.iter().filter(move |(_, dissent)| get_dissented_block(dissent) == id);
+        let dissents = self.dissents.iter().chain(&self.replaced_dissents);
+        let dissents = dissents.filter(move |(_, dissent)| get_dissented_block(dissent) == id);
         dissents.map(|(verifier, dissent)| (*verifier, &dissent.trace))
     }
 }
@@ -185,7 +198,7 @@ impl Core {
             return;
         }
         if !is_known {
-            self.divergence.dissents.insert(from, dissent);
+            self.divergence.insert_dissent(from, dissent);
         }
         let is_blocking = self.genesis.is_blocking(self.sum_dissenting_stake(id));
         if is_blocking {
@@ -197,6 +210,7 @@ impl Core {
                 && (is_blocking || now_us >= current.started_us + MINORITY_INVESTIGATION_INTERVAL_US)
         });
         if can_start && let Some(block) = self.tree.find_block(id) {
+            self.divergence.replaced_dissents.clear();
             self.divergence.investigation = Some(Investigation {
                 block: block.clone(),
                 is_built_locally: self.tree.get_node(id).is_some_and(|node| node.is_built_locally),

@@ -53,9 +53,18 @@ fn create_fault(kind: Nondeterminism, scope: Scope, node: NodeIndex) -> Executio
 
 /// Runs `check` for each kind of nondeterminism. `nodes` is `None` for the active sequencer alone.
 fn run_incident(nodes: Option<Range<NodeIndex>>, scope: Scope, check: impl Fn(&mut Incident)) {
+    run_seeded_incident(1, nodes, scope, check);
+}
+
+fn run_seeded_incident(
+    seed: u64,
+    nodes: Option<Range<NodeIndex>>,
+    scope: Scope,
+    check: impl Fn(&mut Incident),
+) {
     for kind in [Nondeterminism::ClockRead, Nondeterminism::MapOrder] {
         println!("{kind:?} with {scope:?} on {nodes:?}");
-        let mut simulation = start_cluster(Setup { account_count: 200, ..Setup::new(1, &STAKES, 2) });
+        let mut simulation = start_cluster(Setup { account_count: 200, ..Setup::new(seed, &STAKES, 2) });
         simulation.wait_for_resolution(RESUME_TIMEOUT_US).unwrap();
         let sequencer = simulation.get_status(0).unwrap().sequencer;
         for node in nodes.clone().unwrap_or(sequencer..sequencer + 1) {
@@ -145,6 +154,16 @@ fn minority_is_outvoted_and_repairs_its_state() {
                 incident.simulation.wait_for_honest_nodes(RESUME_TIMEOUT_US).unwrap();
             });
         }
+    }
+}
+
+/// In about a quarter of the seeds, the verifier repairs its state and dissents again before the report is due.
+#[test]
+fn first_dissent_is_reported_although_a_second_follows_at_once() {
+    for seed in 14..28 {
+        run_seeded_incident(seed, Some(ONE_VERIFIER), Scope::BothPaths, |incident| {
+            incident.require_report(DivergenceCause::MinorityDissent);
+        });
     }
 }
 
