@@ -71,10 +71,14 @@ pub fn open_store(
     replay.corrupt_file_names.iter().try_for_each(|name| journal_directory.remove_file(name))?;
     journal_directory.sync()?;
     manifest.durable_sequence = files.find_needed_sequences(0).1;
+    // A reset for a longer retention follows from `Restored`, which the first safety record ends. Only maintenance
+    // persists one without retention, so a command that opens the store without the node's settings does not.
+    let pruned_height = log.state.read().pruned_height;
+    if config.retention.is_some() {
+        manifest.pruned_height = pruned_height;
+    }
     manifest.write(&log.directory, log.genesis.get_cluster_id())?;
-
-    // Only maintenance persists this, so a command that opens the store without the node's settings does not.
-    manifest.pruned_height = log.state.read().pruned_height;
+    manifest.pruned_height = pruned_height;
 
     let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
