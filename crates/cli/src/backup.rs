@@ -3,9 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use attestlog_config::ClusterDirectory;
-use attestlog_storage::{BackupSummary, Completeness, RealFileSystem, StorageError, copy_log};
+use attestlog_consensus::Core;
+use attestlog_storage::{
+    BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, read_recovered_state,
+};
 use clap::Args;
 use serde_json::json;
 
@@ -36,7 +39,7 @@ struct NodeSelection {
     /// The cluster directory.
     #[arg(long)]
     dir: PathBuf,
-    /// Copy a log that lacks blocks. Only for blocks that no node or backup holds any more.
+    /// Copy a log that lacks blocks, also at its end. Only for blocks that no node or backup holds any more.
     #[arg(long)]
     allow_gaps: bool,
     /// Print one JSON object.
@@ -87,7 +90,15 @@ impl NodeSelection {
 
 pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<()> {
     let advice = "Wait until the node has caught up and backfilled, or back up another node";
-    node.print_summary("backed up", node.copy_log(&node.get_data_directory()?, output, advice)?)
+    let (source, genesis) = (node.get_data_directory()?, ClusterDirectory::open(&node.dir)?.load_genesis()?);
+    // A node that replays has no gap, and lacks the newest blocks.
+    ensure!(
+        node.allow_gaps || !Core::is_stored_gate_closed(&read_recovered_state(&source, genesis)?),
+        "{} has not caught up since its disk was emptied, restored or damaged. Nothing was copied. {advice}; \
+         if no whole log exists, pass --allow-gaps",
+        node.name
+    );
+    node.print_summary("backed up", node.copy_log(&source, output, advice)?)
 }
 
 pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Result<()> {

@@ -132,6 +132,8 @@ pub struct CoreStatus {
     pub sequencer: NodeIndex,
     /// The node may answer reads.
     pub ready: bool,
+    /// Like `ready`, but also while the history gate is closed.
+    pub follows_log: bool,
     /// A verifier that is caught up and past its restart fence.
     pub voting: bool,
     /// A sequencer that is cutting blocks, or that is next and knows that the current term is ending.

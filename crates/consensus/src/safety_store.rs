@@ -120,7 +120,7 @@ pub fn read_stored_certificates(safety: &BTreeMap<u8, Bytes>) -> Certificates {
 /// stopped. `safety` is `RecoveredState::safety`, of which the vote record is kept if it decodes.
 ///
 /// The verifier then holds `lock`, a verified certificate of either phase, if that is given. It answers
-/// handshakes, times out of every view up to `last_view`, and votes above it.
+/// handshakes, times out of every view up to `last_view`, and votes above it once it has passed the history gate.
 ///
 /// # Risk
 ///
@@ -132,8 +132,12 @@ pub fn create_recovery_records(
     lock: Option<&Certificate>,
 ) -> Vec<Record> {
     let mut votes: StoredVotes = decode_value(safety, VOTES_KEY).ok().flatten().unwrap_or_default();
+    // Any safety record makes the disk look intact, so each proper prefix must leave the verifier amnesiac.
+    votes.record.is_amnesiac = true;
+    let mut records = vec![encode_record(VOTES_KEY, &votes), Core::create_closed_gate_record()];
+    records.extend(lock.map(|lock| encode_record(LOCK_KEY, lock)));
     votes.record.is_amnesiac = false;
     votes.record.forgotten_view = votes.record.forgotten_view.max(last_view);
-    let lock = lock.map(|lock| encode_record(LOCK_KEY, lock));
-    lock.into_iter().chain([encode_record(VOTES_KEY, &votes)]).collect()
+    records.push(encode_record(VOTES_KEY, &votes));
+    records
 }

@@ -56,6 +56,15 @@ impl NodeService {
         }
     }
 
+    /// A sequencer leads while its history gate is closed, and a client submits to it only after it has shown
+    /// the client's latest header.
+    fn is_gated_sequencer(&self) -> bool {
+        let (shared, replica) = (&self.shared, &self.shared.replica);
+        replica.genesis.is_sequencer(replica.node)
+            && shared.readable_height.borrow().is_none()
+            && shared.status.lock().core.is_some_and(|core| core.follows_log)
+    }
+
     /// Only a state that the ledger has finalized can be served, and the executor does that shortly after
     /// the block is published. Waits for `height`, or for the published head if that is lower.
     async fn wait_for_final_state(&self, height: u64) {
@@ -151,6 +160,12 @@ impl QueryService for NodeService {
                 if certificate.vote.height >= min_height =>
             {
                 return self.read_known_block(certificate.vote.height, query).await;
+            }
+            Query::Finality(_) if self.is_gated_sequencer() => {
+                let height = shared.replica.chain.get_head().height;
+                if height < min_height {
+                    return Err(QueryError::HeightNotReached { min_height, height });
+                }
             }
             _ => self.wait_for_height(min_height, MAX_WAIT_MS).await?,
         }

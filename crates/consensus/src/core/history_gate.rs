@@ -9,14 +9,15 @@ use bytes::Bytes;
 use super::Core;
 use crate::Action;
 
-/// The key of the gate's `Record::Safety`. Without that record the gate is closed.
+/// The key of the gate's `Record::Safety`. An intact disk without that record is a first disk, or one of release
+/// 0.1.0, and its gate is open: an upgrade is a restart, which must not stop the log.
 const GATE_KEY: u8 = 16;
 const OPEN_VALUE: &[u8] = &[1];
 const CLOSED_VALUE: &[u8] = &[0];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum HistoryGate {
-    /// The disk lost data, and its record still says that the gate is open.
+    /// The disk lost data, and no record says yet that the gate is closed.
     Revoking,
     /// Awaits the handshake and, on a verifier, the end of its amnesia. Operators empty the next disk once
     /// this node is ready, and a third of the stake in amnesia would stop the log.
@@ -38,19 +39,23 @@ fn create_record(value: &'static [u8]) -> Record {
 }
 
 impl Core {
+    pub(crate) fn create_closed_gate_record() -> Record {
+        create_record(CLOSED_VALUE)
+    }
+
+    /// Returns whether the node of the disk `recovered` has lost data, and has not passed its gate since.
+    pub fn is_stored_gate_closed(recovered: &RecoveredState) -> bool {
+        recovered.safety.get(&GATE_KEY).is_some_and(|value| value != OPEN_VALUE)
+    }
+
     pub(super) fn restore_history_gate(&mut self, recovered: &RecoveredState) {
         if !self.config.has_history_gate {
             return;
         }
-        let is_intact = recovered.disk == DiskCondition::Intact;
-        let is_first_disk = is_intact && recovered.safety.is_empty() && recovered.final_header.height == 0;
-        if is_first_disk {
-            return self.outbox.append_records(vec![create_record(OPEN_VALUE)]);
-        }
-        self.history_gate = match recovered.safety.get(&GATE_KEY).is_some_and(|value| value == OPEN_VALUE) {
-            true if is_intact => HistoryGate::Open,
-            true => HistoryGate::Revoking,
-            false => HistoryGate::AwaitingHandshake,
+        self.history_gate = match Self::is_stored_gate_closed(recovered) {
+            true => HistoryGate::AwaitingHandshake,
+            false if recovered.disk == DiskCondition::Intact => HistoryGate::Open,
+            false => HistoryGate::Revoking,
         };
     }
 
@@ -68,7 +73,7 @@ impl Core {
         let was_opened = matches!(self.history_gate, HistoryGate::Persisting { .. } | HistoryGate::Open);
         let has_lost_data = self.config.has_history_gate && self.rules.get_record().is_amnesiac;
         if self.history_gate == HistoryGate::Revoking || (was_opened && has_lost_data) {
-            self.outbox.sync_records(vec![create_record(CLOSED_VALUE)]);
+            self.outbox.sync_records(vec![Self::create_closed_gate_record()]);
             self.history_gate = HistoryGate::AwaitingHandshake;
         }
         if self.history_gate == HistoryGate::AwaitingHandshake

@@ -18,6 +18,7 @@ impl Core {
             view: self.rules.get_view(),
             sequencer: self.get_view_sequencer(),
             ready,
+            follows_log: self.is_ready(),
             voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
             accepting: open_view.is_some_and(|view| self.can_accept(view)),
             forwarding_target: open_view

@@ -132,6 +132,22 @@ fn recover_verifier(cluster: &mut Cluster, verifier: NodeIndex, last_view: u64, 
     cluster.start_node(verifier);
 }
 
+#[test]
+fn interrupted_recovery_leaves_a_verifier_amnesiac() {
+    let (mut cluster, last_view) = restore_all_but_observer(SECOND);
+    let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
+    let records = create_recovery_records(&Default::default(), last_view, lock.as_ref());
+    for record_count in 1..=records.len() {
+        cluster.kill_node(0);
+        let disk = &mut cluster.get_node(0).disk;
+        *disk = Disk::new(DiskCondition::Empty);
+        disk.records.extend_from_slice(&records[..record_count]);
+        disk.mark_synced(record_count);
+        cluster.start_node(0);
+        assert_eq!(cluster.get_status(0).amnesiac, record_count < records.len(), "{record_count} records");
+    }
+}
+
 const OBSERVER: NodeIndex = 8;
 
 /// Returns a cluster in which every node but the observer has lost `lost_us` of the log, and its last view.

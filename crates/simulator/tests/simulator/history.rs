@@ -134,11 +134,13 @@ fn crash_during_the_catch_up_does_not_skip_the_gate() {
 
 /// Without the gate a node writes no record of it, like release 0.1.0.
 #[test]
-fn disks_without_a_gate_record_are_checked_once() {
+fn upgrade_stops_no_verifier_that_lacks_blocks_and_gates_the_next_wipe() {
     let mut setup = create_setup(1, &[1; 4]);
     setup.core.has_history_gate = false;
     let mut simulation = start_with_history(setup);
     wipe_groups(&mut simulation, [0, 1, 2].chunks(1)).unwrap();
+    // Until the end of its amnesia is on its disk, the last verifier is a wiped one.
+    simulation.run_for(100 * MILLISECOND).unwrap();
     let count_holders = |it: &Simulation| (0..4).filter(|node| it.count_missing_blocks(*node) == 0).count();
     assert_eq!(count_holders(&simulation), 1);
 
@@ -147,10 +149,14 @@ fn disks_without_a_gate_record_are_checked_once() {
         simulation.crash_node(node, CrashMode::KeepUnsynced);
         simulation.start_node(node, 0);
     }
-    let are_ready =
-        |it: &Simulation| (0..4).all(|node| it.get_status(node).is_some_and(|status| status.ready));
+    let are_ready = |it: &Simulation| {
+        assert!(!(0..4).any(|node| is_gated(it, node)));
+        (0..4).all(|node| it.get_status(node).is_some_and(|status| status.ready))
+    };
     simulation.run_until(RESUME_TIMEOUT_US, "the verifiers to be ready", are_ready).unwrap();
-    assert!(count_holders(&simulation) >= 3);
+    simulation.run_until(RESUME_TIMEOUT_US, "the urgent backfill", |it| count_holders(it) >= 3).unwrap();
+    wipe_groups(&mut simulation, [3, 2, 1, 0].chunks(1)).unwrap();
+    require_recovery(simulation);
 }
 
 #[test]
