@@ -154,7 +154,7 @@ fn upgrade_stops_no_verifier_that_lacks_blocks_and_gates_the_next_wipe() {
         (0..4).all(|node| it.get_status(node).is_some_and(|status| status.ready))
     };
     simulation.run_until(RESUME_TIMEOUT_US, "the verifiers to be ready", are_ready).unwrap();
-    simulation.run_until(RESUME_TIMEOUT_US, "the urgent backfill", |it| count_holders(it) >= 3).unwrap();
+    simulation.run_until(TIMEOUT_US, "the delayed backfill", |it| count_holders(it) >= 3).unwrap();
     wipe_groups(&mut simulation, [3, 2, 1, 0].chunks(1)).unwrap();
     require_recovery(simulation);
 }
