@@ -19,6 +19,8 @@ use crate::world::{Event, Task, World};
 use crate::{MILLISECOND, SECOND};
 
 const MAX_RESEND_DELAY_US: u64 = 5 * MILLISECOND;
+/// An envelope of this age goes to every standby, as the production submitter's do. Only they can report a censor.
+const HEDGE_DELAY_US: u64 = 200 * MILLISECOND;
 const MAX_LOOKUP_SUBMISSIONS: usize = 16;
 
 #[derive(Default)]
@@ -139,15 +141,16 @@ impl Client {
         for process in processes.iter_mut().filter(|process| process.paused_tasks.is_none()) {
             let Some(runtime) = &mut process.runtime else { continue };
             let Some(connection) = runtime.connection.as_mut() else { continue };
-            if !(connection.is_accepting || connection.offers_forwarding) || process.machine.drops_envelopes()
-            {
+            if process.machine.drops_envelopes() {
                 continue;
             }
             let mut submissions = runtime.replica.submissions.lock();
             let mut has_filled_pool = false;
             for &index in &self.unresolved {
                 let submission = &self.submissions[index];
-                if !submission.needs_lookup
+                let is_hedged = world.now_us >= submission.created_us + HEDGE_DELAY_US;
+                if (connection.is_accepting || connection.offers_forwarding || is_hedged)
+                    && !submission.needs_lookup
                     && world.now_us < submission.created_us + id_window_us
                     && !connection.unanswered.contains(&index)
                     && let Ok(was_empty) = submissions.submit_or_forward_envelope(

@@ -16,16 +16,28 @@ use rand::{Rng, SeedableRng};
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Usage, Violation,
-    ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
+    Violation, ViolationKind,
 };
 
-/// The promised time from the end of the faults to a new final block, with honest or crashed sequencers.
+/// The promised time from the end of the faults to a new final block, and from then on for each payment.
 const RESUME_TIMEOUT_US: u64 = 5 * SECOND;
+/// For how long after the faults each payment is timed, in the seeds with `TIMED_ID_WINDOW_MS`. With a shorter window,
+/// a payment that is merely late expires.
+const TIMED_PAYMENTS_US: u64 = 4 * SECOND;
+const TIMED_ID_WINDOW_MS: u32 = 8_000;
 /// The time from then on until every honest node has rejoined, and again until every id is resolved.
 const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
 /// Successive wipes end if other faults keep a wiped node from being ready for this long.
 const WIPE_TIMEOUT_US: u64 = 5 * SECOND;
+/// About three times the peaks of honest work, which include catching up.
+const MAX_USAGE: Usage = Usage {
+    retained_blocks: 160,
+    queued_jobs: 100,
+    executed_entries: 30_000,
+    verified_signatures: 60_000,
+    sent_bytes: 8_000_000,
+};
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,8 +89,9 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     let verifier_count = choose(rng, &[1, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7]);
     let stakes: Vec<u64> = (0..verifier_count).map(|_| rng.random_range(1..=max_stake)).collect();
     let mut setup = Setup::new(seed, &stakes, choose(rng, &[1, 2, 2, 2, 3, 3, 4]));
+    setup.max_usage = MAX_USAGE;
     setup.observer_count = choose(rng, &[0, 0, 0, 1]);
-    setup.id_window_after_ms = choose(rng, &[600, 1_000, 2_000]);
+    setup.id_window_after_ms = choose(rng, &[600, 1_000, 2_000, TIMED_ID_WINDOW_MS]);
     setup.block_interval_ms = choose(rng, &[None, None, None, Some(100)]);
     setup.snapshot_interval_entries = choose(rng, &[200, 1_000, u64::MAX]);
     setup.max_network_delay_us = choose(rng, &[200, 2_000, 10_000, 30_000]);
@@ -102,6 +115,12 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     }
     setup.submitter_count = choose(rng, &[0, 1, 2]);
     setup.payment_interval_us = choose(rng, &[50, 200]) * MILLISECOND;
+    // Beyond the capacity no delay is promised, and every payment can expire in the queue.
+    if setup.id_window_after_ms == TIMED_ID_WINDOW_MS {
+        (setup.submitter_count, setup.core.max_block_operations) = (setup.submitter_count.max(1), 200);
+    } else if setup.block_interval_ms.is_some() || setup.max_network_delay_us > 10 * MILLISECOND {
+        setup.core.max_block_operations *= 8;
+    }
     choose_adversaries(&mut setup, rng);
     setup
 }
@@ -111,19 +130,23 @@ fn choose_adversaries(setup: &mut Setup, rng: &mut SmallRng) {
     let (verifier_probability, sequencer_probability) =
         (choose(rng, &[0.0, 0.5]), choose(rng, &[0.0, 0.4, 1.0]));
     let (total_stake, mut byzantine_stake) = (setup.stakes.iter().sum::<u64>(), 0);
-    let is_coalition = rng.random_ratio(1, 3);
+    let common_behavior = choose(rng, &[Some(Behavior::Fork), Some(Behavior::Coalition), None]);
+    let change_count = choose(rng, &[4, 12, 40]);
+    setup.strategy = Strategy::draw(rng, change_count);
     for index in 0..setup.stakes.len() + setup.sequencer_count {
         let behaviors = match setup.stakes.get(index) {
             Some(stake)
                 if 3 * (byzantine_stake + stake) < total_stake && rng.random_bool(verifier_probability) =>
             {
                 byzantine_stake += stake;
-                Behavior::OF_VERIFIERS
+                match common_behavior {
+                    Some(Behavior::Coalition) => &[Behavior::Coalition],
+                    _ => Behavior::OF_VERIFIERS,
+                }
             }
-            None if rng.random_bool(sequencer_probability) => match is_coalition {
-                true => &[Behavior::Fork],
-                false => Behavior::OF_SEQUENCERS,
-            },
+            None if rng.random_bool(sequencer_probability) => {
+                common_behavior.as_ref().map_or(Behavior::OF_SEQUENCERS, std::slice::from_ref)
+            }
             _ => continue,
         };
         if rng.random_ratio(1, 6) {
@@ -235,15 +258,13 @@ impl RandomRun {
     fn check_progress(&mut self) -> Result<u64, Violation> {
         let simulation = &mut self.simulation;
         let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
-        // A Byzantine sequencer can stretch one view to the longest progress timeout and its extension.
-        // One may lead twice, because a restarted honest sequencer declines the views up to its fence.
-        let config = &simulation.world.setup.core;
-        let max_view_us = config.max_progress_timeout_us + 2 * config.progress_timeout_us;
-        let sequencers = simulation.get_genesis().get_sequencers();
-        let lying_count = sequencers.filter(|node| simulation.can_stretch_view(*node)).count();
-        let timeout_us = RESUME_TIMEOUT_US + lying_count as u64 * max_view_us;
-        simulation.run_until(timeout_us, "a new final block", |it| it.get_published_height() > height)?;
+        let first_index = simulation.get_payments().len();
+        simulation
+            .run_until(RESUME_TIMEOUT_US, "a new final block", |it| it.get_published_height() > height)?;
         let resume_us = simulation.get_now_us() - start_us;
+        if simulation.world.setup.id_window_after_ms == TIMED_ID_WINDOW_MS {
+            simulation.check_payment_delays(first_index, start_us + TIMED_PAYMENTS_US, RESUME_TIMEOUT_US)?;
+        }
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;

@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::process::Process;
 use crate::submitters::Submitters;
 use crate::world::{Event, World};
-use crate::{Behavior, MILLISECOND, Payment, Setup, Violation, ViolationKind};
+use crate::{MILLISECOND, Payment, Setup, Violation, ViolationKind};
 
 /// A running cluster under client load. Every method that advances time checks safety after each event.
 pub struct Simulation {
@@ -121,14 +121,6 @@ impl Simulation {
     /// Returns the highest height that a running honest node has published.
     pub fn get_published_height(&self) -> u64 {
         self.iter_honest_processes().filter_map(|it| Some(it.get_status()?.final_height)).max().unwrap_or(0)
-    }
-
-    /// Returns whether `node` still runs as twins or with an adversary. A silent one counts as crashed.
-    pub(crate) fn can_stretch_view(&self, node: NodeIndex) -> bool {
-        let processes = self.processes.iter().filter(|it| it.machine.node == node && !it.is_removed);
-        let has_adversary = self.processes[usize::from(node)].machine.adversary.is_some();
-        processes.count() > 1
-            || (has_adversary && self.world.setup.adversaries.get(&node) != Some(&Behavior::Silent))
     }
 
     pub(crate) fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {

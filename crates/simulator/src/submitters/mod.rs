@@ -19,7 +19,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::link::{Link, LinkId, LinkSink, Outbox, Stream, get_process_index};
 pub use self::payments::Payment;
-use self::payments::Payments;
+use self::payments::{Payments, has_expired};
 use crate::MILLISECOND;
 use crate::adversaries::Treatment;
 use crate::process::Process;
@@ -264,7 +264,7 @@ impl Submitter {
         }
     }
 
-    /// Stands in for the `Reader`: one random node answers, and only its receipts count.
+    /// Stands in for the `Reader`: one random node gives the receipts, and the checker says what has expired.
     fn answer_lookups(&mut self, world: &mut World, processes: &[Process]) {
         for request in std::mem::take(&mut self.lookups) {
             let process = processes.choose(&mut world.rng).expect("a cluster has nodes");
@@ -276,8 +276,11 @@ impl Submitter {
                     Some(Ok(Answer::Lookup(answer))) => iter_outcomes(answer.receipts).collect(),
                     _ => BTreeMap::new(),
                 };
-            let find_result =
-                |id| receipts.get(id).cloned().map_or(LookupResult::Unconfirmed, LookupResult::Found);
+            let find_result = |id| match receipts.get(id) {
+                Some(receipt) => LookupResult::Found(receipt.clone()),
+                None if has_expired(world, id) => LookupResult::Expired,
+                None => LookupResult::Unconfirmed,
+            };
             let results = request.ids.iter().map(find_result).collect();
             self.engine.handle_lookup_report(LookupReport {
                 request,

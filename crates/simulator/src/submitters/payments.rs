@@ -26,6 +26,16 @@ pub(crate) struct Payments {
     outcomes: Arc<Mutex<Vec<(usize, Outcome)>>>,
 }
 
+pub(super) fn has_expired(world: &World, id: &TransferId) -> bool {
+    let head = world.checker.chain.get_head().get_header();
+    head.timestamp_us > *world.cluster.genesis.get_id_window_us(id).end()
+        && world
+            .checker
+            .chain
+            .get_final_state(head.height)
+            .is_some_and(|state| !state.outcomes.contains_key(id))
+}
+
 impl Payments {
     /// Returns a new transfer, and the callback for its outcome.
     pub(super) fn create_payment(
@@ -52,6 +62,7 @@ impl Payments {
                     world.record_coverage("payment of the production submitter");
                     payment.receipt_us = Some(world.now_us);
                 }
+                Outcome::Expired if has_expired(world, &payment.operation.id) => {}
                 Outcome::Pending(_) => {}
                 _ => {
                     let detail = format!("the submitter reported {outcome:?} for {payment:?}");

@@ -12,7 +12,8 @@ const MIN_SAMPLE_SPACING: Duration = Duration::from_millis(16);
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MIN_SAMPLE_COUNT: usize = 4;
 /// Beyond the block interval. A leader could otherwise be slow at first, and then censor for as long.
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// With the 700 ms for which a censor can lead, this stays below a second.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// Covers the scheduling noise that does not shrink with the latency.
 const SLACK: Duration = Duration::from_millis(5);
 

@@ -11,7 +11,7 @@ use super::{Context, Member, Parameter, Strategy};
 /// Marks the transfers of the coalition's client.
 pub(super) const OWN_AMOUNT: u64 = 0;
 /// Bounds the cost of a seed. A block of the production size cannot be filled.
-const MAX_PADDING_OPERATIONS: usize = 256;
+const MAX_PADDING_OPERATIONS: usize = 100;
 
 fn create_envelope(context: &mut Context, operation_count: usize, is_forged: bool) -> Envelope {
     let time_ms = context.world.get_wall_us() / 1000;
@@ -57,6 +57,9 @@ impl Member {
         if strategy != Strategy::default() && std::mem::replace(&mut self.started_view, view) < view {
             start_view(context, &strategy);
         }
+        if leader == context.node && strategy.get_value(Parameter::Padding) == "continuous" {
+            send_padding(context);
+        }
         if leader == context.node && strategy.is_set(Parameter::FalseProposals) {
             let height = u64::MAX / 2 + context.world.now_us;
             let proposal = Proposal::sign(context.get_genesis(), context.get_key(), view, height, Hash::ZERO);
@@ -84,9 +87,13 @@ fn start_view(context: &mut Context, strategy: &Strategy) {
         _ => false,
     };
     if is_padded {
-        let operation_count =
-            (context.world.setup.core.max_block_operations / 2).clamp(1, MAX_PADDING_OPERATIONS);
-        let envelope = create_envelope(context, operation_count, false);
-        forward_to_leader(context, envelope);
+        send_padding(context);
     }
+}
+
+fn send_padding(context: &mut Context) {
+    let operation_count =
+        (context.world.setup.core.max_block_operations / 2).clamp(1, MAX_PADDING_OPERATIONS);
+    let envelope = create_envelope(context, operation_count, false);
+    forward_to_leader(context, envelope);
 }

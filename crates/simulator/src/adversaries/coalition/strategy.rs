@@ -56,7 +56,7 @@ pub enum Parameter {
     HeartbeatInterval,
     HeartbeatClaim,
     PongDelay,
-    /// A client of the coalition fills a block of each of its terms, or of each honest term.
+    /// A client of the coalition fills a block of each of its terms, of each honest term, or all of its blocks.
     Padding,
 
     /// Holds an envelope until it is this old.
@@ -132,7 +132,7 @@ impl Parameter {
             | Self::FalseRelays => SWITCH,
             Self::HeartbeatInterval => &["0", "90", "140", "420"],
             Self::HeartbeatClaim => &["true", "behind", "ahead"],
-            Self::Padding => &["none", "own", "honest"],
+            Self::Padding => &["none", "own", "honest", "continuous"],
             Self::VictimRatio => &["1", "2", "16", "256"],
             Self::Refusal => &["none", "not_sequencer", "overloaded", "already_logged"],
             Self::AcceptingClaim => &["true", "always", NEVER, "alternating"],
