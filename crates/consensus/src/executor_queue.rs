@@ -83,6 +83,10 @@ impl ExecutorQueue {
         self.requests.iter().any(|request| matches!(request, Request::Check(_)))
     }
 
+    pub fn count_checks(&self, peer: NodeIndex) -> usize {
+        self.requests.iter().filter(|request| matches!(request, Request::Check(check) if check.sender == peer)).count()
+    }
+
     pub fn is_searching(&self) -> bool {
         self.requests.iter().any(|request| matches!(request, Request::Search { .. }))
     }

@@ -74,6 +74,8 @@ pub(crate) struct Submission {
 #[derive(Default)]
 pub(crate) struct Client {
     pub is_submitting: bool,
+    /// See `HEDGE_DELAY_US`.
+    pub hedges: bool,
     pub submissions: Vec<Submission>,
     /// The indexes of the submissions with an id that has neither a receipt nor a blocking set of absences.
     pub unresolved: BTreeSet<usize>,
@@ -148,7 +150,7 @@ impl Client {
             let mut has_filled_pool = false;
             for &index in &self.unresolved {
                 let submission = &self.submissions[index];
-                let is_hedged = world.now_us >= submission.created_us + HEDGE_DELAY_US;
+                let is_hedged = self.hedges && world.now_us >= submission.created_us + HEDGE_DELAY_US;
                 if (connection.is_accepting || connection.offers_forwarding || is_hedged)
                     && !submission.needs_lookup
                     && world.now_us < submission.created_us + id_window_us

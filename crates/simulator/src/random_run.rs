@@ -193,7 +193,8 @@ impl RandomRun {
         setup.core.faults.disabled_rule = options.disabled_rule;
         (setup.uses_real_signatures, setup.prints_trace) =
             (options.uses_real_signatures, options.prints_trace);
-        let simulation = Simulation::new(setup);
+        let mut simulation = Simulation::new(setup);
+        simulation.client.hedges = true;
         simulation.world.print_trace(format_args!("{:?}", simulation.world.setup));
         Self { simulation, rng, old_disks: BTreeMap::new() }
     }

@@ -39,3 +39,17 @@ fn long_chain_that_few_verifiers_hold_is_fetched_within_a_view() {
         require_max_delay(Attack { has_sites, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
     }
 }
+
+#[test]
+fn liars_that_frame_the_honest_sequencer_and_rotate_quickly_do_not_lock_it_out() {
+    let attack = create_attack(3, "term=10 padding=own envelope_delay=never false_reports=own");
+    require_max_delay(Attack { seed: 2, offers_forwarding: true, ..attack }, RESUME_TIMEOUT_US);
+}
+
+#[test]
+fn false_refusals_of_one_sequencer_delay_no_payment_by_a_second() {
+    for refusal in ["already_logged", "overloaded"] {
+        let strategy = format!("envelope_delay=never refusal={refusal} offers_forwarding=yes");
+        require_max_delay(create_attack(1, &strategy), SECOND);
+    }
+}

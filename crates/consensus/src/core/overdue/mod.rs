@@ -113,6 +113,10 @@ impl Core {
     }
 
     pub(super) fn handle_overdue_envelope(&mut self, from: NodeIndex, view: u64, envelope: Envelope) {
+        // The rate limits alone would let the queue of a slow executor grow without bound.
+        if self.executor.count_checks(from) as u64 >= self.get_cycle_length() {
+            return;
+        }
         let is_leading = view == self.rules.get_view() && self.node == self.get_view_sequencer();
         if self.is_ready() && self.role == Role::Verifier && self.genesis.is_sequencer(from) {
             self.handle_report(from, view, envelope);
