@@ -6,8 +6,8 @@
 //!
 //! An envelope first takes one path: directly to the accepting sequencers, or through a standby. If its receipt
 //! is late, a hedge takes another path, and later ones take every path. Hedges are rationed, and none helps if the
-//! leader has finalized the envelope and withholds its receipt. So one very late envelope at a time is a probe, which
-//! takes every path and is looked up.
+//! leader has finalized the envelope and withholds its receipt. So a few very late envelopes are probes, which
+//! take every path and are looked up.
 
 mod channel;
 mod latency;
@@ -278,6 +278,11 @@ impl Router {
         self.run_timers(now);
         for (index, sequencer) in self.sequencers.iter_mut().enumerate() {
             for (channel, path) in sequencer.channels.iter_mut().zip([Path::Direct, Path::Forwarded]) {
+                for request_id in mem::take(&mut channel.probes) {
+                    if channel.queued.contains(&request_id) && send(index, path, request_id) {
+                        channel.hold_envelope(request_id, self.routes[&request_id].operation_count);
+                    }
+                }
                 channel.paused_until.take_if(|until| *until <= now);
                 while let Some(&request_id) =
                     channel.queued.first().filter(|_| channel.paused_until.is_none())
@@ -313,6 +318,7 @@ impl Router {
         while let Some(&(_, request_id)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.timers.pop_first();
             self.handle_late_envelope(request_id, now);
+            self.start_probes(request_id, now);
         }
     }
 
@@ -322,12 +328,11 @@ impl Router {
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
         route.timer = now + age.min(RESEND_INTERVAL);
         self.timers.insert((route.timer, request_id));
-        let is_probe = self.probes.try_start_probe(request_id, age.saturating_sub(hedge_delay), now);
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
         let is_rationed = route.was_overloaded;
         let is_permitted = (!is_rationed || self.next_refused_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
-        if !is_permitted && !is_probe {
+        if !is_permitted {
             if age >= RESEND_INTERVAL || (!is_rationed && is_held && age >= 4 * hedge_delay) {
                 self.route_to_leader(request_id);
             }
@@ -344,11 +349,8 @@ impl Router {
             route.selection.inspect(|selection| self.selector.record_lateness(*selection, age));
         }
         self.awaiting_leader.insert(request_id);
-        if !is_first_hedge || is_probe {
-            self.route_to_leader(request_id);
-            for standby in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_standby()) {
-                standby.queue_envelope(Path::Forwarded, request_id, operation_count);
-            }
+        if !is_first_hedge {
+            self.route_everywhere(request_id);
         } else if first_forwarder.is_some_and(|index| self.selector.is_offering(index)) {
             // The leader may be what is slow, so the first hedge of a forwarded envelope spares it a packet.
             if self.route_to_forwarder(request_id, first_forwarder).is_none() {
@@ -367,6 +369,13 @@ impl Router {
     fn suspect_sequencer(&mut self, index: usize) {
         self.sequencers[index].is_suspect = true;
         self.route_envelopes(self.sequencers[index].channels[Path::Direct as usize].list_envelopes());
+    }
+
+    fn route_everywhere(&mut self, request_id: RequestId) {
+        self.route_to_leader(request_id);
+        for standby in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_standby()) {
+            standby.queue_envelope(Path::Forwarded, request_id, self.routes[&request_id].operation_count);
+        }
     }
 
     fn route_envelopes(&mut self, request_ids: impl IntoIterator<Item = RequestId>) {

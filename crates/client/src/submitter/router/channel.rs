@@ -13,6 +13,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 pub(super) struct Channel {
     /// Envelopes to send, oldest first.
     pub queued: BTreeSet<RequestId>,
+    /// Those of `queued` that are sent at once, whatever the window and the pause.
+    pub probes: BTreeSet<RequestId>,
     /// Envelopes sent on the current connection and not answered.
     held: BTreeSet<RequestId>,
     held_operation_count: usize,
@@ -26,6 +28,7 @@ impl Default for Channel {
     fn default() -> Self {
         Self {
             queued: BTreeSet::new(),
+            probes: BTreeSet::new(),
             held: BTreeSet::new(),
             held_operation_count: 0,
             window: f64::INFINITY,

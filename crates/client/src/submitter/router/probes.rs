@@ -1,7 +1,7 @@
 //! Finds out whether late envelopes are final already. See `journal/adversaries.md`.
 //!
 //! The lookup of an id that is not final asks many nodes, and in a stall every envelope of every client is late. So
-//! one envelope is looked up at a time, and the others only if that one turns out to be final.
+//! two envelopes are looked up at a time, and the others only if one of them turns out to be final.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -21,19 +21,24 @@ pub(super) struct Probes {
     next_time: Option<Instant>,
 }
 
-impl Probes {
-    /// Returns whether the envelope becomes a probe.
-    pub fn try_start_probe(&mut self, request_id: RequestId, lateness: Duration, now: Instant) -> bool {
-        let is_due = lateness >= MIN_LATENESS && self.next_time.is_none_or(|time| time <= now);
-        if is_due {
-            self.next_time = Some(now + PROBE_INTERVAL);
-            self.due.insert(request_id);
-        }
-        is_due
-    }
-}
-
 impl Router {
+    /// Probes the late envelope `request_id` and the oldest one, if it is time. Probes ignore flow control: a leader's
+    /// false overload could otherwise keep the oldest envelopes from the standbys, which alone can report them.
+    pub(super) fn start_probes(&mut self, request_id: RequestId, now: Instant) {
+        let due_time = self.routes[&request_id].start_time + self.latency.get_hedge_delay() + MIN_LATENESS;
+        if now < due_time || self.probes.next_time.is_some_and(|time| now < time) {
+            return;
+        }
+        self.probes.next_time = Some(now + PROBE_INTERVAL);
+        for request_id in self.routes.keys().next().copied().into_iter().chain([request_id]) {
+            self.probes.due.insert(request_id);
+            self.route_everywhere(request_id);
+            for channel in self.sequencers.iter_mut().flat_map(|sequencer| &mut sequencer.channels) {
+                channel.probes.insert(request_id);
+            }
+        }
+    }
+
     /// Returns the envelopes to look up once. Some may have been removed.
     pub fn take_probes(&mut self) -> BTreeSet<RequestId> {
         mem::take(&mut self.probes.due)
@@ -45,9 +50,10 @@ impl Router {
             let mut channels = self.sequencers.iter().map(|sequencer| &sequencer.channels[path as usize]);
             channels.any(|channel| request_ids.iter().any(|request_id| channel.is_holding(*request_id)))
         };
+        let was_overloaded = |request_id| self.routes.get(request_id).is_some_and(|route| route.was_overloaded);
         if is_held_on(Path::Direct) {
             self.selector.prefer_standbys(now);
-        } else if !is_held_on(Path::Forwarded) {
+        } else if !is_held_on(Path::Forwarded) && !request_ids.iter().any(was_overloaded) {
             return;
         }
         let hedge_delay = self.latency.get_hedge_delay();
