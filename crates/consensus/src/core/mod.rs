@@ -89,7 +89,7 @@ impl Core {
     /// The executor starts at `recovered.final_header`. `nonce` must be unpredictable and never reused.
     /// Panics unless `node` is a node of `genesis`.
     pub fn new(
-        config: CoreConfig,
+        mut config: CoreConfig,
         genesis: Arc<Genesis>,
         node: NodeIndex,
         key: SigningKey,
@@ -97,6 +97,8 @@ impl Core {
         nonce: [u8; 32],
         now: Time,
     ) -> Self {
+        // An envelope that expired before it counted as starved could never give a listed sequencer its turn back.
+        config.starvation_us = config.starvation_us.min(u64::from(genesis.id_window_after_ms) * 1000 / 3);
         // Peers see the nonce, but not its signature.
         let signature = genesis.sign_value(&key, &SAMPLER_SEED_DOMAIN, &nonce);
         let sampler_secret = SAMPLER_SEED_DOMAIN.hash_bytes(&signature.0);
