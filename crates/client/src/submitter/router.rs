@@ -346,7 +346,7 @@ impl Router {
         if is_first_hedge {
             route.first_hedge_time = Some(now);
             self.hedged_operation_count += operation_count;
-            route.selection.inspect(|selection| self.selector.record_lateness(*selection, age));
+            route.selection.inspect(|selection| self.selector.record_lateness(*selection, age, now));
         }
         self.awaiting_leader.insert(request_id);
         if !is_first_hedge {

@@ -35,6 +35,8 @@ pub(super) struct PathSelector {
     /// them. The direct path is last, because it costs the leader packets.
     candidates: Vec<Candidate>,
     envelopes_since_trial: u32,
+    /// When the latency of the direct path was last measured.
+    direct_result_time: Option<Instant>,
     /// Until then, standbys need not offer forwarding.
     preference_end_time: Option<Instant>,
 }
@@ -50,7 +52,7 @@ impl PathSelector {
             trial_interval: MIN_TRIAL_INTERVAL,
         };
         let candidates = order.into_iter().map(Some).chain([None]).map(create_candidate).collect();
-        Self { candidates, envelopes_since_trial: 0, preference_end_time: None }
+        Self { candidates, envelopes_since_trial: 0, direct_result_time: None, preference_end_time: None }
     }
 
     pub fn set_offer(&mut self, index: usize, offers_forwarding: bool) {
@@ -111,7 +113,7 @@ impl PathSelector {
     /// the receipt proves nothing: a standby that drops an envelope can still send its receipt.
     pub fn record_receipt(&mut self, selection: Selection, latency: Duration, now: Instant) {
         let best_latency = self.find_lowest_latency(|it| !it.latency.is_zero());
-        let candidate = self.record_latency(selection, latency);
+        let candidate = self.record_latency(selection, latency, now);
         if !selection.is_trial {
             candidate.next_trial_time = candidate.next_trial_time.max(Some(now + MIN_TRIAL_INTERVAL));
         } else if best_latency.is_none_or(|best| latency <= add_tolerance(best)) {
@@ -121,21 +123,24 @@ impl PathSelector {
     }
 
     /// An envelope that took the selected path has had no receipt for `age`, and may never get one.
-    pub fn record_lateness(&mut self, selection: Selection, age: Duration) {
-        self.record_latency(selection, age);
+    pub fn record_lateness(&mut self, selection: Selection, age: Duration, now: Instant) {
+        self.record_latency(selection, age, now);
         // A lossy standby is late too rarely to raise its average, so it also loses its rank among the standbys.
         self.candidates.sort_by_key(|it| (it.forwarder.is_none(), it.forwarder == selection.forwarder));
     }
 
-    fn record_latency(&mut self, selection: Selection, latency: Duration) -> &mut Candidate {
+    fn record_latency(&mut self, selection: Selection, latency: Duration, now: Instant) -> &mut Candidate {
         let candidate = self.get_candidate(selection.forwarder);
         // The record of a path that was not in use is old.
         let is_replaced = selection.is_trial || candidate.latency.is_zero();
         candidate.latency = if is_replaced { latency } else { (candidate.latency * 3 + latency) / 4 };
         // A slow leader makes every standby look slow. If the direct path kept its old record, all clients would
         // then send their packets to that leader. So only a direct envelope can show that path to be faster.
-        if selection.forwarder.is_some() && !selection.is_trial {
-            let smoothed = candidate.latency;
+        // An envelope that was sent before that result must not undo it, or standbys that all lie would stay in use.
+        let smoothed = candidate.latency;
+        if selection.forwarder.is_none() {
+            self.direct_result_time = Some(now);
+        } else if !selection.is_trial && self.direct_result_time.is_none_or(|time| time + latency <= now) {
             let direct = self.get_candidate(None);
             direct.latency = direct.latency.max(smoothed);
         }
