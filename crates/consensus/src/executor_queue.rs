@@ -84,7 +84,10 @@ impl ExecutorQueue {
     }
 
     pub fn count_checks(&self, peer: NodeIndex) -> usize {
-        self.requests.iter().filter(|request| matches!(request, Request::Check(check) if check.sender == peer)).count()
+        self.requests
+            .iter()
+            .filter(|request| matches!(request, Request::Check(check) if check.sender == peer))
+            .count()
     }
 
     pub fn is_searching(&self) -> bool {

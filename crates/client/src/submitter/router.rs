@@ -224,7 +224,8 @@ impl Router {
             }
         }
         // A liar's claim to accept can have emptied `awaiting_leader`, and a timer can miss a short term.
-        let old_routes = self.routes.iter().filter(|(_, route)| now >= route.start_time + RESEND_INTERVAL / 2);
+        let old_routes =
+            self.routes.iter().filter(|(_, route)| now >= route.start_time + RESEND_INTERVAL / 2);
         self.awaiting_leader.extend(old_routes.map(|(request_id, _)| *request_id));
         let request_ids = mem::take(&mut self.awaiting_leader);
         self.route_envelopes(request_ids);

@@ -53,3 +53,11 @@ fn false_refusals_of_one_sequencer_delay_no_payment_by_a_second() {
         require_max_delay(create_attack(1, &strategy), SECOND);
     }
 }
+
+#[test]
+fn false_overload_and_false_claims_to_accept_keep_no_envelope_from_the_honest_sequencer() {
+    let strategy = "term=never short_term=never finality_delay=290 handover_delay=480 end_term_delay=never \
+        certificate_targets=blocking_set envelope_delay=never victim_ratio=2 refusal=overloaded overdue_delay=40 \
+        receipt_delay=40 accepting_claim=alternating false_reports=distinct forwards_forgeries=yes timeout_delay=never";
+    require_max_delay(Attack { seed: 3, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+}

@@ -50,7 +50,8 @@ impl Router {
             let mut channels = self.sequencers.iter().map(|sequencer| &sequencer.channels[path as usize]);
             channels.any(|channel| request_ids.iter().any(|request_id| channel.is_holding(*request_id)))
         };
-        let was_overloaded = |request_id| self.routes.get(request_id).is_some_and(|route| route.was_overloaded);
+        let was_overloaded =
+            |request_id| self.routes.get(request_id).is_some_and(|route| route.was_overloaded);
         if is_held_on(Path::Direct) {
             self.selector.prefer_standbys(now);
         } else if !is_held_on(Path::Forwarded) && !request_ids.iter().any(was_overloaded) {
