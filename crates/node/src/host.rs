@@ -141,6 +141,7 @@ impl Host for NodeHost {
     }
 
     fn publish_status(&mut self, status: &CoreStatus) {
+        self.network.set_leader(status.sequencer);
         let readable_height = status.ready.then_some(status.final_height);
         self.shared
             .readable_height

@@ -20,6 +20,8 @@ const PROBATION_ENVELOPE_COUNT: u64 = 100_000;
 const MIN_WASTED_OPERATIONS: usize = 16;
 /// An operation takes the builder about 100 ns, and counts eightfold because every payment waits for that thread.
 const WASTED_NS_PER_OPERATION: u64 = 800;
+/// Four times its verification. An honest standby screens too, so it forwards few.
+const FORWARDED_FORGERY_COST: Duration = Duration::from_micros(240);
 
 /// A standby, or all connections of one token from one address.
 #[derive(Debug, Default)]
@@ -126,10 +128,14 @@ impl Replica {
             let envelopes: Vec<_> = batch.envelopes.iter().map(|(_, pooled)| &pooled.envelope).collect();
             invalid = self.screen_envelopes(&submitter, &envelopes);
         }
+        let forgery_cost = FORWARDED_FORGERY_COST * invalid.len() as u32;
         let remove_envelope = |(index, refusal)| (batch.envelopes.remove(index).1.hash, refusal);
         let refusals = invalid.into_iter().rev().map(remove_envelope).collect();
         let mut submissions = self.submissions.lock();
         submissions.refuse_batch(from, refusals);
-        BatchAdmission { wasted_time: submitter.take_wasted_time(), ..submissions.admit_batch(from, batch) }
+        BatchAdmission {
+            wasted_time: submitter.take_wasted_time() + forgery_cost,
+            ..submissions.admit_batch(from, batch)
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! A lane whose budget is exhausted is not read until it has recovered, so an overrun delays frames and loses none.
 //! `journal/peer-budgets.md` compares the rates with what honest peers use.
 
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use attestlog_types::{Budget, Genesis, MAX_BLOCK_BYTES, NodeIndex};
@@ -21,6 +23,9 @@ pub(super) const MAX_DEBT: Duration = Duration::from_millis(10);
 const SEQUENCER_BYTES_PER_SECOND: u64 = 200_000_000;
 /// What a peer's messages can make the core send back to it, which is mostly single blocks.
 const ANSWER_BYTES_PER_SECOND: u64 = 16_000_000;
+/// The time of a sequencer that does not lead counts as this multiple, except for what it may forward.
+const STANDBY_TIME_FACTOR: u32 = 5;
+const UNKNOWN_LEADER: u32 = u32::MAX;
 /// More than the requests that a node has outstanding at one peer.
 const MAX_EXPECTED_REPLIES: u32 = 64;
 /// A late reply is still used, so that a slow link makes progress.
@@ -107,27 +112,51 @@ struct PeerBudget {
 }
 
 /// Every time is monotonic.
-pub(super) struct PeerBudgets(Vec<PeerBudget>);
+pub(super) struct PeerBudgets {
+    peers: Vec<PeerBudget>,
+    sequencers: Range<NodeIndex>,
+    receives_forwarded_envelopes: bool,
+    leader: AtomicU32,
+}
 
 impl PeerBudgets {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, node: NodeIndex) -> Self {
         let create_budget = |peer| PeerBudget {
             lanes: Lane::ALL.map(|lane| Mutex::new(LaneBudget::new(genesis, peer, lane))),
             expected_replies: Mutex::default(),
         };
-        Self(genesis.get_nodes().map(create_budget).collect())
+        Self {
+            peers: genesis.get_nodes().map(create_budget).collect(),
+            sequencers: genesis.get_sequencers(),
+            receives_forwarded_envelopes: genesis.is_sequencer(node),
+            leader: AtomicU32::new(UNKNOWN_LEADER),
+        }
+    }
+
+    pub fn set_leader(&self, leader: NodeIndex) {
+        self.leader.store(leader.into(), Relaxed);
+    }
+
+    fn get_time_factor(&self, peer: NodeIndex, lane: Lane) -> u32 {
+        let is_standby = self.sequencers.contains(&peer)
+            && ![peer.into(), UNKNOWN_LEADER].contains(&self.leader.load(Relaxed));
+        let is_leader_lane =
+            lane == Lane::Control || (lane == Lane::Bulk && !self.receives_forwarded_envelopes);
+        if is_standby && is_leader_lane { STANDBY_TIME_FACTOR } else { 1 }
     }
 
     fn get_lane(&self, peer: NodeIndex, lane: Lane) -> &Mutex<LaneBudget> {
-        &self.0[usize::from(peer)].lanes[lane as usize]
+        &self.peers[usize::from(peer)].lanes[lane as usize]
     }
 
     pub fn charge_usage(&self, peer: NodeIndex, lane: Lane, usage: Usage, now_us: u64) {
+        let weighted =
+            Usage { processor_time: usage.processor_time * self.get_time_factor(peer, lane), ..usage };
         let mut lane = self.get_lane(peer, lane).lock();
         let previous_ready_us = lane.get_ready_us().max(now_us);
         lane.budgets
             .iter_mut()
-            .zip(usage.list_amounts())
+            .zip(weighted.list_amounts())
             .for_each(|(budget, amount)| budget.charge(amount, now_us));
         lane.processor_time += usage.processor_time;
         lane.throttled_us += lane.get_ready_us().saturating_sub(previous_ready_us);
@@ -135,8 +164,9 @@ impl PeerBudgets {
 
     /// For work that was charged to `peer` but that this node or another one caused.
     pub fn refund_time(&self, peer: NodeIndex, lane: Lane, processor_time: Duration) {
+        let weighted_time = processor_time * self.get_time_factor(peer, lane);
         let mut lane = self.get_lane(peer, lane).lock();
-        lane.budgets[0].refund(processor_time.as_nanos() as u64);
+        lane.budgets[0].refund(weighted_time.as_nanos() as u64);
         lane.processor_time = lane.processor_time.saturating_sub(processor_time);
     }
 
@@ -154,14 +184,14 @@ impl PeerBudgets {
     }
 
     pub fn expect_reply(&self, peer: NodeIndex, now_us: u64) {
-        let (count, request_us) = &mut *self.0[usize::from(peer)].expected_replies.lock();
+        let (count, request_us) = &mut *self.peers[usize::from(peer)].expected_replies.lock();
         let unexpired_count = if now_us < *request_us + REPLY_TIMEOUT_US { *count } else { 0 };
         (*count, *request_us) = (MAX_EXPECTED_REPLIES.min(unexpired_count + 1), now_us);
     }
 
     /// Returns whether a request to `peer` is unanswered, and counts it as answered.
     pub fn take_expected_reply(&self, peer: NodeIndex, now_us: u64) -> bool {
-        let (count, request_us) = &mut *self.0[usize::from(peer)].expected_replies.lock();
+        let (count, request_us) = &mut *self.peers[usize::from(peer)].expected_replies.lock();
         let is_expected = *count > 0 && now_us < *request_us + REPLY_TIMEOUT_US;
         *count -= u32::from(is_expected);
         is_expected
@@ -191,7 +221,7 @@ mod tests {
             (Usage { received_bytes: compute_max_message_bytes(&genesis), ..Usage::default() }, 5_250),
             (Usage { answer_bytes: 4_000_000, ..Usage::default() }, 420),
         ] {
-            let budgets = PeerBudgets::new(&genesis);
+            let budgets = PeerBudgets::new(&genesis, 1);
             let count = count_accepted(&budgets, 0, Lane::Control, usage);
             assert!(count.abs_diff(expected_count) <= 1, "{count} times {usage:?}");
             assert!(!budgets.get_statistics(0, Lane::Control).throttled_time.is_zero());
@@ -203,10 +233,22 @@ mod tests {
     }
 
     #[test]
+    fn standby_gets_a_fifth_of_the_time_of_a_leader_except_for_forwarding() {
+        let genesis = TestCluster::new(&[1], 3, 1).genesis;
+        let count_seconds = |node, peer, lane| {
+            let budgets = PeerBudgets::new(&genesis, node);
+            budgets.set_leader(1);
+            count_accepted(&budgets, peer, lane, Usage::from_time(Duration::from_millis(1))) / 1_000
+        };
+        assert_eq!([1, 2].map(|peer| count_seconds(0, peer, Lane::Control)), [36, 7]);
+        assert_eq!([0, 3].map(|node| count_seconds(node, 2, Lane::Bulk)), [12, 63]);
+    }
+
+    #[test]
     fn bytes_of_a_million_operations_a_second_are_within_the_budgets() {
         for verifier_count in [4, 31, 301] {
             let genesis = TestCluster::new(&vec![1; verifier_count], 4, 1).genesis;
-            let budgets = PeerBudgets::new(&genesis);
+            let budgets = PeerBudgets::new(&genesis, 1);
             // A relay at its own limit for every sequencer, and a leader that also repairs every block.
             let relay_bytes = 4 * compute_relay_bytes_per_second(&genesis) as usize / 1_000;
             for (peer, received_bytes) in [(0, relay_bytes), (genesis.get_view_sequencer(0), 130_000)] {
@@ -218,7 +260,7 @@ mod tests {
 
     #[test]
     fn each_request_admits_one_reply_until_its_timeout() {
-        let budgets = PeerBudgets::new(&TestCluster::new(&[1; 2], 1, 1).genesis);
+        let budgets = PeerBudgets::new(&TestCluster::new(&[1; 2], 1, 1).genesis, 1);
         (0..3).for_each(|_| budgets.expect_reply(0, 0));
         assert!(!budgets.take_expected_reply(1, 0) && !budgets.take_expected_reply(0, REPLY_TIMEOUT_US));
         assert_eq!((0..9).filter(|_| budgets.take_expected_reply(0, SECOND_US)).count(), 3);

@@ -69,7 +69,7 @@ impl Mesh {
             .collect();
         Ok(Self {
             broadcaster: Broadcaster::new(&config, session),
-            budgets: PeerBudgets::new(&config.genesis),
+            budgets: PeerBudgets::new(&config.genesis, config.node),
             start: Instant::now(),
             acceptor: create_acceptor(&config.key, DialerKey::Required)?,
             connector: create_connector(Some(&config.key))?,

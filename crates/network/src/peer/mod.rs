@@ -137,6 +137,11 @@ impl PeerNetwork {
         self.mesh.broadcaster.route_policy.select_route(payload_bytes)
     }
 
+    /// From the first call on, the other sequencers have the smaller budgets of a standby.
+    pub fn set_leader(&self, leader: NodeIndex) {
+        self.mesh.budgets.set_leader(leader);
+    }
+
     /// Admits one more frame of `FrameClass::Reply` from `peer`.
     pub fn expect_reply(&self, peer: NodeIndex) {
         self.mesh.budgets.expect_reply(peer, self.mesh.get_monotonic_us());
