@@ -1,6 +1,6 @@
-//! The worst strategies that the search has found. Each broke a bound before it was fixed.
+//! The worst strategies that the search has found. See `journal/adversaries.md`.
 
-use attestlog_simulator::{Attack, AttackOutcome, SECOND};
+use attestlog_simulator::{Attack, AttackOutcome, SECOND, Setup, Simulation, Usage, ViolationKind};
 
 use crate::RESUME_TIMEOUT_US;
 
@@ -60,4 +60,47 @@ fn false_overload_and_false_claims_to_accept_keep_no_envelope_from_the_honest_se
         certificate_targets=blocking_set envelope_delay=never victim_ratio=2 refusal=overloaded overdue_delay=40 \
         receipt_delay=40 accepting_claim=alternating false_reports=distinct forwards_forgeries=yes timeout_delay=never";
     require_max_delay(Attack { seed: 3, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+}
+
+#[test]
+fn three_censors_exceed_five_seconds_only_without_overdue_reports() {
+    for has_reports in [true, false] {
+        let mut setup = create_attack(3, "term=never short_term=never envelope_delay=never").create_setup();
+        if !has_reports {
+            (setup.core.min_overdue_timeout_us, setup.core.starvation_us) = (3600 * SECOND, 3600 * SECOND);
+        }
+        let result = Simulation::new(setup).check_payment_delays(0, 15 * SECOND, RESUME_TIMEOUT_US);
+        assert_eq!(result.err().map(|it| it.kind), (!has_reports).then_some(ViolationKind::NoProgress));
+    }
+}
+
+/// The strategies come from the search for each field. Only the coalition's own valid payments raise the entries.
+#[test]
+fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
+    type GetField = fn(&mut Usage) -> &mut u64;
+    let flood = "proposal_delay=never false_proposals=yes heartbeat_claim=behind accepting_claim=always \
+        false_reports=latest forwards_forgeries=yes vote_delay=never false_relays=yes";
+    let cases: [(GetField, u64, &str); 5] = [
+        (|it| &mut it.retained_blocks, 12, "proposal_targets=minority finality_delay=950 reply_delay=never"),
+        (|it| &mut it.queued_jobs, 12, flood),
+        (|it| &mut it.executed_entries, 80, "padding=continuous"),
+        (|it| &mut it.verified_signatures, 3, flood),
+        (
+            |it| &mut it.sent_bytes,
+            3,
+            "sequencer_behavior=ExtremeValues verifier_behavior=ExtremeValues idle_spacing=4",
+        ),
+    ];
+    let create_short_attack = |strategy| Attack { duration_us: 11 * SECOND, ..create_attack(3, strategy) };
+    let mut healthy = create_short_attack("").run().unwrap().usage;
+    for (get_field, max_factor, strategy) in cases {
+        let attack = create_short_attack(strategy);
+        for factor in [1, max_factor] {
+            let mut max_usage = Usage::UNLIMITED;
+            *get_field(&mut max_usage) = *get_field(&mut healthy) * factor;
+            let violation = attack.run_with_setup(Setup { max_usage, ..attack.create_setup() }).err();
+            let expected_kind = (factor == 1).then_some(ViolationKind::ExcessiveUsage);
+            assert_eq!(violation.as_ref().map(|it| it.kind), expected_kind, "{max_usage:?}: {violation:?}");
+        }
+    }
 }
