@@ -58,6 +58,7 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
     }
     let to_us = |duration: Duration| duration.as_micros() as u64;
+    let progress_timeout_us = tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us);
     CoreConfig {
         max_unlocked_blocks: tuning.max_unlocked_blocks.map_or(defaults.max_unlocked_blocks, Into::into),
         max_unfinalized_blocks: tuning
@@ -67,7 +68,10 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         backlog_operations: tuning.backlog_operations.map_or(defaults.backlog_operations, Into::into),
         max_block_operations: tuning.max_block_operations.map_or(defaults.max_block_operations, Into::into),
         term_us: tuning.term.map_or(defaults.term_us, to_us),
-        progress_timeout_us: tuning.progress_timeout.map_or(defaults.progress_timeout_us, to_us),
+        progress_timeout_us,
+        // An operator who allows a slow network more time for finality means these too.
+        short_term_us: defaults.short_term_us.max(progress_timeout_us),
+        starvation_us: defaults.starvation_us.max(2 * progress_timeout_us),
         state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
         has_history_gate: true,
         ..defaults

@@ -200,8 +200,9 @@ impl Core {
             self.record_suspicion(ComplaintReason::Stalled);
             return true;
         }
-        let short_limit_us =
-            self.find_short_term_end_us().map(|end_us| end_us + 2 * self.config.resend_interval_us);
+        // An overloaded cluster needs longer to drain the leader's pipeline.
+        let grace_us = 2 * self.config.resend_interval_us + 3 * self.judge.pace.get_last_local_us();
+        let short_limit_us = self.find_short_term_end_us().map(|end_us| end_us + grace_us);
         let has_overrun = self
             .clock
             .poll_deadline(self.get_term_deadline_us(timeout_us).min(short_limit_us.unwrap_or(u64::MAX)));
