@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use attestlog_types::{NodeIndex, Role};
 
 use super::Core;
-use crate::reputation::{LinkMonitor, PaceMonitor, Penalties};
+use crate::reputation::{LinkMonitor, PaceMonitor, Penalties, Utilization};
 use crate::{Complaint, ComplaintReason, CoreConfig, Message, Recipients};
 
 const PING_INTERVAL_HEARTBEATS: u64 = 5;
@@ -27,6 +27,7 @@ struct ViewJudgement {
 pub(super) struct Judge {
     pub links: LinkMonitor,
     pub pace: PaceMonitor,
+    pub utilization: Utilization,
     penalties: Penalties,
     view: ViewJudgement,
     ping_us: u64,
@@ -40,6 +41,7 @@ impl Judge {
         Self {
             links: LinkMonitor::new(config.heartbeat_interval_us),
             pace: PaceMonitor::default(),
+            utilization: Utilization::default(),
             penalties: Penalties::new(config.penalty_us, sequencer_count),
             view: ViewJudgement::default(),
             ping_us: 0,
@@ -52,6 +54,7 @@ impl Judge {
 impl Core {
     pub(super) fn advance_judge(&mut self) {
         let now_us = self.clock.get_now_us();
+        self.judge.utilization.update(self.executor.get_request_count() > 0, now_us);
         let interval_us = PING_INTERVAL_HEARTBEATS * self.config.heartbeat_interval_us;
         if self.clock.poll_periodic(&mut self.judge.ping_us, interval_us) {
             self.judge.links.judge_links(|sequencer| self.peers.is_live(sequencer, now_us), now_us);
@@ -148,6 +151,7 @@ impl Core {
 
     fn is_overloaded(&self) -> bool {
         self.has_recent_full_block()
+            || self.judge.utilization.is_high()
             || self.judge.pace.get_last_local_us() > self.config.progress_timeout_us / 8
     }
 

@@ -3,10 +3,12 @@
 mod links;
 mod pace;
 mod penalties;
+mod utilization;
 
 pub(crate) use links::LinkMonitor;
 pub(crate) use pace::PaceMonitor;
 pub(crate) use penalties::Penalties;
+pub(crate) use utilization::Utilization;
 
 /// Returns the upper median.
 fn find_median(values: impl IntoIterator<Item = u64>) -> Option<u64> {

@@ -124,7 +124,8 @@ impl Core {
         if state != EnvelopeState::Inadmissible && self.is_starved(&envelope) {
             self.overdue.reports.starvation_end_us = now_us + self.config.starvation_us;
         }
-        if check.view != self.rules.get_view() {
+        // Under overload envelopes wait whoever leads, and every handover would cost throughput.
+        if check.view != self.rules.get_view() || self.judge.utilization.is_high() {
             return;
         }
         let is_finality_late = (self.overdue.timed_proposal)
