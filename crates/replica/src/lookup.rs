@@ -41,8 +41,7 @@ impl Replica {
                 Ok(None) => {}
                 // The log has a gap or damage where the id could be.
                 Err(error) => {
-                    let pruned_height = self.chain.get_reader().get_pruned_height();
-                    if matches!(error, StorageError::NotHeld { height } if height <= pruned_height) {
+                    if self.chain.get_reader().is_permanent_absence(&error) {
                         answer.pruned.push(id);
                     }
                     answer.unavailable.push(id);

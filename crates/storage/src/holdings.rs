@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use attestlog_types::holdings::{Holdings, MAX_HOLDING_RANGES, count_heights, subtract_ranges};
+use attestlog_types::holdings::{Holdings, MAX_HOLDING_RANGES, count_heights, has_overlap, subtract_ranges};
 use attestlog_types::record::DiskCondition;
 
 use crate::catalog::HeldRange;
 use crate::config::RetentionConfig;
+use crate::error::StorageError;
 use crate::log::LogState;
 use crate::reader::LogReader;
 
@@ -89,6 +90,15 @@ impl LogReader {
     pub fn count_missing_blocks(&self) -> u64 {
         let ranges = self.list_missing_ranges().into_iter().chain(self.list_damaged_ranges());
         count_heights(&subtract_ranges(ranges, self.log.state.read().policy.accepted_losses.clone()))
+    }
+
+    /// Returns whether `error` is for a block that was pruned or accepted as lost, so that no retry will succeed.
+    pub fn is_permanent_absence(&self, error: &StorageError) -> bool {
+        let (StorageError::NotHeld { height } | StorageError::Damaged { height, .. }) = *error else {
+            return false;
+        };
+        let state = self.log.state.read();
+        height <= state.pruned_height || has_overlap(&state.policy.accepted_losses, &(height..=height))
     }
 
     /// Replaces the heights whose loss the operator has accepted. The log does not store them, because they
