@@ -36,7 +36,8 @@ Blocks that a state sync skips are safe without a gate: a node is far behind onl
   gate without waiting for its end, so the gate reopened and closed in a loop.
 - **The disk's condition cannot be the gate.** A verifier's first vote record makes an empty disk `Intact`, before it has any block. So
   the record says "open", and its absence means closed. That also gates a disk of 0.1.0 that is in the middle of a backfill, at the
-  price of one round trip for every other disk of 0.1.0. A first disk from `init` starts open.
+  price of one round trip for every other disk of 0.1.0. A first disk from `init` starts open. This was
+  [reversed later](second-reading-of-history-and-reads.md#the-upgrade-stopped-the-log), because it could stop the log at the upgrade.
 - **The check waits for the handshake's certified height, not for its lock.** At height 0 a node lacks nothing. The lock's finality
   can need the node's own vote.
 - **Holders and pruners are not added.** With three pruning verifiers of seven, the four others could be wiped in turn to the last copy.

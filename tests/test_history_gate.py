@@ -58,7 +58,7 @@ def test_gateway_pays_through_a_sequencer_that_waits_at_its_gate(lossy_cluster):
     assert cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed"
     wipe_node(cluster, SEQUENCER)
     wait_until(lambda: "accept-loss" in (cluster.get_status(SEQUENCER).get("problem") or ""), "the gate is closed")
-    wait_until(lambda: cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed", "a payment commits")
+    wait_until(lambda: cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed", "it commits")
     assert not cluster.fetch_status(SEQUENCER)["ready"]
     assert cluster.send_request("/v1/accounts/3?min_height=0", server=SEQUENCER)[0] == 503
 

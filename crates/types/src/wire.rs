@@ -245,7 +245,7 @@ pub struct LookupAnswer {
     pub absence: Option<AbsenceStatement>,
     /// Ids whose part of the history this node lacks.
     pub unavailable: Vec<TransferId>,
-    /// Those of `unavailable` whose part retention has removed, so that this node will never hold it again.
+    /// Those of `unavailable` whose part retention has removed, or whose loss the operator has accepted.
     pub pruned: Vec<TransferId>,
 }
 
