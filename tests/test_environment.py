@@ -119,6 +119,8 @@ def test_idle_connections_take_neither_the_last_files_nor_the_port(cluster, serv
         log = stack.enter_context(open(tmp_path / "log", "w"))
         limit = set_limit(resource.RLIMIT_NOFILE, 1024)
         process = stack.enter_context(cluster.replace_process(server, preexec_fn=limit, stderr=log))
+        # A node binds its peer port after it has loaded its state, so later than its HTTP port.
+        wait_until(lambda: cluster.get_status(server)["ready"], f"{server} is ready", 30)
         for _ in range(1100):
             stack.enter_context(socket.create_connection((LOOPBACK, int(address.split(":")[1]))))
         wait_until(lambda: cluster.get_status(server), f"{server} answers", 30)

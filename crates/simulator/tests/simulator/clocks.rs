@@ -7,7 +7,7 @@ use attestlog_types::NodeIndex;
 use crate::{RESUME_TIMEOUT_US, start_cluster};
 
 const VERIFIER_COUNT: NodeIndex = 7;
-const NODE_COUNT: NodeIndex = VERIFIER_COUNT + 4;
+const CLUSTER_SIZE: NodeIndex = VERIFIER_COUNT + 4;
 const HOUR_US: i64 = 3600 * SECOND as i64;
 
 fn create_setup(seed: u64) -> Setup {
@@ -41,7 +41,7 @@ fn require_true_time(simulation: &Simulation, nodes: impl IntoIterator<Item = No
 
 #[test]
 fn step_of_all_clocks_or_a_minority_delays_no_payment_and_survives_restarts() {
-    let all_nodes = Vec::from_iter(0..NODE_COUNT);
+    let all_nodes = Vec::from_iter(0..CLUSTER_SIZE);
     for (seed, (nodes, error_us)) in (0..)
         .zip([&all_nodes[..], &[0, 1, 2, 7, 8, 9]].into_iter().flat_map(|it| [(it, HOUR_US), (it, -HOUR_US)]))
     {
@@ -50,13 +50,13 @@ fn step_of_all_clocks_or_a_minority_delays_no_payment_and_survives_restarts() {
         set_wall_clock_errors(&mut simulation, nodes, error_us);
         simulation.run_for(20 * SECOND).unwrap();
         assert!(finish_payments(&mut simulation, step_us) < 50 * MILLISECOND);
-        for node in 0..NODE_COUNT {
+        for node in 0..CLUSTER_SIZE {
             let is_named = simulation.find_clock_problem(node).is_some_and(|text| text.contains("3600.0 s"));
             assert_eq!(is_named, nodes.contains(&node), "node {node}");
         }
 
         // Every process restarts, and all machines but a blocking set reboot.
-        for node in 0..NODE_COUNT {
+        for node in 0..CLUSTER_SIZE {
             match node {
                 4..VERIFIER_COUNT => simulation.crash_node(node, CrashMode::KeepUnsynced),
                 _ => simulation.reboot_machine(node),
@@ -64,11 +64,11 @@ fn step_of_all_clocks_or_a_minority_delays_no_payment_and_survives_restarts() {
             simulation.start_node(node, u64::from(node) * 100 * MILLISECOND);
         }
         simulation.run_for(38 * SECOND).unwrap();
-        require_true_time(&simulation, 0..NODE_COUNT);
+        require_true_time(&simulation, 0..CLUSTER_SIZE);
         set_wall_clock_errors(&mut simulation, nodes, 0);
         simulation.run_for(2 * SECOND).unwrap();
         assert!(finish_payments(&mut simulation, step_us) < RESUME_TIMEOUT_US);
-        assert!((0..NODE_COUNT).all(|node| simulation.find_clock_problem(node).is_none()));
+        assert!((0..CLUSTER_SIZE).all(|node| simulation.find_clock_problem(node).is_none()));
     }
 }
 
@@ -86,9 +86,9 @@ fn only_sequencer_with_a_wrong_clock_adds_no_latency() {
 
 #[test]
 fn cold_start_with_all_clocks_behind_resumes_on_their_correction() {
-    let (mut simulation, nodes) = (start_cluster(create_setup(1)), Vec::from_iter(0..NODE_COUNT));
+    let (mut simulation, nodes) = (start_cluster(create_setup(1)), Vec::from_iter(0..CLUSTER_SIZE));
     set_wall_clock_errors(&mut simulation, &nodes, -HOUR_US);
-    for node in 0..NODE_COUNT {
+    for node in 0..CLUSTER_SIZE {
         simulation.reboot_machine(node);
         simulation.start_node(node, SECOND);
     }
@@ -111,7 +111,7 @@ fn paused_virtual_machines_heal_although_verifiers_lie_about_the_time() {
             simulation.pause_virtual_machine(node, 20 * SECOND);
         }
         simulation.run_for(22 * SECOND).unwrap();
-        require_true_time(&simulation, 1..NODE_COUNT);
+        require_true_time(&simulation, 1..CLUSTER_SIZE);
         simulation.wait_for_new_payments(RESUME_TIMEOUT_US).unwrap();
     }
 }
@@ -123,7 +123,7 @@ fn lying_sequencer_cannot_date_a_block_back_into_a_stall() {
         let mut setup = create_setup(seed);
         setup.adversaries.extend([7, 10].map(|node| (node, Behavior::FalseTime)));
         let mut simulation = start_cluster(setup);
-        (0..NODE_COUNT).for_each(|node| simulation.pause_node(node, 10 * SECOND));
+        (0..CLUSTER_SIZE).for_each(|node| simulation.pause_node(node, 10 * SECOND));
         simulation.run_for(10 * SECOND).unwrap();
         simulation.wait_for_new_payments(RESUME_TIMEOUT_US).unwrap();
     }
