@@ -44,7 +44,7 @@ impl BorshDeserialize for PooledEnvelope {
 }
 
 impl PooledEnvelope {
-    fn get_weight(&self) -> usize {
+    pub(crate) fn get_weight(&self) -> usize {
         self.envelope.get_operations().len().max(MIN_ENVELOPE_WEIGHT)
     }
 }
@@ -82,6 +82,10 @@ impl EnvelopePool {
     /// `capacity` counts operations. Clients that are within their shares may exceed it; see `has_capacity_for`.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, sources: BTreeMap::new(), virtual_time: 0, weight: 0, operation_count: 0 }
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
     }
 
     pub fn get_operation_count(&self) -> usize {

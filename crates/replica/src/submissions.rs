@@ -68,6 +68,7 @@ struct ForwardedRequest {
     source: Source,
     request: Request,
     recipient: NodeIndex,
+    weight: usize,
     /// The next `expire_forwarded` refuses it.
     is_old: bool,
 }
@@ -217,14 +218,14 @@ impl Submissions {
         let recipient = self.forwarding_target.filter(|_| is_eligible);
         // A leader that keeps this node too far behind to forward must not escape the watch.
         self.watchlist.watch_envelope(request.client, &pooled, recipient);
-        let recipient = recipient.ok_or(Refusal::NotSequencer)?;
+        let (recipient, weight) = (recipient.ok_or(Refusal::NotSequencer)?, pooled.get_weight());
         let source = self.describe_source(Origin { forwarder: None, client: request.client }, &pooled);
         if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
             || !self.outbox.push_envelope(recipient, request.client, pooled)
         {
             return Err(OVERLOADED);
         }
-        self.forwarded.insert(hash, ForwardedRequest { source, request, recipient, is_old: false });
+        self.forwarded.insert(hash, ForwardedRequest { source, request, recipient, weight, is_old: false });
         Ok(())
     }
 
@@ -263,8 +264,12 @@ impl Submissions {
                 }
             }
         }
+        let is_overload_plausible = !batch.refusals.is_empty() && self.can_have_filled_share();
         for (hash, refusal) in batch.refusals {
             self.watchlist.record_refusal(&hash, from);
+            if matches!(refusal, Refusal::Overloaded { .. }) && !is_overload_plausible {
+                continue;
+            }
             let forwarded =
                 self.forwarded.extract_if(hash..=hash, |_, forwarded| forwarded.recipient == from).next();
             if let Some((_, forwarded)) = forwarded {
@@ -273,6 +278,16 @@ impl Submissions {
             }
         }
         admission
+    }
+
+    /// Even a full pool has a share for each standby. A client throttles on `Overloaded`, so a leader could use a false
+    /// one to keep that client's envelopes from the watchlist.
+    fn can_have_filled_share(&self) -> bool {
+        let mut weight = 0;
+        self.forwarded.values().any(|forwarded| {
+            weight += forwarded.weight;
+            weight >= self.pool.get_capacity() / 16
+        })
     }
 
     /// Takes the batches that wait for other sequencers. Only one task may poll.

@@ -143,7 +143,8 @@ impl Router {
         };
         let sender = &mut self.sequencers[index];
         (sender.is_suspect, sender.last_receipt_time) = (false, Some(now));
-        if let Some(path) = sender.find_holding_path(request_id) {
+        let holding_path = sender.find_holding_path(request_id);
+        if let Some(path) = holding_path {
             sender.channels[path as usize].record_receipt(operation_count);
         }
         self.remove_envelope(request_id);
@@ -151,8 +152,10 @@ impl Router {
         let is_stalled = first_hedge_time.is_some_and(|time| now - time > self.latency.get_hedge_delay());
         if let Some(selection) = selection.filter(|_| !is_stalled) {
             self.selector.record_receipt(selection, now - start_time, now);
-            if let Some(forwarder) = selection.forwarder.filter(|it| *it != index && was_overloaded) {
-                self.bypass_forwarder(forwarder);
+            let hedge = holding_path
+                .filter(|path| selection.forwarder != (*path == Path::Forwarded).then_some(index));
+            if let Some(path) = hedge.filter(|_| was_overloaded) {
+                self.bypass_overload(index, path);
             }
         }
         self.latency.record_receipt(start_time, now);
@@ -169,12 +172,16 @@ impl Router {
         }
     }
 
-    /// A hedge got through while standby `index` claimed an overload, so what waits for it takes another path.
-    fn bypass_forwarder(&mut self, index: usize) {
-        for request_id in mem::take(&mut self.sequencers[index].channels[Path::Forwarded as usize].queued) {
-            if self.route_to_forwarder(request_id, Some(index)).is_none() {
-                self.route_to_leader(request_id);
-            }
+    /// A hedge got through sequencer `index` on `path` while others claimed an overload. So it takes over the small
+    /// envelopes that wait for them.
+    fn bypass_overload(&mut self, index: usize, path: Path) {
+        let is_small = |id: &RequestId| self.routes[id].operation_count <= MAX_SMALL_ENVELOPE_OPERATIONS;
+        let channels = self.sequencers.iter_mut().flat_map(|sequencer| &mut sequencer.channels);
+        let request_ids: Vec<_> =
+            channels.flat_map(|channel| channel.queued.extract_if(.., is_small)).collect();
+        for request_id in request_ids {
+            self.sequencers[index].queue_envelope(path, request_id, self.routes[&request_id].operation_count);
+            self.awaiting_leader.insert(request_id);
         }
     }
 

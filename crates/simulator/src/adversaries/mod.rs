@@ -140,6 +140,8 @@ pub(crate) enum Treatment {
     /// It arrives again after this many microseconds.
     Delay(u64),
     Refuse(Refusal),
+    /// Also includes a standby's copy, which the standby then cannot report.
+    Throttle(Refusal),
     Drop,
 }
 

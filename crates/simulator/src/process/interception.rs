@@ -3,7 +3,8 @@
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
 use attestlog_replica::ForwardedBatch;
-use attestlog_types::NodeIndex;
+use attestlog_types::wire::Refusal;
+use attestlog_types::{Hash, NodeIndex};
 
 use super::Machine;
 use crate::adversaries::Treatment;
@@ -34,6 +35,11 @@ impl Machine {
         Some(frame)
     }
 
+    fn send_refusal(&self, world: &mut World, standby: NodeIndex, hash: Hash, refusal: Refusal) {
+        let batch = ForwardedBatch { envelopes: Vec::new(), refusals: vec![(hash, refusal)] };
+        world.send_frame(self.index, standby, PeerFrame::Forwarded(batch), 0);
+    }
+
     fn intercept_batch(&self, world: &mut World, from: NodeIndex, batch: &mut ForwardedBatch) {
         for (client, pooled) in std::mem::take(&mut batch.envelopes) {
             match self.treat_envelope(world, &pooled.envelope) {
@@ -43,10 +49,10 @@ impl Machine {
                     let frame = Box::new(PeerFrame::Forwarded(held));
                     self.schedule_task(world, delay_us, Task::HeldFrame { from, frame });
                 }
-                Treatment::Refuse(refusal) => {
-                    let answer =
-                        ForwardedBatch { envelopes: Vec::new(), refusals: vec![(pooled.hash, refusal)] };
-                    world.send_frame(self.index, from, PeerFrame::Forwarded(answer), 0);
+                Treatment::Refuse(refusal) => self.send_refusal(world, from, pooled.hash, refusal),
+                Treatment::Throttle(refusal) => {
+                    self.send_refusal(world, from, pooled.hash, refusal);
+                    batch.envelopes.push((client, pooled));
                 }
                 Treatment::Drop => {}
             }

@@ -210,7 +210,7 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         Treatment::Delay(delay_us) => {
             return world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Request(sink.id, frame)));
         }
-        Treatment::Refuse(refusal) => return refuse(refusal),
+        Treatment::Refuse(refusal) | Treatment::Throttle(refusal) => return refuse(refusal),
         Treatment::Drop => return,
     }
     let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };

@@ -104,3 +104,10 @@ fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
         }
     }
 }
+
+#[test]
+fn leaders_that_include_only_what_the_standbys_see_cannot_throttle_clients() {
+    let strategy = "term=never short_term=never envelope_delay=never refusal=throttling false_reports=own";
+    require_max_delay(create_attack(1, strategy), SECOND);
+    require_max_delay(create_attack(3, strategy), RESUME_TIMEOUT_US);
+}

@@ -42,6 +42,7 @@ pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatmen
         }
         ("not_sequencer", _) => Treatment::Refuse(Refusal::NotSequencer),
         ("overloaded", _) => Treatment::Refuse(Refusal::Overloaded { retry_after_ms: 50 }),
+        ("throttling", _) => Treatment::Throttle(Refusal::Overloaded { retry_after_ms: 50 }),
         ("already_logged", _) => Treatment::Refuse(Refusal::AlreadyLogged),
         (_, Some(delay_us)) => Treatment::Delay(delay_us),
         (_, None) => Treatment::Drop,

@@ -134,7 +134,7 @@ impl Parameter {
             Self::HeartbeatClaim => &["true", "behind", "ahead"],
             Self::Padding => &["none", "own", "honest", "continuous"],
             Self::VictimRatio => &["1", "2", "16", "256"],
-            Self::Refusal => &["none", "not_sequencer", "overloaded", "already_logged"],
+            Self::Refusal => &["none", "not_sequencer", "overloaded", "already_logged", "throttling"],
             Self::AcceptingClaim => &["true", "always", NEVER, "alternating"],
             Self::FalseReports => &["none", "latest", "own", "distinct", "forged"],
             Self::VerifierBehavior => &[
