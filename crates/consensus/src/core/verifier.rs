@@ -207,7 +207,8 @@ impl Core {
             .clock
             .poll_deadline(self.get_term_deadline_us(timeout_us).min(short_limit_us.unwrap_or(u64::MAX)));
         if has_overrun {
-            self.record_suspicion(ComplaintReason::Overrun);
+            let omission = self.explain_omission().filter(|_| self.has_overdue_envelope());
+            self.record_suspicion(omission.unwrap_or(ComplaintReason::Overrun));
         }
         has_overrun
     }

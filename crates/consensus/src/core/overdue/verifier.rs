@@ -197,7 +197,7 @@ impl Core {
     }
 
     /// Returns `None` if the leader may have quarantined the envelope.
-    fn explain_omission(&self) -> Option<ComplaintReason> {
+    pub(in crate::core) fn explain_omission(&self) -> Option<ComplaintReason> {
         // On a congested link, the blocks that arrive now were cut long ago.
         let is_slow = self.judge.pace.was_last_block_slow();
         (!self.has_recent_mismatch()).then_some(if is_slow {
