@@ -75,6 +75,22 @@ tests:
           - {labels: '{alertname="AttestlogVerifierNotVoting",verifier="down"}', value: 1}
           - {labels: '{alertname="AttestlogProcessDown",instance="down"}', value: 1}
 
+  - name: a skipped sequencer is one alert, which a single node cannot raise
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_final_height{instance="b"}', values: 1+25x100}
+      - {series: 'attestlog_final_height{instance="liar"}', values: 1+25x100}
+      - {series: 'attestlog_sequencer_skipped{instance="a",sequencer="s",reason="slow"}', values: 1x80 stale}
+      - {series: 'attestlog_sequencer_skipped{instance="b",sequencer="s",reason="slow"}', values: 1x80 stale}
+      - {series: 'attestlog_sequencer_skipped{instance="liar",sequencer="t",reason="lying"}', values: 1x100}
+      - {series: 'attestlog_problem{instance="a",kind="sequencer_skipped"}', values: 1x100}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="AttestlogSequencerSkipped"}', value: 1}]
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+
   - name: a report alerts for an hour, also after the node restarts
     interval: 1m
     input_series:

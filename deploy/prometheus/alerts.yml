@@ -67,8 +67,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reported a fault of kind {{ $labels.kind }}."
 
+      - alert: AttestlogSequencerSkipped
+        expr: >-
+          count by (sequencer, reason) (max by (instance, sequencer, reason) (attestlog_sequencer_skipped) == 1)
+          >= scalar(count(max by (instance) (attestlog_final_height))) / 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The verifiers skip {{ $labels.sequencer }} as {{ $labels.reason }}."
+
       - alert: AttestlogProblem
-        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk"}) == 1
+        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk|sequencer_skipped"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
