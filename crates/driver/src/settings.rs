@@ -70,7 +70,7 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         term_us: tuning.term.map_or(defaults.term_us, to_us),
         progress_timeout_us,
         // An operator who allows a slow network more time for finality means these too.
-        short_term_us: defaults.short_term_us.max(progress_timeout_us),
+        short_term_us: defaults.short_term_us.max(progress_timeout_us * 4 / 5),
         starvation_us: defaults.starvation_us.max(2 * progress_timeout_us),
         state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
         has_history_gate: true,
