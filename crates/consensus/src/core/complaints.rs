@@ -265,6 +265,11 @@ impl Core {
                 self.judge.view.complaints.insert(view, complaint);
                 self.outbox.send(Recipients::Sequencers, Message::Complaint(complaint));
             }
+            // A complaint cannot be withdrawn. Sent across views that then take place, it would outlast a starvation.
+            if view > self.rules.get_view() && reason != ComplaintReason::Silent && !self.skips.contains(view)
+            {
+                break;
+            }
         }
     }
 

@@ -111,3 +111,15 @@ fn leaders_that_include_only_what_the_standbys_see_cannot_throttle_clients() {
     require_max_delay(create_attack(1, strategy), SECOND);
     require_max_delay(create_attack(3, strategy), RESUME_TIMEOUT_US);
 }
+
+#[test]
+fn complaints_from_before_a_starvation_do_not_cost_the_honest_sequencer_another_cycle() {
+    let strategy = "term=1100 idle_spacing=480 first_proposal=480 proposal_targets=blocking_set lock_delay=40 \
+        handover_delay=never end_term_delay=never certificate_targets=blocking_set reply_delay=never \
+        false_proposals=yes padding=continuous envelope_delay=never refusal=not_sequencer false_reports=distinct \
+        verifier_behavior=Accomplice";
+    require_max_delay(
+        Attack { seed: 6, offers_forwarding: true, ..create_attack(3, strategy) },
+        RESUME_TIMEOUT_US,
+    );
+}
