@@ -39,8 +39,9 @@ pub enum ExecutionRequest {
     Trace { block: Arc<Block> },
     /// Reads an unfinalized block of an earlier `Action::Persist`. Answered by `ExecutionResult::Loaded`.
     Load { height: u64, block_hash: Hash },
-    /// Judges an envelope against the executor's latest block. Answered by `ExecutionResult::Checked`.
-    CheckEnvelope(Envelope),
+    /// Judges an envelope against the executor's latest block, at its time or at `min_timestamp_us` if that is later.
+    /// Answered by `ExecutionResult::Checked`.
+    CheckEnvelope { envelope: Envelope, min_timestamp_us: u64 },
     /// Answered by `ExecutionResult::FoundOverdue`.
     FindOverdueEnvelope(OverdueSearch),
 }
@@ -51,6 +52,8 @@ pub enum ExecutionRequest {
 pub struct OverdueSearch {
     pub leader: NodeIndex,
     pub now_us: u64,
+    /// As in `ExecutionRequest::CheckEnvelope`.
+    pub min_timestamp_us: u64,
     /// An envelope that was last forwarded or returned by this time is overdue. `None` while `leader` is not to blame.
     pub overdue_time_us: Option<u64>,
     /// An envelope that first arrived by this time is starved.

@@ -24,12 +24,12 @@ pub(crate) fn has_unpublished_id(ledger: &Ledger, published_end: u64, operations
         .any(|operation| ledger.find_id(operation.id).is_some_and(|position| position >= published_end))
 }
 
-/// Applies the builder's checks at the state and the time of the ledger's tip.
-pub(crate) fn check_envelope(replica: &Replica, envelope: &Envelope) -> EnvelopeState {
+/// Applies the builder's checks at the state and the time of the ledger's tip, or at `min_timestamp_us` if that is later.
+pub(crate) fn check_envelope(replica: &Replica, envelope: &Envelope, min_timestamp_us: u64) -> EnvelopeState {
     let published_end = replica.chain.get_head().get_end_position();
     let ledger_guard = replica.ledger.read();
     let Some(ledger) = ledger_guard.as_ref() else { return EnvelopeState::Inadmissible };
-    if !has_new_id(ledger, ledger.get_tip().timestamp_us, envelope.get_operations()) {
+    if !has_new_id(ledger, ledger.get_tip().timestamp_us.max(min_timestamp_us), envelope.get_operations()) {
         let is_unfinalized = has_unpublished_id(ledger, published_end, envelope.get_operations());
         return if is_unfinalized { EnvelopeState::Unfinalized } else { EnvelopeState::Inadmissible };
     }

@@ -70,8 +70,8 @@ impl Executor {
                 };
                 ExecutionResult::Built(self.build_block(&request).map(Arc::new))
             }
-            ExecutionRequest::CheckEnvelope(envelope) => {
-                let state = check_envelope(&self.replica, &envelope);
+            ExecutionRequest::CheckEnvelope { envelope, min_timestamp_us } => {
+                let state = check_envelope(&self.replica, &envelope, min_timestamp_us);
                 ExecutionResult::Checked(envelope, state)
             }
             ExecutionRequest::FindOverdueEnvelope(search) => {

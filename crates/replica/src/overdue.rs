@@ -143,7 +143,7 @@ impl Executor {
                 .filter(is_needed)
                 .map(|it| it.envelope.clone());
             let Some(envelope) = envelope else { continue };
-            let state = check_envelope(&self.replica, &envelope);
+            let state = check_envelope(&self.replica, &envelope, search.min_timestamp_us);
             let mut submissions = submissions.lock();
             if state == EnvelopeState::Inadmissible || search.quarantined_envelopes.contains(&hash) {
                 submissions.watchlist.remove_envelope(&hash);

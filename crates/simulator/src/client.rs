@@ -21,7 +21,7 @@ use crate::{MILLISECOND, SECOND};
 const MAX_RESEND_DELAY_US: u64 = 5 * MILLISECOND;
 /// An envelope of this age goes to every standby, as the production submitter's do. Only they can report a censor.
 const HEDGE_DELAY_US: u64 = 200 * MILLISECOND;
-const MAX_LOOKUP_SUBMISSIONS: usize = 16;
+const MAX_LOOKUP_SUBMISSIONS: usize = 64;
 
 #[derive(Default)]
 struct FrameQueue(Mutex<Vec<Bytes>>);

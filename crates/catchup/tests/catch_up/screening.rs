@@ -121,7 +121,8 @@ fn builder_and_verifiers_agree_on_which_add_signer_envelopes_a_block_must_hold()
         (1, 1, false, Vec::new()),
     ] {
         let envelope = fixture.sign_add_signers(signer, count, has_valid_keys);
-        let checked = fixture.run_request(ExecutionRequest::CheckEnvelope(envelope.clone()));
+        let checked = fixture
+            .run_request(ExecutionRequest::CheckEnvelope { envelope: envelope.clone(), min_timestamp_us: 0 });
         let is_admissible = matches!(checked, ExecutionResult::Checked(_, EnvelopeState::Admissible));
         assert_eq!(is_admissible, !expected_results.is_empty());
         fixture.get_replica().submissions.lock().submit_envelope(1, 0, pool_envelope(&envelope)).unwrap();

@@ -81,7 +81,7 @@ impl Executor {
                     _ => None,
                 }))
             }
-            ExecutionRequest::CheckEnvelope(envelope) => {
+            ExecutionRequest::CheckEnvelope { envelope, .. } => {
                 let is_executed = self.executed_amounts.contains(&envelope.get_operations()[0].amount);
                 let state = if is_executed { EnvelopeState::Inadmissible } else { EnvelopeState::Admissible };
                 ExecutionResult::Checked(envelope, state)

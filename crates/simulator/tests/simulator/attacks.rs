@@ -2,6 +2,8 @@
 
 use attestlog_simulator::{Attack, AttackOutcome, SECOND, Setup, Simulation, Usage, ViolationKind};
 
+use attestlog_storage::CrashMode;
+
 use crate::RESUME_TIMEOUT_US;
 
 fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
@@ -122,4 +124,24 @@ fn complaints_from_before_a_starvation_do_not_cost_the_honest_sequencer_another_
         Attack { seed: 6, offers_forwarding: true, ..create_attack(3, strategy) },
         RESUME_TIMEOUT_US,
     );
+}
+
+/// The outage outlasts the part of the id window that precedes an id's time.
+#[test]
+fn payments_are_reported_as_overdue_after_a_long_outage() {
+    let attack = create_attack(3, "term=never short_term=never proposal_delay=never false_proposals=yes");
+    let mut simulation = Simulation::new(Setup { strategy_start_us: 0, ..attack.create_setup() });
+    let honest_sequencer = simulation.get_genesis().get_sequencers().end - 1;
+    simulation.set_submitting(false);
+    simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
+    for _ in 0..5 {
+        simulation.run_for(11 * SECOND).unwrap();
+        simulation.start_node(honest_sequencer, 0);
+        simulation.set_submitting(true);
+        let (index, end_us) = (simulation.get_payments().len(), simulation.get_now_us() + SECOND);
+        simulation.check_payment_delays(index, end_us, RESUME_TIMEOUT_US).unwrap();
+        simulation.set_submitting(false);
+        simulation.run_for(3 * SECOND).unwrap();
+        simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
+    }
 }

@@ -127,7 +127,15 @@ impl Core {
 
     fn check_envelope(&mut self, sender: NodeIndex, blames_leader: bool, envelope: Envelope) {
         self.executor.push_check(EnvelopeCheck { view: self.rules.get_view(), sender, blames_leader });
-        self.outbox.actions.push(Action::Execute(ExecutionRequest::CheckEnvelope(envelope)));
+        let min_timestamp_us = self.get_earliest_leader_time_us();
+        self.outbox
+            .actions
+            .push(Action::Execute(ExecutionRequest::CheckEnvelope { envelope, min_timestamp_us }));
+    }
+
+    /// At the time of the last block, every new id would lie in the future once a stall has lasted long enough.
+    fn get_earliest_leader_time_us(&self) -> u64 {
+        self.clock.now.wall_us.saturating_sub(u64::from(self.genesis.max_clock_skew_ms) * 1000)
     }
 
     pub(super) fn handle_envelope_state(

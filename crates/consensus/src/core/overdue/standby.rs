@@ -22,6 +22,7 @@ impl Core {
         self.outbox.actions.push(Action::Execute(ExecutionRequest::FindOverdueEnvelope(OverdueSearch {
             leader,
             now_us,
+            min_timestamp_us: self.get_earliest_leader_time_us(),
             overdue_time_us: is_leader_accountable.then_some(overdue_time_us),
             starved_time_us: now_us.checked_sub(self.config.starvation_us),
             selector: self.sampler.draw_secret(),
