@@ -64,6 +64,11 @@ impl ExecutorQueue {
         self.requests.len()
     }
 
+    /// Whether a block awaits execution. Peers can cause the other requests without any load.
+    pub fn is_executing(&self) -> bool {
+        self.requests.iter().any(|request| matches!(request, Request::Execute { .. }))
+    }
+
     pub fn is_building(&self) -> bool {
         self.requests.iter().any(|request| matches!(request, Request::Build { .. }))
     }

@@ -16,8 +16,8 @@ use rand::{Rng, SeedableRng};
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, Parameter, SECOND, Setup, Simulation,
-    Strategy, Usage, Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
+    Violation, ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, and from then on for each payment.
@@ -122,10 +122,8 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
         setup.core.max_block_operations *= 8;
     }
     choose_adversaries(&mut setup, rng);
-    // One padded block would exceed the threshold, and each state sync leaves a new gap in the log.
-    if setup.strategy.is_set(Parameter::Padding)
-        && setup.adversaries.values().any(|it| *it == Behavior::Coalition)
-    {
+    // These can keep a standby 20 blocks or entries behind, and each state sync would leave a new gap in its log.
+    if setup.adversaries.values().any(|it| matches!(it, Behavior::Coalition | Behavior::StarveStandbys)) {
         setup.core.state_sync_threshold.iter_mut().for_each(|threshold| threshold.fixed_cost *= 100);
     }
     setup

@@ -54,7 +54,7 @@ impl Judge {
 impl Core {
     pub(super) fn advance_judge(&mut self) {
         let now_us = self.clock.get_now_us();
-        self.judge.utilization.update(self.executor.get_request_count() > 0, now_us);
+        self.judge.utilization.update(self.executor.is_executing(), now_us);
         let interval_us = PING_INTERVAL_HEARTBEATS * self.config.heartbeat_interval_us;
         if self.clock.poll_periodic(&mut self.judge.ping_us, interval_us) {
             self.judge.links.judge_links(|sequencer| self.peers.is_live(sequencer, now_us), now_us);
