@@ -54,7 +54,7 @@ the p99 was 2.6 and 2.9 s. With 400 ms the p99 is 2.1 and 2.4 s. Other changes l
 ## A test that failed once
 
 `test_log_stops_safely_when_blocking_set_differs_on_every_transfer[half-clock]` once left 204 transfers unresolved on a busy machine.
-About 90 runs of the released binary did not repeat that: on one or two shared cores, with random pauses of up to 700 ms, with a fault
+73 runs of the released binary did not repeat that: on one or two shared cores, with random pauses of up to 700 ms, with a fault
 that lasted up to 15 s longer, and with syncs slowed by 10 to 150 ms.
 
 Syncs of 20 to 60 ms did expose a defect on that path. Views then fail without any finality, a client resends its envelope in each
