@@ -37,8 +37,9 @@ was still waiting when the run ended. "Reading" means that the attack was guesse
 | 10 | Reading | As 9, and the leaders include the few envelopes that do reach the honest standby, which so has nothing to report. | 1.8 s with one liar, 40 s with three | A standby passes `Overloaded` on only if it has enough outstanding to have filled its share. | 0.04 s; 0.35 s |
 | 11 | Search | Complaints about the honest sequencer were sent three views ahead, and outlasted the starvation. | 5.4 s | Complain about a later view only once those before it are skipped. | 4.2 s |
 | 12 | Seeds | Envelopes were judged at the last block's time. After a stall of 5 s every new id was in the future, and could not be reported. | over 5 s | Judge at the current time, less the permitted skew. | below 5 s |
+| 13 | Seeds | Checks of reported envelopes counted as load, and a loaded verifier does not shorten terms. | over 5 s | Count only block executions. | below 5 s |
 
-Findings 1 to 4 and 9 to 12 are tests in `crates/simulator/tests/simulator/attacks.rs`, and the last of those also covers 5.
+Findings 1 to 4 and 9 to 12 are tests in `crates/simulator/tests/simulator/attacks.rs`.
 
 ## What is not met
 
@@ -48,6 +49,7 @@ Findings 1 to 4 and 9 to 12 are tests in `crates/simulator/tests/simulator/attac
 | One sequencer holds each envelope for 40 or 90 ms, or each receipt for 40 ms | p99 of 52, 100 and 57 ms | Below the overdue timeout of 100 ms nothing is reported. Catching it needs the standbys to compare the leaders' latencies. |
 | One censor whose terms last 10 ms | p99 of 75 ms | It ends each term before a report is due, and is not listed. |
 | One censor and a signer that fills all its blocks | 1.2 s, in every rotation | Full blocks look like overload, so only starvation shortens the term. |
+| One sequencer, its signer and two verifiers, searching for the time in which an honest sequencer is skipped | 94% of the time, p99 of 220 to 330 ms | Probably, and not confirmed: the liar locks a block without two honest verifiers. The next leader needs their votes, and faulty peers answer their fetches late. Hedging those fetches could load large clusters, and was not measured. |
 | One sequencer with a signer reports envelopes that it never forwarded | 130 views in 50 s instead of 25 | One standby's word shortens a term. The p99 stayed at 15 ms on this network. |
 
 The fix for 10 raises the cost and does not remove the attack: liars that leave a sixteenth of the pool outstanding at the standby can
