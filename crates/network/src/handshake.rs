@@ -17,7 +17,7 @@ use crate::socket::{FailureDetection, configure_socket, connect_socket};
 use crate::tls::get_remote_key;
 
 /// Raise this with any incompatible change to frames or to the messages inside them.
-const PROTOCOL_VERSION: u16 = 1;
+const PROTOCOL_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 4096;
 /// rustls asks its socket for 4 KiB at a time. This buffer turns that into one system call for 16 reads.

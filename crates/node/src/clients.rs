@@ -6,10 +6,10 @@ use std::time::Duration;
 use attestlog_api::QueryService;
 use attestlog_network::{ClientConnection, ClientListener, FrameReader, FrameSender};
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions, SubmitterRecord};
-use attestlog_types::Envelope;
 use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, ServerMessage, encode_frame};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 
 use crate::client_budget::{ConnectionBudget, NodeBudget};
 use crate::service::{MAX_INLINE_ACCOUNT_IDS, NodeService};
@@ -24,6 +24,8 @@ const BYTE_COST: Duration = Duration::from_nanos(4);
 const SCREENING_COST: Duration = Duration::from_micros(70);
 /// A request that no correct client sends counts as this many.
 const INVALID_REQUEST_FACTOR: u32 = 8;
+/// A receipt ends the throttling of a connection within this time.
+const THROTTLE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 struct ConnectionSink(FrameSender, Arc<SubmitterRecord>);
 
@@ -96,11 +98,11 @@ impl Session {
     async fn serve_requests(&self, mut reader: FrameReader) -> std::io::Result<()> {
         while let Ok(frame) = reader.read_frame().await {
             let submit_id = ClientRequest::find_submit_id(&frame);
-            let is_screened =
+            let mut is_screened =
                 submit_id.is_some() && self.scopes.relay && self.budget.record.needs_screening();
             let refusal = match submit_id.filter(|_| !self.scopes.relay) {
                 Some(request_id) => Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
-                None => self.handle_request(&frame, is_screened)?,
+                None => self.handle_request(&frame, &mut is_screened)?,
             };
             let cost = estimate_cost(frame.len(), is_screened, refusal.as_ref());
             if let Some(refusal) = refusal {
@@ -111,22 +113,28 @@ impl Session {
                 && !delay.is_zero()
             {
                 self.shared.metrics.client_throttles.inc();
-                tokio::time::sleep(delay).await;
+                let deadline = Instant::now() + delay;
+                while Instant::now() < deadline && !self.budget.record.is_productive() {
+                    sleep_until(deadline.min(Instant::now() + THROTTLE_CHECK_INTERVAL)).await;
+                }
             }
         }
         Ok(())
     }
 
-    /// Returns the refusal, if there is one.
-    fn handle_request(&self, frame: &[u8], is_screened: bool) -> std::io::Result<Option<ServerMessage>> {
+    /// Returns the refusal, if there is one. Clears `is_screened` if it refuses an envelope without screening it.
+    fn handle_request(&self, frame: &[u8], is_screened: &mut bool) -> std::io::Result<Option<ServerMessage>> {
         Ok(match borsh::from_slice(frame)? {
             ClientRequest::Submit { request_id, may_forward, envelope } => {
-                let replica = &self.shared.replica;
-                let invalid =
-                    is_screened.then(|| replica.screen_envelopes(&self.budget.record, &[&envelope]).pop());
-                let refusal = invalid.flatten().map(|(_, refusal)| refusal);
-                (refusal.or_else(|| self.submit_envelope(request_id, may_forward, envelope).err()))
-                    .map(|refusal| ServerMessage::Refused { request_id, refusal })
+                let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+                let screening =
+                    if *is_screened { self.screen_envelope(&pooled, is_screened) } else { Ok(()) };
+                let refusal =
+                    screening.and_then(|()| self.submit_envelope(request_id, may_forward, pooled)).err();
+                if let Some(Refusal::Overloaded { .. }) = refusal {
+                    self.shared.metrics.refusals.inc();
+                }
+                refusal.map(|refusal| ServerMessage::Refused { request_id, refusal })
             }
             ClientRequest::Query { request_id, min_height, query } => {
                 let error = self.start_query(request_id, min_height, query, frame.len()).err();
@@ -135,19 +143,32 @@ impl Session {
         })
     }
 
-    fn submit_envelope(&self, request_id: u64, may_forward: bool, envelope: Envelope) -> Result<(), Refusal> {
+    fn screen_envelope(&self, pooled: &PooledEnvelope, is_screened: &mut bool) -> Result<(), Refusal> {
+        let replica = &self.shared.replica;
+        replica
+            .submissions
+            .lock()
+            .check_capacity(self.client, &pooled.hash)
+            .inspect_err(|_| *is_screened = false)?;
+        let invalid = replica.screen_envelopes(&self.budget.record, &[&pooled.envelope]).pop();
+        invalid.map_or(Ok(()), |(_, refusal)| Err(refusal))
+    }
+
+    fn submit_envelope(
+        &self,
+        request_id: u64,
+        may_forward: bool,
+        pooled: PooledEnvelope,
+    ) -> Result<(), Refusal> {
         #[cfg(feature = "fault-injection")]
-        if crate::faults::is_censored(&envelope) {
+        if crate::faults::is_censored(&pooled.envelope) {
             return Ok(());
         }
-        let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
         let submit =
             if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
         let admission = submit(&mut self.shared.replica.submissions.lock(), self.client, request_id, pooled);
-        match admission {
-            Ok(true) => self.shared.send_event(Event::PoolGrew),
-            Err(Refusal::Overloaded { .. }) => drop(self.shared.metrics.refusals.inc()),
-            Ok(false) | Err(_) => {}
+        if admission == Ok(true) {
+            self.shared.send_event(Event::PoolGrew);
         }
         admission.map(drop)
     }

@@ -4,7 +4,7 @@
 //! envelope reached the log. The envelopes of any other are verified on arrival, on the receiving thread.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use attestlog_ledger::{SignerTable, find_invalid_signatures};
@@ -18,6 +18,9 @@ use crate::{BatchAdmission, ForwardedBatch, Replica};
 const PROBATION_ENVELOPE_COUNT: u64 = 100_000;
 /// What a refused envelope counts for at least, in operations.
 const MIN_WASTED_OPERATIONS: usize = 16;
+/// A correct client's hedges and resends are refused as logged. Each receipt excuses this many operations of them.
+const CREDITS_PER_RECEIPT: usize = 2 * MIN_WASTED_OPERATIONS;
+const MAX_CREDITS: usize = 32 * CREDITS_PER_RECEIPT;
 /// An operation takes the builder about 100 ns, and counts eightfold because every payment waits for that thread.
 const WASTED_NS_PER_OPERATION: u64 = 800;
 /// Four times its verification. An honest standby screens too, so it forwards few.
@@ -34,17 +37,17 @@ pub struct PartyRecord {
 #[derive(Debug, Default)]
 pub struct SubmitterRecord {
     party: Arc<PartyRecord>,
-    is_productive: AtomicBool,
+    credits: AtomicUsize,
 }
 
 impl SubmitterRecord {
     pub fn new(party: Arc<PartyRecord>) -> Self {
-        Self { party, is_productive: AtomicBool::new(false) }
+        Self { party, credits: AtomicUsize::new(0) }
     }
 
-    /// Whether an envelope of this connection became final, and none was found useless since.
+    /// Whether an envelope of this connection became final, and since then none was invalid and few were duplicates.
     pub fn is_productive(&self) -> bool {
-        self.is_productive.load(Relaxed)
+        self.credits.load(Relaxed) > 0
     }
 
     pub fn needs_screening(&self) -> bool {
@@ -57,19 +60,25 @@ impl SubmitterRecord {
     }
 
     pub(crate) fn record_receipt(&self) {
-        self.is_productive.store(true, Relaxed);
+        let add_credits = |credits: usize| Some(MAX_CREDITS.min(credits + CREDITS_PER_RECEIPT));
+        let _ = self.credits.fetch_update(Relaxed, Relaxed, add_credits);
     }
 
     pub(crate) fn record_refusal(&self, refusal: &Refusal, operation_count: usize) {
+        let cost = operation_count.max(MIN_WASTED_OPERATIONS);
+        let spend_credits = |credits: usize| credits.checked_sub(cost);
         match refusal {
+            Refusal::AlreadyLogged if self.credits.fetch_update(Relaxed, Relaxed, spend_credits).is_ok() => {
+                return;
+            }
             Refusal::InvalidSignature | Refusal::InvalidAddSigner => {
                 self.party.probation_envelope_count.store(PROBATION_ENVELOPE_COUNT, Relaxed);
             }
             Refusal::AlreadyLogged | Refusal::UnknownSigner | Refusal::RevokedSigner => {}
             _ => return,
         }
-        self.is_productive.store(false, Relaxed);
-        self.party.wasted_operations.fetch_add(operation_count.max(MIN_WASTED_OPERATIONS) as u64, Relaxed);
+        self.credits.store(0, Relaxed);
+        self.party.wasted_operations.fetch_add(cost as u64, Relaxed);
     }
 }
 
@@ -116,7 +125,9 @@ impl Replica {
         let invalid = find_invalid_envelopes(&self.genesis, &signers, indexes.len(), get_envelope, None);
         let count_down = |count: u64| Some(count.saturating_sub((indexes.len() - invalid.len()) as u64));
         let _ = submitter.party.probation_envelope_count.fetch_update(Relaxed, Relaxed, count_down);
-        submitter.is_productive.fetch_and(invalid.is_empty(), Relaxed);
+        if !invalid.is_empty() {
+            submitter.credits.store(0, Relaxed);
+        }
         invalid.into_iter().map(|(index, refusal)| (indexes[index], refusal)).collect()
     }
 

@@ -169,6 +169,16 @@ impl Submissions {
         self.forward_envelope(Request { client, request_id }, pooled).map(|()| false)
     }
 
+    /// Fails if this node accepts, but has no room for a new envelope of `client`. It is cheaper than screening one.
+    pub fn check_capacity(&self, client: ClientId, hash: &Hash) -> Result<(), Refusal> {
+        let is_new = self.is_accepting && !self.pending.contains_key(hash);
+        if is_new && !self.pool.has_capacity_for(Origin { forwarder: None, client }) {
+            Err(OVERLOADED)
+        } else {
+            Ok(())
+        }
+    }
+
     fn pool_envelope(
         &mut self,
         origin: Origin,

@@ -10,6 +10,7 @@
 //! take every path and are looked up.
 
 mod channel;
+mod goodput;
 mod latency;
 mod probes;
 mod selector;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use channel::Channel;
+use goodput::Goodput;
 use latency::LatencyEstimator;
 use probes::Probes;
 use selector::{PathSelector, Selection};
@@ -37,6 +39,9 @@ const TAKEOVER_GRACE: Duration = Duration::from_millis(100);
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the traffic that hedges add when the whole cluster is slow. A few are enough to find a better path.
 const MAX_HEDGED_OPERATIONS: usize = 4096;
+/// Each receipt earns one credit and each hedge costs this many. They limit hedges at any sign of an overload.
+const HEDGE_CREDITS: u32 = 16;
+const MAX_CREDITS: u32 = 8 * HEDGE_CREDITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Path {
@@ -53,12 +58,23 @@ pub(super) enum RefusalKind {
     Declined,
 }
 
+/// Whether a standby reaches a leader while this client sees none. During a failover it does not, and a client
+/// that forwarded its whole backlog then would overload the next leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fallback {
+    /// One envelope may find out, from this time on.
+    Untested(Option<Instant>),
+    Confirmed,
+}
+
 struct Route {
     operation_count: usize,
     start_time: Instant,
     /// The first path, if there was a choice.
     selection: Option<Selection>,
     was_overloaded: bool,
+    /// It went to a standby while the client saw no leader.
+    tests_fallback: bool,
     first_hedge_time: Option<Instant>,
     /// Its key in `Router::timers`.
     timer: Instant,
@@ -74,9 +90,14 @@ pub(super) struct Router {
     latency: LatencyEstimator,
     /// In the routes that have a `first_hedge_time`.
     hedged_operation_count: usize,
-    /// When an envelope that no sequencer holds may be hedged again.
-    next_refused_hedge_time: Option<Instant>,
+    credits: u32,
+    /// When the next hedge without credits, or of an envelope refused as overloaded, is permitted.
+    next_rationed_hedge_time: Option<Instant>,
     probes: Probes,
+    goodput: Goodput,
+    fallback: Fallback,
+    /// The time of the latest call that passed one.
+    now: Option<Instant>,
 }
 
 impl Router {
@@ -90,12 +111,17 @@ impl Router {
             selector: PathSelector::new(forwarder_order),
             latency: LatencyEstimator::new(block_interval),
             hedged_operation_count: 0,
-            next_refused_hedge_time: None,
+            credits: MAX_CREDITS,
+            next_rationed_hedge_time: None,
             probes: Probes::default(),
+            goodput: Goodput::default(),
+            fallback: Fallback::Untested(None),
+            now: None,
         }
     }
 
     pub fn add_envelope(&mut self, request_id: RequestId, operation_count: usize, now: Instant) {
+        self.now = Some(now);
         let timer = now + self.latency.get_hedge_delay();
         self.timers.insert((timer, request_id));
         let route = Route {
@@ -103,6 +129,7 @@ impl Router {
             start_time: now,
             selection: None,
             was_overloaded: false,
+            tests_fallback: false,
             first_hedge_time: None,
             timer,
         };
@@ -136,13 +163,20 @@ impl Router {
 
     /// Removes an envelope whose valid receipt sequencer `index` sent, and judges the paths that it took.
     pub fn handle_receipt(&mut self, index: usize, request_id: RequestId, now: Instant) {
-        let Some(&Route { operation_count, start_time, selection, first_hedge_time, was_overloaded, .. }) =
-            self.routes.get(&request_id)
+        let Some(&Route {
+            operation_count,
+            start_time,
+            selection,
+            first_hedge_time,
+            was_overloaded,
+            tests_fallback,
+            ..
+        }) = self.routes.get(&request_id)
         else {
             return;
         };
         let sender = &mut self.sequencers[index];
-        (sender.is_suspect, sender.last_receipt_time) = (false, Some(now));
+        (sender.is_suspect, sender.last_progress_time) = (false, Some(now));
         let holding_path = sender.find_holding_path(request_id);
         if let Some(path) = holding_path {
             sender.channels[path as usize].record_receipt(operation_count);
@@ -155,28 +189,39 @@ impl Router {
             let hedge = holding_path
                 .filter(|path| selection.forwarder != (*path == Path::Forwarded).then_some(index));
             if let Some(path) = hedge.filter(|_| was_overloaded) {
-                self.bypass_overload(index, path);
+                self.bypass_overload(index, path, now);
             }
         }
         self.latency.record_receipt(start_time, now);
+        self.goodput.record_receipt(now);
+        self.credits = (self.credits + 1).min(MAX_CREDITS);
         let was_overtaken = |sequencer: &Sequencer| {
             sequencer.is_accepting
                 && !sequencer.is_suspect
-                && sequencer.last_receipt_time.is_none_or(|time| time < start_time)
+                && sequencer.last_progress_time.is_none_or(|time| time < start_time)
         };
         while first_hedge_time.is_some()
             && selection.is_none_or(|selection| selection.forwarder.is_none())
             && let Some(overtaken) = self.sequencers.iter().position(was_overtaken)
         {
+            self.fallback = Fallback::Confirmed;
             self.suspect_sequencer(overtaken);
+        }
+        if tests_fallback && self.fallback != Fallback::Confirmed && !self.has_live_leader() {
+            self.fallback = Fallback::Confirmed;
+            self.route_envelopes(self.awaiting_leader.clone());
         }
     }
 
     /// A hedge got through sequencer `index` on `path` while others claimed an overload. So it takes over the small
-    /// envelopes that wait for them.
-    fn bypass_overload(&mut self, index: usize, path: Path) {
+    /// envelopes that wait for those of them that send no receipts.
+    fn bypass_overload(&mut self, index: usize, path: Path, now: Instant) {
         let is_small = |id: &RequestId| self.routes[id].operation_count <= MAX_SMALL_ENVELOPE_OPERATIONS;
-        let channels = self.sequencers.iter_mut().flat_map(|sequencer| &mut sequencer.channels);
+        let timeout = self.latency.get_hedge_delay();
+        let is_stalled =
+            |sequencer: &&mut Sequencer| sequencer.last_progress_time.is_none_or(|time| now > time + timeout);
+        let channels =
+            self.sequencers.iter_mut().filter(is_stalled).flat_map(|sequencer| &mut sequencer.channels);
         let request_ids: Vec<_> =
             channels.flat_map(|channel| channel.queued.extract_if(.., is_small)).collect();
         for request_id in request_ids {
@@ -215,11 +260,13 @@ impl Router {
     }
 
     fn start_term(&mut self, index: usize, now: Instant) {
+        self.fallback = Fallback::Untested(None);
         for (other_index, other) in self.sequencers.iter_mut().enumerate() {
             if other_index != index && other.is_accepting && !other.is_suspect {
                 other.superseded_at.get_or_insert(now + TAKEOVER_GRACE);
             }
         }
+        self.sequencers[index].last_progress_time = Some(now);
         let channel = &mut self.sequencers[index].channels[Path::Direct as usize];
         channel.resume_sending();
         // What it left unanswered since an earlier term, it has dropped.
@@ -265,6 +312,7 @@ impl Router {
         if kind == RefusalKind::Overloaded {
             channel.record_overload();
             route.was_overloaded = true;
+            self.goodput.record_overload(now);
         }
         // The overload is the leader's, and direct retries would add to it.
         let stays_with_forwarder = path == Path::Forwarded && kind == RefusalKind::Overloaded;
@@ -283,6 +331,7 @@ impl Router {
     /// Runs the timers, then calls `send(sequencer index, path, request id)` for everything that is due.
     /// `send` returns false if the connection cannot take the envelope now.
     pub fn send_envelopes(&mut self, now: Instant, mut send: impl FnMut(usize, Path, RequestId) -> bool) {
+        self.now = Some(now);
         self.run_timers(now);
         for (index, sequencer) in self.sequencers.iter_mut().enumerate() {
             for (channel, path) in sequencer.channels.iter_mut().zip([Path::Direct, Path::Forwarded]) {
@@ -295,8 +344,10 @@ impl Router {
                 while let Some(&request_id) =
                     channel.queued.first().filter(|_| channel.paused_until.is_none())
                 {
-                    let operation_count = self.routes[&request_id].operation_count;
-                    if !channel.has_capacity_for(operation_count) {
+                    let Route { operation_count, start_time, .. } = self.routes[&request_id];
+                    if !channel.has_capacity_for(operation_count)
+                        || !self.goodput.permits_envelope(channel.get_held_count(), now - start_time)
+                    {
                         break;
                     } else if send(index, path, request_id) {
                         channel.hold_envelope(request_id, operation_count);
@@ -332,22 +383,28 @@ impl Router {
 
     fn handle_late_envelope(&mut self, request_id: RequestId, now: Instant) {
         let is_held = (0..self.sequencers.len()).any(|index| self.is_held(index, request_id));
+        let backoff = self.compute_backoff(now);
         let route = self.routes.get_mut(&request_id).expect("a timer has a route");
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
         route.timer = now + age.min(RESEND_INTERVAL);
         self.timers.insert((route.timer, request_id));
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let is_rationed = route.was_overloaded;
-        let is_permitted = (!is_rationed || self.next_refused_hedge_time.is_none_or(|time| time <= now))
+        let may_be_overloaded = self.goodput.is_overload_reported(now) || !backoff.is_zero();
+        let is_rationed = route.was_overloaded
+            || (may_be_overloaded && self.credits < HEDGE_CREDITS)
+            || self.goodput.is_congested(now);
+        let is_permitted = (!is_rationed || self.next_rationed_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted {
-            if age >= RESEND_INTERVAL || (!is_rationed && is_held && age >= 4 * hedge_delay) {
+            if age >= RESEND_INTERVAL || (!route.was_overloaded && is_held && age >= 4 * hedge_delay) {
                 self.route_to_leader(request_id);
             }
             return;
         }
         if is_rationed {
-            self.next_refused_hedge_time = Some(now + hedge_delay);
+            self.next_rationed_hedge_time = Some(now + hedge_delay.max(backoff));
+        } else {
+            self.credits = self.credits.saturating_sub(HEDGE_CREDITS);
         }
         let (operation_count, is_first_hedge) = (route.operation_count, route.first_hedge_time.is_none());
         let first_forwarder = route.selection.and_then(|selection| selection.forwarder);
@@ -367,6 +424,13 @@ impl Router {
         } else if self.route_to_leader(request_id).is_none() && first_forwarder.is_none() {
             self.route_to_forwarder(request_id, None);
         }
+    }
+
+    /// The least pause between two probes or rationed hedges. In a long overload every client has late envelopes,
+    /// and at a fixed rate their probes alone would saturate the nodes.
+    fn compute_backoff(&self, now: Instant) -> Duration {
+        let age = self.routes.values().next().map_or(Duration::ZERO, |oldest| now - oldest.start_time);
+        age.saturating_sub(RESEND_INTERVAL)
     }
 
     fn has_live_leader(&self) -> bool {
@@ -394,7 +458,7 @@ impl Router {
 
     /// Queues the envelope for every accepting sequencer that lacks it. If that reaches none that is likely to
     /// be alive, the next one to start accepting gets it too. If none is likely to be alive, the leader may be
-    /// out of this client's reach alone, so a standby gets it and is returned.
+    /// out of this client's reach alone, so a standby may get it and is returned.
     fn route_to_leader(&mut self, request_id: RequestId) -> Option<Selection> {
         let operation_count = self.routes[&request_id].operation_count;
         let mut is_routed = false;
@@ -405,7 +469,19 @@ impl Router {
         if !is_routed {
             self.awaiting_leader.insert(request_id);
         }
-        if self.has_live_leader() { None } else { self.route_to_forwarder(request_id, None) }
+        if self.has_live_leader() {
+            self.fallback = Fallback::Untested(None);
+            return None;
+        }
+        if let Fallback::Untested(next_time) = self.fallback {
+            let route = self.routes.get_mut(&request_id)?;
+            if !route.tests_fallback && next_time > self.now {
+                return None;
+            }
+            route.tests_fallback = true;
+            self.fallback = Fallback::Untested(self.now.map(|now| now + self.latency.get_hedge_delay()));
+        }
+        self.route_to_forwarder(request_id, None)
     }
 
     fn route_to_forwarder(&mut self, request_id: RequestId, excluded: Option<usize>) -> Option<Selection> {

@@ -29,7 +29,7 @@ impl Router {
         if now < due_time || self.probes.next_time.is_some_and(|time| now < time) {
             return;
         }
-        self.probes.next_time = Some(now + PROBE_INTERVAL);
+        self.probes.next_time = Some(now + PROBE_INTERVAL.max(self.compute_backoff(now)));
         for request_id in self.routes.keys().next().copied().into_iter().chain([request_id]) {
             self.probes.due.insert(request_id);
             self.route_everywhere(request_id);
@@ -46,6 +46,10 @@ impl Router {
 
     /// Call it before removing the envelopes `request_ids`, whose outcomes one lookup has found.
     pub fn handle_found_envelopes(&mut self, request_ids: &[RequestId], now: Instant) {
+        // In an overload, a lookup often overtakes a receipt.
+        if self.goodput.is_congested(now) {
+            return;
+        }
         let is_held_on = |path: Path| {
             let mut channels = self.sequencers.iter().map(|sequencer| &sequencer.channels[path as usize]);
             channels.any(|channel| request_ids.iter().any(|request_id| channel.is_holding(*request_id)))

@@ -12,7 +12,8 @@ pub(super) struct Sequencer {
     /// Claims to accept, although a successor has done so for a while or a hedge overtook it.
     pub is_suspect: bool,
     pub superseded_at: Option<Instant>,
-    pub last_receipt_time: Option<Instant>,
+    /// The time of its last receipt, or the start of its term.
+    pub last_progress_time: Option<Instant>,
     /// By `Path`. At most one of them holds or queues an envelope, because a refusal names no path.
     pub channels: [Channel; 2],
 }
