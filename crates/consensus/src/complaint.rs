@@ -8,7 +8,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// In ascending order of gravity.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, strum::IntoStaticStr,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum ComplaintReason {
@@ -23,6 +33,8 @@ pub enum ComplaintReason {
 }
 
 impl ComplaintReason {
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+
     /// Completes the sentence "The sequencer is skipped, because ...".
     pub fn describe(self) -> &'static str {
         match self {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use attestlog_consensus::ComplaintReason;
 use attestlog_types::health::{ProblemBoard, ProblemKind};
 use attestlog_types::{Genesis, NodeIndex};
+use prometheus_client::encoding::EncodeMetric;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -30,20 +31,25 @@ impl SkippedSequencers {
     ) {
         // That is an ordinary failover, after which the sequencer keeps its turns.
         reasons.retain(|_, reason| *reason != ComplaintReason::Silent);
-        let reasons = reasons.iter().map(|(sequencer, reason)| (&genesis.get_node(*sequencer).name, *reason));
-        let messages =
-            reasons.clone().map(|(name, reason)| format!("{name} is skipped, because {}", reason.describe()));
+        let get_name = |sequencer: NodeIndex| &genesis.get_node(sequencer).name;
+        let messages = reasons.iter().map(|(sequencer, reason)| {
+            format!("{} is skipped, because {}", get_name(*sequencer), reason.describe())
+        });
         let message = messages.reduce(|first, second| format!("{first}; {second}"));
         if problems.set_problem(ProblemKind::SequencerSkipped, message.clone()) {
             tracing::warn!(
                 skipped = message.unwrap_or("none".into()),
                 "the set of skipped sequencers changed"
             );
-            self.0.clear();
-            for (name, reason) in reasons {
-                self.0
-                    .get_or_create(&[("sequencer", name.clone()), ("reason", <&str>::from(reason).into())])
-                    .set(1);
+        } else if !self.0.is_empty() {
+            return;
+        }
+        // Series at 0 let a dashboard tell a healthy cluster from a missing metric.
+        for sequencer in genesis.get_sequencers() {
+            for reason in ComplaintReason::ALL.iter().filter(|reason| **reason != ComplaintReason::Silent) {
+                let labels =
+                    [("sequencer", get_name(sequencer).clone()), ("reason", <&str>::from(reason).into())];
+                self.0.get_or_create(&labels).set(i64::from(reasons.get(&sequencer) == Some(reason)));
             }
         }
     }
