@@ -62,3 +62,33 @@ fair pair. The simulator has no processor time, and could not have found this.
 
 **Forwarding everything that reaches a standby** was rejected: a direct envelope that arrives just after a term's end would be forwarded, and a full
 batch would answer `Overloaded` and shrink the client's window for that sequencer's next term. The client says which it wants, and keeps one window for each.
+
+## Hedges caused a congestive collapse
+
+Every test of hedging ran below capacity, and the simulator has no processor time. The first run above capacity found the fault: 4 verifiers
+and the sequencers on 2 cores, 40,000 single-signature transfers/s offered for 5 s. Cells are the range of final transfers/s, in thousands, over
+2 to 8 runs on virtual machines whose speeds differ.
+
+| Version | 8 submitters | 500 submitters |
+| --- | --- | --- |
+| 0.1.0 | 21 to 27 | 11 to 19 |
+| With hedges and probes at a fixed rate | 5 to 7 | about 3 |
+| With the client's backoff | 19.5 to 22 | 5.7 to 10.6 |
+| Also refusing before screening, and excusing a few duplicates (**chosen**) | 17.5 to 23.5 | 6.2 to 10.8 |
+| Also screening only a connection's first 16 envelopes | not run | 6.6 to 13.3 |
+| The client's backoff, with no screening and no throttling | not run | 13.6 (one run) |
+
+In an overload every envelope is late, so each client hedged, probed and looked up, and sent its whole backlog to each new leader.
+
+- Credits for hedges at all times let a censor delay a payment by 1.3 to 1.5 s, since a client that gets no receipts earns none. They now
+  apply only after an `Overloaded` refusal, or once an envelope is a second old.
+- The gain of the server's two changes is within the noise. They stay because each removes work that cannot help.
+- Screening only 16 envelopes was rejected. Its gain is small, and replays would let a party without a key pass forgeries to the builder.
+
+**Not solved.** With 500 submitters the rate is about half of 0.1.0's. All are new connections of one party, whose budget covers about 4,400 screened
+envelopes a second until each has a first receipt. Verifiers that lack processor time also shorten terms (16 to 24 views against 11 to 13),
+because their execution time does not look high. Turning off those reports alone gained nothing.
+
+The reference cluster shows the same at 1,000,000/s, with envelopes of 1,000 transfers. In four alternating pairs p99 was 8,344, 1,929, 497 and 706 ms
+against 0.1.0's 500, 608, 326 and 429. The worst run had 37 views against 26, and skipped an honest sequencer for late heartbeats. The verifiers' executors were
+busy about 45% of the time, just above the 40% that suspends the shortening of terms. Whether reports cause the backlog or follow it is not known.
