@@ -66,7 +66,7 @@ class Claims:
         transfers, results = event["transfers"], event["results"]
         is_expected_code = event["status_code"] in (0, 200, 429, 503)
         self.report.expect_true("valid_request", is_expected_code, "status", event["status_code"], "for", transfers[:3])
-        if 400 <= event["status_code"] < 500:
+        if 400 <= event["status_code"] < 500 or event["status_code"] == 503:
             self.refusals |= {transfer["id"]: (event["server"], event["status_code"]) for transfer in transfers}
             self.report.checked_counts["refused"] += len(transfers)
             return

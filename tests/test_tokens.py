@@ -117,10 +117,12 @@ def test_invalid_file_stops_every_token_and_the_readiness(cluster):
     try:
         path.write_text(text.replace(f'"{stored_hash}"', ""))
         wait_until(lambda: b"token_file" in cluster.send_raw_request(GATEWAY, "/health/ready")[2], "not ready", 30)
-        assert try_payment(cluster, token) == 503
+        transfer = make_transfer(1, 2, 1)
+        assert cluster.send_raw_request(GATEWAY, "/v1/transfers", {"transfers": [transfer]}, token)[0] == 503
     finally:
         path.write_text(text)
     assert try_payment(cluster, token) == 200
+    assert cluster.fetch_json(f"/v1/transfers/{transfer['id']}")["status"] == "pending"
 
 
 def start_request(cluster, token, request_line, headers=""):
