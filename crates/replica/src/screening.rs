@@ -150,3 +150,24 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipt_excuses_two_small_duplicates_and_no_forgery() {
+        let record = SubmitterRecord::default();
+        record.record_receipt();
+        record.record_refusal(&Refusal::AlreadyLogged, 1);
+        assert!(!record.needs_screening());
+        record.record_refusal(&Refusal::AlreadyLogged, 1);
+        assert!(record.needs_screening() && record.take_wasted_time().is_zero());
+
+        for (refusal, operation_count) in [(Refusal::AlreadyLogged, 8192), (Refusal::InvalidSignature, 1)] {
+            (0..1000).for_each(|_| record.record_receipt());
+            record.record_refusal(&refusal, operation_count);
+            assert!(!record.is_productive() && !record.take_wasted_time().is_zero());
+        }
+    }
+}

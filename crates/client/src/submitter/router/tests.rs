@@ -314,3 +314,32 @@ fn one_late_envelope_is_probed_and_the_others_only_if_it_is_final() {
     assert_eq!(fixture.router.take_probes(), BTreeSet::from([1, 2, 3]));
     assert_eq!(fixture.send_envelope(4), [(1, 4)], "a standby is used without an offer");
 }
+
+#[test]
+fn new_leader_gets_a_backlog_at_the_pace_of_receipts() {
+    let mut fixture = Fixture { router: Router::new(vec![0], Duration::ZERO), now: Instant::now() };
+    (1..=100).for_each(|request_id| fixture.add_envelope(request_id));
+    assert_eq!(fixture.advance_ms(10), []);
+    fixture.set_accepting(0, true);
+    let mut sent = fixture.advance_ms(0);
+    for expected_count in [8, 8, 16, 32, 36] {
+        assert_eq!(sent.len(), expected_count);
+        sent.iter().for_each(|(index, request_id)| fixture.receive_receipt_after_ms(0, *index, *request_id));
+        sent = fixture.advance_ms(1);
+    }
+}
+
+#[test]
+fn probes_become_rare_in_a_long_stall() {
+    let mut fixture = Fixture::with_standbys(false);
+    (1..=100).for_each(|request_id| fixture.add_envelope(request_id));
+    let mut count_probe_rounds = |duration_ms: u64| {
+        let has_probes = |_: &u64| {
+            fixture.advance_ms(10);
+            !fixture.router.take_probes().is_empty()
+        };
+        (0..duration_ms / 10).filter(has_probes).count()
+    };
+    assert!(count_probe_rounds(4000) >= 3);
+    assert!((1..=3).contains(&count_probe_rounds(16_000)));
+}
