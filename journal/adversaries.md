@@ -73,3 +73,22 @@ in the random seeds are loose, because they include catching up. Only the one on
   lookups never said "expired", they covered 16 envelopes at a time, and one padded block exceeded its tiny threshold for a state sync.
 - A backoff that applies only while the verifier itself is slow was rejected by reasoning: the last measurement stays until the next
   lock, which liars can avoid. With one long view in n + 1, a cluster that needs it can wait up to n more views for each block.
+
+## Seeds that fail
+
+8,000 seeds passed at `685a7a0`, which was too few. At `2151c6f`, 320 processes started 313 seeds apart from 1,000,000 and ran for 330 s each. Their ranges
+overlapped, since one failure appears in up to 4 logs, but a timeout ended them and the exact coverage is unknown. These 35 failed, all with `NoProgress`:
+
+    1009115 1011718 1012050 1013941 1015941 1017491 1018809 1020392 1021085 1025179 1026123 1027334 1032183 1034282
+    1036413 1036749 1040515 1042410 1043465 1060570 1062695 1064022 1064443 1068095 1068162 1075314 1077204 1078257
+    1078968 1079119 1079139 1083782 1087949 1089609 1092919
+
+| Waited for | Seeds |
+| --- | --- |
+| A payment's receipt | 30 |
+| A new final block, for 5 s | 1026123, 1064443, 1079139, 1089609 |
+| Every node to be ready, for 30 s; a sequencer and an observer are still in a state sync | 1092919 |
+
+None is diagnosed. The client's [backoff](client-paths.md#hedges-caused-a-congestive-collapse) is a suspect: 12 of them pass with it capped at 1 s, 15 at 0.5 s, and 29
+with the client before it. But any change moves a seed's schedule, so only a comparison of failure rates can tell. The cap was not applied, because its
+effect on the collapse was not measured.
