@@ -108,6 +108,8 @@ def test_client_is_usable_in_forked_children_and_their_parent(cluster):
 def test_refusals_name_their_cause(cluster):
     with pytest.raises(RequestError, match="account 999 does not exist"):
         create_client(cluster).read_account(999)
+    with pytest.raises(RequestError, match="account 999 does not exist"):
+        create_client(cluster, gateway_urls=[]).read_account(999)
     unknown_signer = Signer(cluster.client_genesis, bytes(32), index=60000)
     with pytest.raises(RequestError, match="403"):
         create_client(cluster, signer=unknown_signer).submit_operation(create_transfer(1, 2, 1))

@@ -134,16 +134,16 @@ def deny_account(handler):
 @pytest.mark.parametrize(
     ("gateways", "nodes", "expected_status_code"),
     [
-        ([deny_account, 503], [], 404),
-        ([503], [deny_account, deny_account], 404),
-        ([], [deny_account], 404),
+        ([deny_account, 503], [], None),
+        ([503], [deny_account, deny_account], None),
+        ([], [deny_account], None),
         ([503], [deny_account], None),
         ([], [deny_account, 503], None),
         ([404], [], None),
         ([401], [401, deny_account], 401),
     ],
 )
-def test_one_node_or_a_wrong_url_cannot_deny_an_account(start_server, gateways, nodes, expected_status_code):
+def test_no_unsigned_404_denies_an_account(start_server, gateways, nodes, expected_status_code):
     client = create_client(*map(start_server, gateways), nodes=list(map(start_server, nodes)))
     with pytest.raises(RequestError if expected_status_code else UnavailableError) as raised:
         client.read_account(1, timeout=20 if expected_status_code else 1)

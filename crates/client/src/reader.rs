@@ -4,6 +4,7 @@ mod accounts;
 mod block_stream;
 mod chain;
 mod connection;
+mod denials;
 mod failover;
 mod fresh;
 mod history;

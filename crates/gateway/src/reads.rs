@@ -86,6 +86,9 @@ impl VerifiedReads {
                     finality: batch.map(|batch| Box::new(batch.finality)),
                 }
             }
+            Query::AccountDenials(request) => {
+                Answer::AccountDenials(reader.collect_account_denials(request).await?)
+            }
             Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
             Query::AccountHistory { account, from_us, to_us, from_position, limit } => {
                 // The observer had to reach this height; its claim of a higher one has no proof.

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
+use attestlog_types::account_denial::{AccountDenial, DenialRequest};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{AccountMultiproof, Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
@@ -44,6 +45,7 @@ impl Replica {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
             Query::Accounts { ids, certificate } => return self.prove_accounts(ids, certificate.as_deref()),
+            Query::AccountDenials(request) => self.deny_account(request)?,
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
             }
@@ -135,6 +137,14 @@ impl Replica {
         let account = Some(*path.get_account());
         let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
+    }
+
+    fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {
+        let (head, account) =
+            self.read_ledger(|ledger, head| ledger.read_account(request.account, head.height))?;
+        let denial = (account.is_none() && self.genesis.is_verifier(self.node))
+            .then(|| AccountDenial::sign(&self.genesis, self.node, &self.key, request, head.height));
+        Ok((head, Answer::AccountDenials(Vec::from_iter(denial))))
     }
 
     fn prove_accounts(

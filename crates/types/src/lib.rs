@@ -6,6 +6,7 @@
 compile_error!("account records are hashed in memory order, which must be little-endian");
 
 pub mod account;
+pub mod account_denial;
 pub mod account_multiproof;
 pub mod block;
 pub mod budget;

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::account_denial::{AccountDenial, DenialRequest};
 use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
 use crate::{
@@ -175,6 +176,8 @@ pub enum Query {
     },
     /// A verifier's part in a freshness round. It ignores `min_height`, and a verifier that is catching up answers.
     CommitHeight,
+    /// Signed statements that an account does not exist.
+    AccountDenials(DenialRequest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -234,6 +237,8 @@ pub enum Answer {
     /// At least the height of every final block that the verifier has sent a `Commit` for. It may be above
     /// the final height, and falls if a lock is abandoned.
     CommitHeight(u64),
+    /// A verifier's own if the account does not exist, and from a gateway those of a blocking set.
+    AccountDenials(Vec<AccountDenial>),
 }
 
 /// An id in none of the fields has no outcome yet, as far as this node knows.

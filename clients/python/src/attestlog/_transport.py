@@ -5,7 +5,7 @@ import logging
 import random
 import ssl
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 from urllib.parse import urlsplit
 
@@ -60,19 +60,19 @@ class Server:
     def fetch_json(self, path: str, deadline: Deadline, body: object = None) -> object:
         """Sends one request; a `body` makes it a POST."""
         data = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+        try:
+            return json.loads(self.fetch_bytes(path, deadline, data))
+        except (ValueError, RecursionError) as error:
+            raise VerificationError(f"reply is not JSON: {error}") from error
+
+    def fetch_bytes(self, path: str, deadline: Deadline, data: bytes | None) -> bytes:
         timeout = max(deadline.remaining, 0.001)
         status_code, retry_after, reply = self.connections.send_request(
             self._base_path + path, self._headers, data, timeout
         )
         if status_code == 200:
-            try:
-                return json.loads(reply)
-            except (ValueError, RecursionError) as error:
-                raise VerificationError(f"reply is not JSON: {error}") from error
+            return reply
         message = f"HTTP {status_code}: {reply[:500].decode(errors='replace')}"
-        if status_code == 404 and path.startswith("/v1/accounts/") and b'"height"' not in reply:
-            # A wrong base URL or a proxy also gives 404, which must not read as an unknown account.
-            raise UnavailableError(f"{message}; it states no height, so it is not from the log")
         if status_code in _REFUSAL_CODES:
             raise RequestError(message, status_code)
         raise UnavailableError(message, min(float(retry_after), _MAX_RETRY_AFTER) if retry_after.isdecimal() else 0.0)
@@ -95,9 +95,8 @@ class Server:
 
 
 class ServerPool:
-    def __init__(self, servers: Sequence[Server], gateway_urls: Collection[str] = ()) -> None:
+    def __init__(self, servers: Sequence[Server]) -> None:
         self.servers = servers
-        self._gateway_urls = {url.rstrip("/") for url in gateway_urls}
 
     @property
     def urls(self) -> set[str]:
@@ -149,15 +148,8 @@ class ServerPool:
         raise UnavailableError("timeout without a verified reply; " + "; ".join(failures.values()))
 
     def _find_confirmed_refusal(self, refusals: dict[Server, RequestError]) -> RequestError | None:
-        """No proof shows an absence, so a 404 needs more than half of the servers, or half with a gateway.
-
-        A gateway has confirmed it with a third of the stake, while a node speaks only for itself.
-        """
-        not_found = {server: error for server, error in refusals.items() if error.status_code == 404}
-        has_gateway = any(server.url in self._gateway_urls for server in not_found)
-        if 2 * len(not_found) + has_gateway > len(self.servers):
-            return next(iter(not_found.values()))
-        errors = [error for server, error in refusals.items() if server not in not_found]
+        """Any server can answer 404, so that status never counts."""
+        errors = [error for error in refusals.values() if error.status_code != 404]
         return errors[-1] if errors and 2 * len(refusals) >= len(self.servers) else None
 
 

@@ -9,11 +9,12 @@ from uuid import UUID
 
 from ._chain_reader import ChainReader
 from ._collector import OutcomeCollector
+from ._denials import DenialCollector
 from ._encoding import check_integer
 from ._submission import FRESH_PARAMETER, Submission, look_up_pending, split_lookup, split_submission
 from ._transport import Deadline, Server, ServerPool, get_field, get_hex_field
 from .blocks import Block, Header, check_child
-from .errors import VerificationError
+from .errors import RequestError, VerificationError
 from .follower import Cursor, LogFollower
 from .genesis import Genesis
 from .operations import Operation
@@ -62,7 +63,7 @@ class Client:
             ssl_context = ssl.create_default_context(cafile=ca_file)
         gateways, nodes = dict.fromkeys(gateway_urls, gateway_token), dict.fromkeys(node_urls, node_token)
         self._gateways, self._nodes, self._readers = (
-            ServerPool([Server(url, token, ssl_context) for url, token in tokens_by_url.items()], gateways)
+            ServerPool([Server(url, token, ssl_context) for url, token in tokens_by_url.items()])
             for tokens_by_url in (gateways, nodes, gateways | nodes)
         )
         self._verifier = ProofVerifier(genesis)
@@ -137,14 +138,23 @@ class Client:
         deadline = self._create_deadline(timeout)
         floor_height, parameters = self._plan_read(min_height)
 
-        def fetch_account(server: Server, attempt_deadline: Deadline) -> Account:
+        denials = DenialCollector(self._verifier, account_id, floor_height)
+
+        def fetch_account(server: Server, attempt_deadline: Deadline) -> Account | None:
             path = f"/v1/accounts/{account_id}?proof=true&{parameters}"
-            reply = server.fetch_json(path, attempt_deadline)
+            try:
+                reply = server.fetch_json(path, attempt_deadline)
+            except RequestError as error:
+                if error.status_code == 404 and denials.fetch_denials(server, min_height is None, attempt_deadline):
+                    return None
+                raise
             account = self._verifier.verify_balance(get_hex_field(reply, "proof"), account_id)
             _check_min_height(account.height, floor_height)
             return account
 
         account = self._readers.run_read(fetch_account, deadline)
+        if account is None:
+            raise RequestError(f"account {account_id} does not exist", 404)
         self._raise_verified_height(account.height)
         return account
 

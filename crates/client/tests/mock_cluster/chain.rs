@@ -131,6 +131,7 @@ impl Chain {
                     .then(|| self.prove_finality(height)),
             },
             Query::CommitHeight => Answer::CommitHeight(height),
+            Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Finality(selector) => {
                 Answer::Finality(self.prove_finality(self.select_height(height, selector)?))

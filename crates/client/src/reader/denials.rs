@@ -1,0 +1,33 @@
+//! Signed denials of an account, for a caller that does not trust this process.
+
+use attestlog_types::account_denial::{AccountDenial, DenialRequest};
+use attestlog_types::wire::{Answer, Query, QueryReply};
+
+use super::failover::Verdict;
+use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use crate::ReadError;
+
+impl Reader {
+    /// Returns the verified denials of a blocking set. An account that exists gives [`ReadError::Unconfirmed`].
+    pub async fn collect_account_denials(
+        &self,
+        request: DenialRequest,
+    ) -> Result<Vec<AccountDenial>, ReadError> {
+        self.ensure_fresh().await?;
+        let (genesis, min_height) = (self.get_genesis(), self.get_min_height());
+        let (mut denials, mut stake) = (Vec::new(), 0);
+        let judge = |node, reply: QueryReply| {
+            let Answer::AccountDenials(mut answer) = reply.answer else { return Err(make_mismatch_error()) };
+            if let Some(denial) = answer.pop() {
+                check_match(denial.verifier == node)?;
+                check_min_height(denial.height, min_height)?;
+                denial.verify(genesis, &request)?;
+                stake += genesis.get_stake(node);
+                denials.push(denial);
+            }
+            Ok(if genesis.is_blocking(stake) { Verdict::Accept(()) } else { Verdict::AskVerifiers })
+        };
+        self.query_nodes(min_height, Query::AccountDenials(request), None, judge).await?;
+        Ok(denials)
+    }
+}
