@@ -19,4 +19,4 @@ pub use settings::{
     GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,
     check_range, get_worker_thread_count, parse_delay, parse_timeout,
 };
-pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore, format_token};
+pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore};

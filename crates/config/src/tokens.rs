@@ -8,9 +8,10 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use attestlog_types::Hash;
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
+use attestlog_types::token::{Credential, derive_token_key};
 use attestlog_types::wire::Scopes;
+use attestlog_types::{Hash, PublicKey};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -77,14 +78,24 @@ impl TokenFile {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRecord {
-    /// The token's BLAKE3 hash. A token holds 256 random bits, so a slow hash would add nothing.
+    /// The token's BLAKE3 hash.
     pub hash: Hash,
+    /// The key with which a client proves the token to a node. Absent in a record of release 0.1.0.
+    pub public_key: Option<PublicKey>,
     pub scopes: BTreeSet<Scope>,
 }
 
 impl TokenRecord {
     pub fn new(token: &str, scopes: impl IntoIterator<Item = Scope>) -> Self {
-        Self { hash: hash_token(token), scopes: scopes.into_iter().collect() }
+        Self {
+            hash: Hash(blake3::hash(token.as_bytes()).into()),
+            public_key: Some(derive_token_key(token).get_public_key()),
+            scopes: scopes.into_iter().collect(),
+        }
+    }
+
+    fn list_credentials(&self) -> impl Iterator<Item = Credential> {
+        std::iter::once(Credential::TokenHash(self.hash.0)).chain(self.public_key.map(Credential::TokenKey))
     }
 
     fn get_scopes(&self) -> Scopes {
@@ -93,16 +104,7 @@ impl TokenRecord {
     }
 }
 
-/// Returns the token for a random `secret`. The prefix lets secret scanners recognize it.
-pub fn format_token(secret: &[u8; 32]) -> String {
-    format!("attestlog_{}", hex::encode(secret))
-}
-
-fn hash_token(token: &str) -> Hash {
-    Hash(blake3::hash(token.as_bytes()).into())
-}
-
-/// Authorizes bearer tokens, and follows changes to `tokens.toml` without a restart. While the file is
+/// Authorizes tokens, and follows changes to `tokens.toml` without a restart. While the file is
 /// unreadable or invalid it refuses every token, because the change may have been a revocation.
 pub struct TokenStore {
     path: PathBuf,
@@ -110,8 +112,8 @@ pub struct TokenStore {
 }
 
 struct LoadedTokens {
-    scopes_by_hash: HashMap<[u8; 32], Scopes>,
-    /// `None` unless `scopes_by_hash` is the contents of a file.
+    scopes_by_credential: HashMap<Credential, Scopes>,
+    /// `None` unless `scopes_by_credential` is the contents of a file.
     file_version: Option<FileVersion>,
     checked_at: Instant,
 }
@@ -122,20 +124,23 @@ type FileVersion = (u64, u64, u64, i64, i64);
 impl TokenStore {
     pub fn open(path: &Path) -> Result<Self> {
         let (checked_at, file_version) = (Instant::now(), Some(read_file_version(path)?));
-        let scopes_by_hash = index_tokens(&files::read_toml(path)?);
+        let scopes_by_credential = index_tokens(&files::read_toml(path)?);
         Ok(Self {
             path: path.to_owned(),
-            state: RwLock::new(LoadedTokens { scopes_by_hash, file_version, checked_at }),
+            state: RwLock::new(LoadedTokens { scopes_by_credential, file_version, checked_at }),
         })
     }
 
     /// Returns the scopes of a valid `token`. This normally costs one hash and no system call, so
     /// call it for every request, also on a long-lived connection.
     pub fn authorize(&self, token: &str) -> Option<Scopes> {
-        let hash = hash_token(token).0;
+        self.authorize_credential(&Credential::from_bearer(token))
+    }
+
+    pub fn authorize_credential(&self, credential: &Credential) -> Option<Scopes> {
         {
             let state = self.state.read();
-            let scopes = state.scopes_by_hash.get(&hash);
+            let scopes = state.scopes_by_credential.get(credential);
             if scopes.is_some() && state.checked_at.elapsed() < TOKEN_RELOAD_INTERVAL {
                 return scopes.copied();
             }
@@ -143,7 +148,7 @@ impl TokenStore {
         // An unknown token also checks the file, so that a new token works at once.
         let mut state = self.state.write();
         let problem = self.reload_if_changed(&mut state).err().map(|error| {
-            (state.scopes_by_hash, state.file_version) = Default::default();
+            (state.scopes_by_credential, state.file_version) = Default::default();
             format!("every API token is refused: {error:#}")
         });
         if PROCESS_PROBLEMS.set_problem(ProblemKind::TokenFile, problem.clone())
@@ -151,23 +156,26 @@ impl TokenStore {
         {
             tracing::error!("{problem}");
         }
-        state.scopes_by_hash.get(&hash).copied()
+        state.scopes_by_credential.get(credential).copied()
     }
 
     fn reload_if_changed(&self, state: &mut LoadedTokens) -> Result<()> {
         state.checked_at = Instant::now();
         let file_version = Some(read_file_version(&self.path)?);
         if file_version != state.file_version {
-            state.scopes_by_hash = index_tokens(&files::read_toml(&self.path)?);
+            state.scopes_by_credential = index_tokens(&files::read_toml(&self.path)?);
             state.file_version = file_version;
-            tracing::info!(token_count = state.scopes_by_hash.len(), "reloaded the API tokens");
+            tracing::info!("reloaded the API tokens");
         }
         Ok(())
     }
 }
 
-fn index_tokens(file: &TokenFile) -> HashMap<[u8; 32], Scopes> {
-    file.tokens.values().map(|record| (record.hash.0, record.get_scopes())).collect()
+fn index_tokens(file: &TokenFile) -> HashMap<Credential, Scopes> {
+    let records = file.tokens.values();
+    records
+        .flat_map(|record| record.list_credentials().map(|credential| (credential, record.get_scopes())))
+        .collect()
 }
 
 fn read_file_version(path: &Path) -> Result<FileVersion> {

@@ -25,39 +25,26 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 /// The DER bytes before the 32-byte seed in an Ed25519 PKCS #8 key (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Whether a listener requires the dialer to present a key.
-pub(crate) enum DialerKey {
-    Required,
-    Absent,
-}
-
-pub(crate) fn create_acceptor(key: &SigningKey, dialer_key: DialerKey) -> Result<TlsAcceptor, Error> {
+pub(crate) fn create_acceptor(key: &SigningKey) -> Result<TlsAcceptor, Error> {
     let provider = create_node_provider();
     let resolver = AlwaysResolvesServerRawPublicKeys::new(convert_key(key, &provider)?);
     let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
     let builder = ServerConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
-    let builder = match dialer_key {
-        DialerKey::Required => builder.with_client_cert_verifier(verifier),
-        DialerKey::Absent => builder.with_no_client_auth(),
-    };
-    let mut config = builder.with_cert_resolver(Arc::new(resolver));
+    let mut config = builder.with_client_cert_verifier(verifier).with_cert_resolver(Arc::new(resolver));
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }
 
-/// `key` is the dialer's own node key; clients have none.
-pub(crate) fn create_connector(key: Option<&SigningKey>) -> Result<TlsConnector, Error> {
+/// `key` is a node's key, or that of a client's token.
+pub(crate) fn create_connector(key: &SigningKey) -> Result<TlsConnector, Error> {
     let provider = create_node_provider();
-    let key = key.map(|key| convert_key(key, &provider)).transpose()?;
+    let resolver = AlwaysResolvesClientRawPublicKeys::new(convert_key(key, &provider)?);
     let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
     let builder = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier);
-    let mut config = match key {
-        Some(key) => builder.with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key))),
-        None => builder.with_no_client_auth(),
-    };
+    let mut config = builder.with_client_cert_resolver(Arc::new(resolver));
     config.enable_sni = false;
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config).into())

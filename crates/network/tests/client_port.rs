@@ -12,6 +12,7 @@ use attestlog_network::{
 };
 use attestlog_types::Hash;
 use attestlog_types::testing::derive_test_key;
+use attestlog_types::token::{Credential, derive_token_key, format_token};
 use attestlog_types::wire::{MAX_REQUEST_BYTES, Scopes};
 use bytes::Bytes;
 use common::{wait_until, with_timeout};
@@ -20,6 +21,7 @@ use tokio::net::TcpStream;
 
 const CLUSTER_ID: Hash = Hash([1; 32]);
 const TOKEN: &str = "valid-token";
+const VERSION_1_TOKEN: &str = "attestlog_0707070707070707070707070707070707070707070707070707070707070707";
 const SCOPES: Scopes = Scopes { read: true, relay: false, submit: false, monitor: true };
 
 struct Server {
@@ -32,8 +34,13 @@ impl Server {
     fn start(limits: ClientLimits) -> Self {
         let is_revoked = Arc::new(AtomicBool::new(false));
         let flag = is_revoked.clone();
-        let authorize =
-            Arc::new(move |token: &str| (token == TOKEN && !flag.load(Ordering::SeqCst)).then_some(SCOPES));
+        let credentials = [
+            Credential::TokenKey(derive_token_key(TOKEN).get_public_key()),
+            Credential::from_bearer(VERSION_1_TOKEN),
+        ];
+        let authorize = Arc::new(move |credential: &Credential| {
+            (credentials.contains(credential) && !flag.load(Ordering::SeqCst)).then_some(SCOPES)
+        });
         let listener =
             ClientListener::bind("127.0.0.1:0", &derive_test_key("node"), CLUSTER_ID, authorize, limits)
                 .unwrap();
@@ -54,6 +61,24 @@ impl Server {
         let client = self.dial("node", CLUSTER_ID, TOKEN).await.unwrap();
         (client, with_timeout(self.listener.accept()).await.unwrap())
     }
+}
+
+#[tokio::test]
+async fn node_learns_only_the_public_key_of_a_token() {
+    let (token, key) = (format_token(&[7; 32]), derive_test_key("node"));
+    let (authorize, limits) = (Arc::new(|_: &Credential| Some(SCOPES)), ClientLimits::default());
+    let mut listener = ClientListener::bind("127.0.0.1:0", &key, CLUSTER_ID, authorize, limits).unwrap();
+    let address = listener.get_local_address().to_string();
+    let _client = connect_client(&address, key.get_public_key(), CLUSTER_ID, &token).await.unwrap();
+    // A token in the `Hello` would give `Credential::TokenHash`.
+    let credential = with_timeout(listener.accept()).await.unwrap().credential;
+    assert_eq!(credential, Some(Credential::TokenKey(derive_token_key(&token).get_public_key())));
+}
+
+#[tokio::test]
+async fn token_without_a_public_key_in_its_record_connects() {
+    let server = Server::start(ClientLimits::default());
+    assert_eq!(server.dial("node", CLUSTER_ID, VERSION_1_TOKEN).await.unwrap().scopes, SCOPES);
 }
 
 #[tokio::test]

@@ -1,7 +1,6 @@
 //! Bounds the memory that clients hold with waiting queries and unread replies, and the time that they waste.
 //!
-//! A party is one token from one address. Every node sees the gateway's token, so a budget for the token alone
-//! would let a faulty node exhaust the gateway's.
+//! A party is one token from one address. Gateways share a token, and one must not exhaust the budget of another.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -11,6 +10,7 @@ use std::time::Duration;
 use attestlog_api::attach_permit;
 use attestlog_replica::{PartyRecord, SubmitterRecord};
 use attestlog_types::Budget;
+use attestlog_types::token::Credential;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,7 +35,7 @@ struct PartyBudget {
 pub struct NodeBudget {
     bytes: Arc<Semaphore>,
     /// By token and address, with the monotonic time of the last connection.
-    parties: HashMap<(String, IpAddr), (Arc<PartyBudget>, u64)>,
+    parties: HashMap<(Option<Credential>, IpAddr), (Arc<PartyBudget>, u64)>,
 }
 
 pub struct ConnectionBudget {
@@ -56,7 +56,7 @@ impl NodeBudget {
 
     pub fn create_connection_budget(
         &mut self,
-        token: String,
+        credential: Option<Credential>,
         address: IpAddr,
         now_us: u64,
     ) -> ConnectionBudget {
@@ -69,7 +69,7 @@ impl NodeBudget {
             let bytes = Arc::new(Semaphore::new(MAX_PARTY_BYTES));
             (Arc::new(PartyBudget { bytes, waste: Mutex::new(WASTE_BUDGET), record: Arc::default() }), now_us)
         };
-        let (party, time_us) = self.parties.entry((token, address)).or_insert_with(create_party);
+        let (party, time_us) = self.parties.entry((credential, address)).or_insert_with(create_party);
         *time_us = now_us;
         ConnectionBudget {
             record: Arc::new(SubmitterRecord::new(party.record.clone())),
@@ -120,7 +120,7 @@ mod tests {
     use super::*;
 
     fn connect(node: &mut NodeBudget, token: &str) -> ConnectionBudget {
-        node.create_connection_budget(token.into(), [127, 0, 0, 1].into(), 0)
+        node.create_connection_budget(Some(Credential::from_bearer(token)), [127, 0, 0, 1].into(), 0)
     }
 
     #[test]

@@ -57,9 +57,9 @@ struct Session {
 pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, service: Arc<NodeService>) {
     let mut node_budget = NodeBudget::new();
     while let Some(connection) = listener.accept().await {
-        let ClientConnection { sender, reader, scopes, remote_address, token } = connection;
+        let ClientConnection { sender, reader, scopes, remote_address, credential } = connection;
         let budget =
-            node_budget.create_connection_budget(token, remote_address.ip(), shared.get_monotonic_us());
+            node_budget.create_connection_budget(credential, remote_address.ip(), shared.get_monotonic_us());
         let sink = Arc::new(ConnectionSink(sender, budget.record.clone()));
         let session = Session {
             client: shared.replica.submissions.lock().add_client(sink.clone()),

@@ -262,7 +262,8 @@ async fn start_client_servers(
 ) -> Result<()> {
     let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
     let budget = DescriptorBudget::for_node(replica.genesis.nodes.len())?;
-    let tokens = directory.open_token_store()?;
+    let tokens = Arc::new(directory.open_token_store()?);
+    let client_tokens = tokens.clone();
     let authorize = move |token: &str| tokens.authorize(token);
     let service = Arc::new(NodeService::new(shared.clone(), start_history(shared)?));
 
@@ -270,7 +271,7 @@ async fn start_client_servers(
         &addresses.client.to_string(),
         &replica.key,
         replica.genesis.get_cluster_id(),
-        Arc::new(authorize.clone()),
+        Arc::new(move |credential| client_tokens.authorize_credential(credential)),
         ClientLimits {
             max_connections: budget.client_connections,
             max_pending_handshakes: budget.pending_handshakes,

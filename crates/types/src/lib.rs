@@ -33,6 +33,7 @@ pub mod signature;
 pub mod signer;
 pub mod state;
 pub mod testing;
+pub mod token;
 pub mod transfer_id;
 pub mod wire;
 

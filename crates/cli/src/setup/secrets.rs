@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use attestlog_config::{files, format_token};
+use attestlog_config::files;
+use attestlog_types::token::format_token;
 use attestlog_types::{PublicKey, SigningKey};
 
 const MIN_SEED_CHARACTERS: usize = 32;

@@ -7,6 +7,7 @@ use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig, generate_id,
 use attestlog_config::{Addresses, NodeAddresses};
 use attestlog_network::{ClientConnection, ClientLimits, ClientListener, FrameSender};
 use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::token::{Credential, derive_token_key};
 use attestlog_types::wire::{
     ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage, encode_frame,
 };
@@ -167,7 +168,8 @@ impl MockCluster {
 }
 
 fn start_listener(keys: &TestCluster, node: NodeIndex, state: Arc<Mutex<State>>) -> String {
-    let authorize = Arc::new(|token: &str| (token == TOKEN).then_some(Scopes::ALL));
+    let expected = Credential::TokenKey(derive_token_key(TOKEN).get_public_key());
+    let authorize = Arc::new(move |credential: &Credential| (*credential == expected).then_some(Scopes::ALL));
     let (key, cluster_id) = (&keys.node_keys[usize::from(node)], keys.genesis.get_cluster_id());
     let mut listener =
         ClientListener::bind("127.0.0.1:0", key, cluster_id, authorize, ClientLimits::default()).unwrap();

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use attestlog_types::token::Credential;
 use attestlog_types::wire::Scopes;
 use bytes::Bytes;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
@@ -21,8 +22,8 @@ pub struct ClientConnection {
     /// What the token permits. The node closes the connection if this changes.
     pub scopes: Scopes,
     pub remote_address: SocketAddr,
-    /// Empty on the client's end.
-    pub token: String,
+    /// `None` on the client's end.
+    pub credential: Option<Credential>,
 }
 
 pub(super) struct ConnectionLimits {
@@ -46,7 +47,7 @@ pub(super) fn open_connection(
     tokio::spawn(run_writer(write_half, sender.clone(), revoked));
     let decoder = FrameDecoder::new(limits.max_received_frame_bytes);
     let reader = FrameReader { read_half, decoder, sender: sender.clone(), is_authorized: None };
-    ClientConnection { sender, reader, scopes, remote_address, token: String::new() }
+    ClientConnection { sender, reader, scopes, remote_address, credential: None }
 }
 
 async fn run_writer(

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::token::Credential;
 use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
-use attestlog_types::{Hash, SigningKey};
+use attestlog_types::{Hash, PublicKey, SigningKey};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -19,10 +20,10 @@ use crate::error::{ConnectError, Rejection, StartError};
 use crate::handshake::accept_connection;
 use crate::listener::run_listener;
 use crate::socket::bind_listener;
-use crate::tls::{DialerKey, create_acceptor};
+use crate::tls::create_acceptor;
 
-/// Maps a bearer token to its scopes, or to `None` if it is unknown or revoked. It must not block.
-pub type Authorizer = Arc<dyn Fn(&str) -> Option<Scopes> + Send + Sync>;
+/// Maps a token to its scopes, or to `None` if it is unknown or revoked. It must not block.
+pub type Authorizer = Arc<dyn Fn(&Credential) -> Option<Scopes> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLimits {
@@ -64,7 +65,7 @@ impl ClientListener {
         let (listener, local_address) = bind_listener(address)?;
         let (output, connections) = mpsc::channel(64);
         let admission = Arc::new(Admission {
-            acceptor: create_acceptor(key, DialerKey::Absent)?,
+            acceptor: create_acceptor(key)?,
             cluster_id,
             authorize,
             limits,
@@ -113,7 +114,7 @@ impl Admission {
         socket: TcpStream,
         address: SocketAddr,
     ) -> Result<(), ConnectError> {
-        let admit = |_, token| self.create_grant(token).map(|grant| (grant.scopes, grant));
+        let admit = |key, token| self.create_grant(key, token).map(|grant| (grant.scopes, grant));
         let (stream, grant) = accept_connection(socket, &self.acceptor, self.cluster_id, admit).await?;
         let limits = ConnectionLimits {
             max_sent_frame_bytes: MAX_REPLY_BYTES,
@@ -121,25 +122,27 @@ impl Admission {
             max_queued_bytes: self.limits.max_queued_bytes,
         };
         let scopes = grant.scopes;
-        let (authorize, token) = (self.authorize.clone(), grant.slot.token.clone());
+        let (authorize, credential) = (self.authorize.clone(), grant.slot.credential);
         let activity = grant.slot.activity.clone();
         let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
         let mut connection = open_connection(stream, address, scopes, limits, revoked);
-        connection.token = token.to_string();
+        connection.credential = Some(credential);
         connection.reader.is_authorized = Some(Box::new(move || {
             *activity.request_time.lock() = Instant::now();
-            authorize(&token) == Some(scopes)
+            authorize(&credential) == Some(scopes)
         }));
         // If the listener was dropped, so is the connection.
         let _ = self.output.send(connection).await;
         Ok(())
     }
 
-    fn create_grant(&self, token: String) -> Result<Grant, Rejection> {
-        let scopes = (self.authorize)(&token).ok_or(Rejection::InvalidToken)?;
+    fn create_grant(&self, key: Option<PublicKey>, token: Option<String>) -> Result<Grant, Rejection> {
+        let credential = token.as_deref().map(Credential::from_bearer).or(key.map(Credential::TokenKey));
+        let credential = credential.ok_or(Rejection::InvalidToken)?;
+        let scopes = (self.authorize)(&credential).ok_or(Rejection::InvalidToken)?;
         let limit = self.limits.max_connections as u64;
         let slot =
-            self.connection_slots.acquire_slot(token).ok_or(Rejection::TooManyConnections { limit })?;
+            self.connection_slots.acquire_slot(credential).ok_or(Rejection::TooManyConnections { limit })?;
         Ok(Grant { scopes, authorize: self.authorize.clone(), slot })
     }
 }
@@ -148,7 +151,7 @@ impl Grant {
     /// Also returns when another connection has taken the slot.
     async fn wait_until_revoked(self, address: SocketAddr, check_interval: Duration) {
         while self.slot.activity.evicted.run_until_cancelled(sleep(check_interval)).await.is_some() {
-            if (self.authorize)(&self.slot.token) != Some(self.scopes) {
+            if (self.authorize)(&self.slot.credential) != Some(self.scopes) {
                 tracing::info!(
                     "closing the client connection from {address}: its token was revoked or changed"
                 );

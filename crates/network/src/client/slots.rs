@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::token::Credential;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -13,7 +14,7 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(5);
 
 pub(super) struct ConnectionSlots {
     limit: usize,
-    activities_by_token: Mutex<HashMap<String, Vec<Arc<Activity>>>>,
+    activities_by_token: Mutex<HashMap<Credential, Vec<Arc<Activity>>>>,
 }
 
 pub(super) struct Activity {
@@ -24,7 +25,7 @@ pub(super) struct Activity {
 /// Dropping it frees the slot.
 pub(super) struct Slot {
     slots: Arc<ConnectionSlots>,
-    pub token: String,
+    pub credential: Credential,
     pub activity: Arc<Activity>,
 }
 
@@ -34,11 +35,11 @@ impl ConnectionSlots {
     }
 
     /// At the limit, takes the least recently used slot of the token that has the most, if that slot is idle or
-    /// that token keeps at least as many as `token` then has.
-    pub fn acquire_slot(self: &Arc<Self>, token: String) -> Option<Slot> {
+    /// that token keeps at least as many as `credential` then has.
+    pub fn acquire_slot(self: &Arc<Self>, credential: Credential) -> Option<Slot> {
         let mut by_token = self.activities_by_token.lock();
         if by_token.values().map(Vec::len).sum::<usize>() >= self.limit {
-            let own_count = by_token.get(&token).map_or(0, Vec::len);
+            let own_count = by_token.get(&credential).map_or(0, Vec::len);
             let largest = by_token.values_mut().max_by_key(|activities| activities.len())?;
             let (request_time, index) =
                 largest.iter().map(|activity| *activity.request_time.lock()).zip(0..).min()?;
@@ -49,18 +50,18 @@ impl ConnectionSlots {
         }
         let activity =
             Arc::new(Activity { request_time: Instant::now().into(), evicted: CancellationToken::new() });
-        by_token.entry(token.clone()).or_default().push(activity.clone());
-        Some(Slot { slots: self.clone(), token, activity })
+        by_token.entry(credential).or_default().push(activity.clone());
+        Some(Slot { slots: self.clone(), credential, activity })
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
         let mut by_token = self.slots.activities_by_token.lock();
-        let Some(activities) = by_token.get_mut(&self.token) else { return };
+        let Some(activities) = by_token.get_mut(&self.credential) else { return };
         activities.retain(|activity| !Arc::ptr_eq(activity, &self.activity));
         if activities.is_empty() {
-            by_token.remove(&self.token);
+            by_token.remove(&self.credential);
         }
     }
 }
@@ -72,7 +73,7 @@ mod tests {
     #[test]
     fn full_port_evicts_the_largest_token_down_to_an_equal_share_and_then_only_idle_connections() {
         let slots = ConnectionSlots::new(4);
-        let acquire = |token: &str| slots.acquire_slot(token.into());
+        let acquire = |token: &str| slots.acquire_slot(Credential::from_bearer(token));
         let count_evicted =
             |held: &[Slot]| held.iter().filter(|slot| slot.activity.evicted.is_cancelled()).count();
         let first: Vec<_> = std::iter::from_fn(|| acquire("first")).collect();

@@ -21,7 +21,7 @@ use crate::error::{ConnectError, Rejection, StartError};
 use crate::frame::Frame;
 use crate::handshake::{Dialer, SecureStream, accept_connection};
 use crate::socket::{FailureDetection, configure_socket, move_to_runtime};
-use crate::tls::{DialerKey, create_acceptor, create_connector};
+use crate::tls::{create_acceptor, create_connector};
 
 /// The dialer's request. The listener replies with its own `SessionId`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,8 +71,8 @@ impl Mesh {
             broadcaster: Broadcaster::new(&config, session),
             budgets: PeerBudgets::new(&config.genesis, config.node),
             start: Instant::now(),
-            acceptor: create_acceptor(&config.key, DialerKey::Required)?,
-            connector: create_connector(Some(&config.key))?,
+            acceptor: create_acceptor(&config.key)?,
+            connector: create_connector(&config.key)?,
             genesis: config.genesis,
             node: config.node,
             handler,
@@ -263,7 +263,7 @@ mod tests {
             let runtimes = Runtimes { control: Handle::current(), background: Handle::current() };
             Mesh::new(config, runtimes, Arc::new(UnusedHandler)).unwrap()
         });
-        outsider.connector = create_connector(Some(&derive_test_key("outsider"))).unwrap();
+        outsider.connector = create_connector(&derive_test_key("outsider")).unwrap();
         let accept = async { Arc::new(member).accept_peer(listener.accept().await.unwrap().0).await };
         let (accepted, dialed) = tokio::join!(accept, Arc::new(outsider).dial_peer(1, Lane::Control));
         assert!(matches!(accepted, Err(ConnectError::Rejected(Rejection::UnknownNode(_)))));
