@@ -115,7 +115,7 @@ impl Replies {
 
 impl<T: RoundTransport> FreshnessRounds<T> {
     pub fn new(genesis: Arc<Genesis>, transport: T) -> Arc<Self> {
-        let spacing = ROUND_SPACING_PER_VERIFIER * u32::from(genesis.get_verifiers().end);
+        let spacing = ROUND_SPACING_PER_VERIFIER * genesis.get_verifiers().len() as u32;
         Arc::new(Self {
             query_order: Mutex::new(QueryOrder::new(&genesis, rand::random::<u16>().into())),
             genesis,

@@ -3,7 +3,7 @@
 //! A complaint binds its signer to nothing: unlike after a timeout, the verifier keeps voting. So it is not synced,
 //! and a minority that complains costs the view no votes.
 
-use attestlog_types::{Domain, Genesis, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
+use attestlog_types::{Committee, Domain, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// In ascending order of gravity.
@@ -61,14 +61,19 @@ pub struct Complaint {
 impl Complaint {
     const DOMAIN: Domain = Domain::new("attestlog/1/complaint");
 
-    pub fn sign(genesis: &Genesis, key: &SigningKey, view: u64, reason: ComplaintReason) -> Self {
-        Self { view, reason, signature: genesis.sign_value(key, &Self::DOMAIN, &view) }
+    pub fn sign(committee: &Committee, key: &SigningKey, view: u64, reason: ComplaintReason) -> Self {
+        Self { view, reason, signature: committee.sign_value(key, &Self::DOMAIN, &view) }
     }
 
     /// `verifier` must name a node.
-    pub(crate) fn add_to_batch(&self, genesis: &Genesis, verifier: NodeIndex, batch: &mut SignatureBatch) {
-        let digest = genesis.compute_value_digest(&Self::DOMAIN, &self.view);
-        batch.add_decompressed(genesis.get_node_key(verifier), digest, self.signature);
+    pub(crate) fn add_to_batch(
+        &self,
+        committee: &Committee,
+        verifier: NodeIndex,
+        batch: &mut SignatureBatch,
+    ) {
+        let digest = committee.compute_value_digest(&Self::DOMAIN, &self.view);
+        batch.add_decompressed(committee.get_node_key(verifier), digest, self.signature);
     }
 }
 
@@ -82,12 +87,12 @@ pub struct SkipCertificate {
 }
 
 impl SkipCertificate {
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        genesis.check_quorum(self.signatures.iter().map(|(verifier, _)| *verifier))?;
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+        committee.check_quorum(self.signatures.iter().map(|(verifier, _)| *verifier))?;
         let mut batch = SignatureBatch::default();
         for &(verifier, signature) in &self.signatures {
             Complaint { view: self.view, reason: self.reason, signature }
-                .add_to_batch(genesis, verifier, &mut batch);
+                .add_to_batch(committee, verifier, &mut batch);
         }
         batch.verify()
     }

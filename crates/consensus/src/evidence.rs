@@ -1,6 +1,6 @@
 //! Proofs of equivocation, which anybody can check with the genesis alone.
 
-use attestlog_types::{DecodeError, Domain, Genesis, NodeIndex, Signature, VerifyError, Vote};
+use attestlog_types::{Committee, DecodeError, Domain, NodeIndex, Signature, VerifyError, Vote};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Proposal;
@@ -22,7 +22,7 @@ pub enum EvidenceError {
 
 impl Evidence {
     /// Returns the node that equivocated.
-    pub fn verify(&self, genesis: &Genesis) -> Result<NodeIndex, EvidenceError> {
+    pub fn verify(&self, committee: &Committee) -> Result<NodeIndex, EvidenceError> {
         let [first, second] = match self {
             Self::Proposals(proposals) => proposals.map(|proposal| proposal.get_view_block()),
             Self::Votes { votes, .. } => votes.map(|(vote, _)| crate::handover::get_view_block(&vote)),
@@ -32,24 +32,24 @@ impl Evidence {
         }
         match self {
             Self::Proposals(proposals) => {
-                proposals.iter().try_for_each(|proposal| proposal.verify(genesis))?
+                proposals.iter().try_for_each(|proposal| proposal.verify(committee))?
             }
             Self::Votes { verifier, votes } => {
                 if votes[0].0.phase != votes[1].0.phase {
                     return Err(EvidenceError::NoConflict);
                 }
                 for (vote, signature) in votes {
-                    genesis.verify_value(*verifier, &Domain::VOTE, vote, signature)?;
+                    committee.verify_value(*verifier, &Domain::VOTE, vote, signature)?;
                 }
             }
         }
-        Ok(self.get_offender(genesis))
+        Ok(self.get_offender(committee))
     }
 
     /// Returns the accused node, without verification.
-    pub fn get_offender(&self, genesis: &Genesis) -> NodeIndex {
+    pub fn get_offender(&self, committee: &Committee) -> NodeIndex {
         match self {
-            Self::Proposals(_) => genesis.get_view_sequencer(self.get_view()),
+            Self::Proposals(_) => committee.get_view_sequencer(self.get_view()),
             Self::Votes { verifier, .. } => *verifier,
         }
     }

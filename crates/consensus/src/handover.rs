@@ -1,7 +1,7 @@
 //! Timeouts and the certificate that ends a view.
 
 use attestlog_types::{
-    Certificate, Domain, Genesis, Hash, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError, Vote,
+    Certificate, Committee, Domain, Hash, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -28,19 +28,19 @@ impl TimeoutSignature {
     const DOMAIN: Domain = Domain::new("attestlog/1/timeout");
 
     pub fn sign(
-        genesis: &Genesis,
+        committee: &Committee,
         verifier: NodeIndex,
         key: &SigningKey,
         view: u64,
         lock_rank: Rank,
     ) -> Self {
-        Self { verifier, lock_rank, signature: genesis.sign_value(key, &Self::DOMAIN, &(view, lock_rank)) }
+        Self { verifier, lock_rank, signature: committee.sign_value(key, &Self::DOMAIN, &(view, lock_rank)) }
     }
 
     /// `self.verifier` must name a node.
-    pub(crate) fn add_to_batch(&self, genesis: &Genesis, view: u64, batch: &mut SignatureBatch) {
-        let digest = genesis.compute_value_digest(&Self::DOMAIN, &(view, self.lock_rank));
-        batch.add_decompressed(genesis.get_node_key(self.verifier), digest, self.signature);
+    pub(crate) fn add_to_batch(&self, committee: &Committee, view: u64, batch: &mut SignatureBatch) {
+        let digest = committee.compute_value_digest(&Self::DOMAIN, &(view, self.lock_rank));
+        batch.add_decompressed(committee.get_node_key(self.verifier), digest, self.signature);
     }
 }
 
@@ -53,19 +53,19 @@ pub struct TimeoutSet {
 
 impl TimeoutSet {
     /// Checks every signature, and returns the stake of the signers.
-    pub fn verify(&self, genesis: &Genesis) -> Result<u64, VerifyError> {
+    pub fn verify(&self, committee: &Committee) -> Result<u64, VerifyError> {
         if !self.signatures.is_sorted_by(|first, second| first.verifier < second.verifier) {
             return Err(VerifyError::UnorderedSigners);
         }
         let mut batch = SignatureBatch::default();
         for signature in &self.signatures {
-            if !genesis.is_verifier(signature.verifier) {
+            if !committee.is_verifier(signature.verifier) {
                 return Err(VerifyError::NotVerifier(signature.verifier));
             }
-            signature.add_to_batch(genesis, self.view, &mut batch);
+            signature.add_to_batch(committee, self.view, &mut batch);
         }
         batch.verify()?;
-        Ok(self.signatures.iter().map(|signature| genesis.get_stake(signature.verifier)).sum())
+        Ok(self.signatures.iter().map(|signature| committee.get_stake(signature.verifier)).sum())
     }
 }
 
@@ -80,23 +80,24 @@ pub struct HandoverCertificate {
 
 impl HandoverCertificate {
     /// Checks everything but the signatures of `lock`, which the caller may have verified already.
-    pub fn has_valid_timeouts(&self, genesis: &Genesis) -> bool {
+    pub fn has_valid_timeouts(&self, committee: &Committee) -> bool {
         let lock_rank = get_lock_rank(self.lock.as_ref());
         lock_rank.view <= self.timeouts.view
             && self.timeouts.signatures.iter().all(|signature| signature.lock_rank <= lock_rank)
-            && self.timeouts.verify(genesis).is_ok_and(|stake| genesis.is_quorum(stake))
+            && self.timeouts.verify(committee).is_ok_and(|stake| committee.is_quorum(stake))
     }
 
     pub fn get_next_view(&self) -> u64 {
         self.timeouts.view.saturating_add(1)
     }
 
-    pub(crate) fn get_base(&self, genesis: &Genesis) -> ViewBlock<Hash> {
+    pub(crate) fn get_base(&self, committee: &Committee) -> ViewBlock<Hash> {
         match &self.lock {
             Some(lock) => get_view_block(&lock.vote),
-            None => {
-                ViewBlock { view: 0, block: BlockId { height: 0, hash: genesis.get_header().compute_hash() } }
-            }
+            None => ViewBlock {
+                view: 0,
+                block: BlockId { height: 0, hash: committee.get_base_header().compute_hash() },
+            },
         }
     }
 }

@@ -1,11 +1,10 @@
 //! What the driver passes to the core, and what it must do in return.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Genesis, Header, NodeIndex};
+use attestlog_types::{Block, Certificate, Committee, Header, NodeIndex, NodeList};
 
 use crate::{ExecutionRequest, ExecutionResult, Message, Report};
 
@@ -108,12 +107,12 @@ pub enum Recipients {
 
 impl Recipients {
     /// Returns the addressed nodes, which may include the sender.
-    pub fn get_nodes(self, genesis: &Genesis) -> Range<NodeIndex> {
+    pub fn get_nodes(self, committee: &Committee) -> NodeList {
         match self {
-            Self::Node(node) => node..node + 1,
-            Self::Verifiers => genesis.get_verifiers(),
-            Self::Sequencers => genesis.get_sequencers(),
-            Self::All => genesis.get_nodes(),
+            Self::Node(node) => NodeList::from_iter([node]),
+            Self::Verifiers => committee.get_verifiers(),
+            Self::Sequencers => committee.get_sequencers(),
+            Self::All => committee.get_nodes(),
         }
     }
 }

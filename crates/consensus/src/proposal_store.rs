@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 
 use crate::Proposal;
 
@@ -42,8 +42,8 @@ impl ProposalStore {
     }
 
     /// Stores a verified proposal. Returns false if its sequencer has proposed in a later view.
-    pub fn insert_proposal(&mut self, genesis: &Genesis, proposal: Proposal) -> bool {
-        let term = self.terms.entry(genesis.get_view_sequencer(proposal.view)).or_default();
+    pub fn insert_proposal(&mut self, committee: &Committee, proposal: Proposal) -> bool {
+        let term = self.terms.entry(committee.get_view_sequencer(proposal.view)).or_default();
         if proposal.view < term.view {
             return false;
         }

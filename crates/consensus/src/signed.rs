@@ -1,6 +1,6 @@
 //! The signed statements other than votes and timeouts.
 
-use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Signature, SigningKey, VerifyError};
+use attestlog_types::{Committee, Domain, Hash, NodeIndex, Signature, SigningKey, VerifyError};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::rules::{BlockId, ViewBlock};
@@ -18,15 +18,15 @@ pub struct Proposal {
 impl Proposal {
     const DOMAIN: Domain = Domain::new("attestlog/1/proposal");
 
-    pub fn sign(genesis: &Genesis, key: &SigningKey, view: u64, height: u64, block_hash: Hash) -> Self {
-        let signature = genesis.sign_value(key, &Self::DOMAIN, &(view, height, block_hash));
+    pub fn sign(committee: &Committee, key: &SigningKey, view: u64, height: u64, block_hash: Hash) -> Self {
+        let signature = committee.sign_value(key, &Self::DOMAIN, &(view, height, block_hash));
         Self { view, height, block_hash, signature }
     }
 
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         let statement = (self.view, self.height, self.block_hash);
-        genesis.verify_value(
-            genesis.get_view_sequencer(self.view),
+        committee.verify_value(
+            committee.get_view_sequencer(self.view),
             &Self::DOMAIN,
             &statement,
             &self.signature,
@@ -55,19 +55,19 @@ impl Dissent {
     const DOMAIN: Domain = Domain::new("attestlog/1/dissent");
 
     pub fn sign(
-        genesis: &Genesis,
+        committee: &Committee,
         key: &SigningKey,
         height: u64,
         block_hash: Hash,
         trace: ExecutionTrace,
     ) -> Self {
-        let signature = genesis.sign_value(key, &Self::DOMAIN, &(height, block_hash, &trace));
+        let signature = committee.sign_value(key, &Self::DOMAIN, &(height, block_hash, &trace));
         Self { height, block_hash, trace, signature }
     }
 
-    pub fn verify(&self, genesis: &Genesis, verifier: NodeIndex) -> Result<(), VerifyError> {
+    pub fn verify(&self, committee: &Committee, verifier: NodeIndex) -> Result<(), VerifyError> {
         let statement = (self.height, self.block_hash, &self.trace);
-        genesis.verify_value(verifier, &Self::DOMAIN, &statement, &self.signature)
+        committee.verify_value(verifier, &Self::DOMAIN, &statement, &self.signature)
     }
 }
 
@@ -82,13 +82,18 @@ pub struct HandshakeReply {
 impl HandshakeReply {
     const DOMAIN: Domain = Domain::new("attestlog/1/handshake");
 
-    pub fn sign(genesis: &Genesis, key: &SigningKey, nonce: [u8; 32], certificates: Certificates) -> Self {
-        let signature = genesis.sign_value(key, &Self::DOMAIN, &(nonce, &certificates));
+    pub fn sign(
+        committee: &Committee,
+        key: &SigningKey,
+        nonce: [u8; 32],
+        certificates: Certificates,
+    ) -> Self {
+        let signature = committee.sign_value(key, &Self::DOMAIN, &(nonce, &certificates));
         Self { nonce, certificates, signature }
     }
 
     /// Checks the reply's own signature, and not the certificates.
-    pub fn verify(&self, genesis: &Genesis, verifier: NodeIndex) -> Result<(), VerifyError> {
-        genesis.verify_value(verifier, &Self::DOMAIN, &(self.nonce, &self.certificates), &self.signature)
+    pub fn verify(&self, committee: &Committee, verifier: NodeIndex) -> Result<(), VerifyError> {
+        committee.verify_value(verifier, &Self::DOMAIN, &(self.nonce, &self.certificates), &self.signature)
     }
 }

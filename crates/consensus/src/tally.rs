@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Genesis, NodeIndex, SignatureBatch};
+use attestlog_types::{Committee, NodeIndex, SignatureBatch};
 
 #[derive(Debug)]
 pub(crate) struct Tally<T> {
@@ -33,18 +33,18 @@ impl<T: Copy> Tally<T> {
     }
 
     /// Keeps the first signature of each verifier, so that a corrupt copy cannot replace a valid one.
-    pub fn add_signature(&mut self, genesis: &Genesis, verifier: NodeIndex, signature: T) {
+    pub fn add_signature(&mut self, committee: &Committee, verifier: NodeIndex, signature: T) {
         if !self.has_signature(verifier) {
             self.signatures.insert(verifier, signature);
             self.unverified.push(verifier);
-            self.stake += genesis.get_stake(verifier);
+            self.stake += committee.get_stake(verifier);
         }
     }
 
     /// Verifies the new signatures, removes the invalid ones and returns their senders.
     pub fn remove_invalid_signatures(
         &mut self,
-        genesis: &Genesis,
+        committee: &Committee,
         add_to_batch: impl Fn(NodeIndex, &T, &mut SignatureBatch),
     ) -> Vec<NodeIndex> {
         let verifiers = std::mem::take(&mut self.unverified);
@@ -55,7 +55,7 @@ impl<T: Copy> Tally<T> {
         let offenders: Vec<_> = batch.find_invalid().into_iter().map(|index| verifiers[index]).collect();
         for offender in &offenders {
             self.signatures.remove(offender);
-            self.stake -= genesis.get_stake(*offender);
+            self.stake -= committee.get_stake(*offender);
         }
         offenders
     }

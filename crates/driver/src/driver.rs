@@ -57,7 +57,7 @@ impl Driver {
     ) -> Self {
         let (genesis, node, key) = (replica.genesis.clone(), replica.node, replica.key.clone());
         Self {
-            peers: PeerSender::new(genesis.clone(), node),
+            peers: PeerSender::new(genesis.get_first_committee().clone(), node),
             forwarding: genesis
                 .is_sequencer(node)
                 .then(|| ForwardingPolicy::new(settings.forwarding_min_connections)),

@@ -3,7 +3,7 @@
 use attestlog_consensus::MessageKind;
 use attestlog_network::{FrameClass, Lane, compute_max_message_bytes};
 use attestlog_types::{
-    DecodeError, Genesis, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENVELOPE_BYTES, NodeIndex,
+    Committee, DecodeError, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENVELOPE_BYTES, NodeIndex,
 };
 use borsh::BorshSerialize;
 
@@ -36,7 +36,7 @@ impl FrameSummary {
     /// Fails if no honest node in the role of `from` sends such a frame to `to`.
     pub fn classify(
         &self,
-        genesis: &Genesis,
+        committee: &Committee,
         from: NodeIndex,
         to: NodeIndex,
     ) -> Result<FrameClass, DecodeError> {
@@ -44,8 +44,8 @@ impl FrameSummary {
         let tags = self.tags.ok_or_else(|| DecodeError::new(format!("the frame has {length} bytes")))?;
         let kind = FrameKind::split_frame(&tags)?.0;
         let message_kind = MessageKind::from_repr(tags[1].into()).filter(|_| kind == FrameKind::Consensus);
-        let is_from_sequencer = genesis.is_sequencer(from);
-        let is_verifier_to_sequencer = genesis.is_verifier(from) && genesis.is_sequencer(to);
+        let is_from_sequencer = committee.is_sequencer(from);
+        let is_verifier_to_sequencer = committee.is_verifier(from) && committee.is_sequencer(to);
         // `content_bytes` is what the frame may hold besides signature lists. The lane limits a reply.
         let (is_permitted, content_bytes) = match (kind, message_kind, lane) {
             (_, Some(MessageKind::Block), Lane::Bulk)
@@ -56,10 +56,10 @@ impl FrameSummary {
             (FrameKind::Sync, _, Lane::Sync)
             | (FrameKind::CommitHeight | FrameKind::Clock, _, Lane::Bulk) => (true, 0),
             (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
-                (is_from_sequencer && !genesis.is_sequencer(to), 0)
+                (is_from_sequencer && !committee.is_sequencer(to), 0)
             }
             (FrameKind::Forwarded, _, Lane::Bulk) => {
-                (is_from_sequencer && genesis.is_sequencer(to), MAX_BLOCK_BYTES)
+                (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
             (
@@ -89,7 +89,7 @@ impl FrameSummary {
             // A sequencer's broadcast arrives on Bulk if it is relayed.
             (_, Some(_), _) => (lane == Lane::Control || is_from_sequencer, 0),
         };
-        if is_permitted && length <= content_bytes + compute_max_message_bytes(genesis) {
+        if is_permitted && length <= content_bytes + compute_max_message_bytes(committee) {
             return Ok(FrameClass::Message);
         }
         let kind = message_kind.map_or_else(|| format!("{kind:?}"), |kind| format!("{kind:?}"));
@@ -110,11 +110,11 @@ mod tests {
 
     #[test]
     fn kind_lane_role_and_size_decide() {
-        let genesis = TestCluster::new(&[1; 4], 2, 1).genesis;
+        let committee = TestCluster::new(&[1; 4], 2, 1).genesis;
         let (verifier, sequencer) = (0, 4);
         let classify = |kind: MessageKind, length, lane, from| {
             let summary = FrameSummary { tags: Some([FrameKind::Consensus as u8, kind as u8]), length, lane };
-            summary.classify(&genesis, from, 5).ok()
+            summary.classify(&committee, from, 5).ok()
         };
         assert_eq!(
             classify(MessageKind::Proposal, 4 << 20, Lane::Bulk, sequencer),
@@ -133,16 +133,16 @@ mod tests {
             assert_eq!(classify(kind, 200, Lane::Control, verifier), None);
         }
         for bytes in [&[][..], &[0], &[0, 255], &[255, 0]] {
-            assert!(FrameSummary::from_bytes(bytes, Lane::Control).classify(&genesis, 0, 5).is_err());
+            assert!(FrameSummary::from_bytes(bytes, Lane::Control).classify(&committee, 0, 5).is_err());
         }
         let reply = PeerFrame::Sync(SyncMessage::Reply(SyncRequest::Head, SyncReply::Unavailable));
-        assert_eq!(FrameSummary::from_frame(&reply).classify(&genesis, 0, 5), Ok(FrameClass::Reply));
+        assert_eq!(FrameSummary::from_frame(&reply).classify(&committee, 0, 5), Ok(FrameClass::Reply));
     }
 
     #[test]
     fn certificates_that_all_of_301_verifiers_signed_are_permitted() {
         let keys = TestCluster::new(&[1; 301], 1, 1);
-        let vote = keys.certify_header(keys.genesis.get_header()).vote;
+        let vote = keys.certify_header(keys.genesis.get_base_header()).vote;
         let lock = Some(keys.sign_certificate(vote, 0..301));
         let signature = TimeoutSignature::sign(&keys.genesis, 0, &keys.node_keys[0], 1, Default::default());
         let timeouts = TimeoutSet { view: 1, signatures: vec![signature; 301] };

@@ -1,11 +1,10 @@
 //! Sends consensus messages in as few packets as it can.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_consensus::{Certificates, Message, Recipients};
 use attestlog_network::{Lane, Route};
-use attestlog_types::{Certificate, Genesis, NodeIndex, Phase};
+use attestlog_types::{Certificate, Committee, NodeIndex, Phase};
 
 use crate::{Host, PeerFrame};
 
@@ -18,7 +17,7 @@ const MAX_FINALITY_SPACING_US: u64 = 100_000;
 
 /// Every time is monotonic.
 pub(crate) struct PeerSender {
-    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     node: NodeIndex,
     /// A finality certificate that verifiers have yet to get, and when it is due at the latest.
     deferred_finality: Option<(Certificate, u64)>,
@@ -28,15 +27,16 @@ pub(crate) struct PeerSender {
 }
 
 impl PeerSender {
-    pub fn new(genesis: Arc<Genesis>, node: NodeIndex) -> Self {
-        let finality_spacing_us = (FINALITY_SPACING_PER_VERIFIER_US * genesis.get_verifiers().len() as u64)
+    pub fn new(committee: Arc<Committee>, node: NodeIndex) -> Self {
+        let finality_spacing_us = (FINALITY_SPACING_PER_VERIFIER_US * committee.get_verifiers().len() as u64)
             .min(MAX_FINALITY_SPACING_US);
-        Self { genesis, node, deferred_finality: None, next_finality_us: 0, finality_spacing_us }
+        Self { committee, node, deferred_finality: None, next_finality_us: 0, finality_spacing_us }
     }
 
     pub fn send_message(&mut self, host: &mut impl Host, now_us: u64, to: Recipients, message: Message) {
-        let recipients = to.get_nodes(&self.genesis);
-        let non_verifiers = self.genesis.get_verifiers().end..recipients.end;
+        let recipients = to.get_nodes(&self.committee);
+        let committee = self.committee.clone();
+        let non_verifiers = recipients.clone().filter(|node| !committee.is_verifier(*node));
         let is_broadcast = matches!(to, Recipients::All | Recipients::Verifiers);
         let frame = PeerFrame::Consensus(message);
         let is_relayed = is_broadcast && host.select_route(frame.compute_length()) == Route::Relayed;
@@ -84,7 +84,7 @@ impl PeerSender {
         let frame = PeerFrame::Consensus(Message::Certificate(certificate));
         match host.select_route(frame.compute_length()) {
             Route::Relayed => host.disseminate_frame(&frame),
-            Route::Direct(_) => self.send_frame(host, self.genesis.get_verifiers(), &frame),
+            Route::Direct(_) => self.send_frame(host, self.committee.get_verifiers(), &frame),
         }
     }
 
@@ -103,8 +103,15 @@ impl PeerSender {
         Some(certificate)
     }
 
-    fn send_frame(&self, host: &mut impl Host, recipients: Range<NodeIndex>, frame: &PeerFrame) {
-        // Descending order serves the sequencers first, so that they hold a lock before verifiers refer to it.
-        host.send_frame(recipients.rev().filter(|peer| *peer != self.node), frame);
+    fn send_frame(
+        &self,
+        host: &mut impl Host,
+        recipients: impl DoubleEndedIterator<Item = NodeIndex> + Clone,
+        frame: &PeerFrame,
+    ) {
+        // The sequencers come first, so that they hold a lock before verifiers refer to it.
+        let others = recipients.clone().rev().filter(|peer| !self.committee.is_verifier(*peer));
+        let verifiers = recipients.rev().filter(|peer| self.committee.is_verifier(*peer));
+        host.send_frame(others.chain(verifiers).filter(|peer| *peer != self.node), frame);
     }
 }

@@ -228,7 +228,11 @@ impl RandomRun {
         while self.simulation.get_now_us() < end_us {
             self.simulation.run_for(self.rng.random_range(0..max_interval_us))?;
             let (name, inject_fault) = choose(&mut self.rng, &kinds);
-            let node = self.rng.random_range(self.simulation.get_genesis().get_nodes());
+            let node = self
+                .simulation
+                .get_genesis()
+                .get_nodes()
+                .choose_node(|indexes| self.rng.random_range(indexes));
             self.simulation.world.print_trace(format_args!("{name}, node {node}"));
             self.simulation.world.record_coverage(name);
             inject_fault(self, node);
@@ -245,7 +249,7 @@ impl RandomRun {
         simulation.heal_partitions();
         let sequencers = simulation.get_genesis().get_sequencers();
         if sequencers.clone().all(|node| simulation.world.checker.is_byzantine(node)) {
-            simulation.replace_with_honest_node(sequencers.start);
+            simulation.replace_with_honest_node(sequencers.as_slice()[0]);
         }
         for (index, process) in simulation.processes.iter_mut().enumerate() {
             if process.machine.has_disk_fault {
@@ -401,8 +405,11 @@ impl RandomRun {
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
         let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
         let error_us = self.rng.random_range(-max_error_us..=max_error_us);
-        let nodes =
-            if self.rng.random() { self.simulation.get_genesis().get_nodes() } else { node..node + 1 };
+        let nodes = if self.rng.random() {
+            self.simulation.get_genesis().get_nodes()
+        } else {
+            [node].into_iter().collect()
+        };
         nodes.for_each(|node| self.simulation.set_wall_clock_error(node, error_us));
         let duration_us = self.draw_duration();
         match self.rng.random_range(0..3) {

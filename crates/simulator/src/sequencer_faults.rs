@@ -83,8 +83,10 @@ pub fn run_sequencer_fault(
     while simulation.get_now_us() < start_us + duration_us {
         if let SequencerFault::Hiccups { max_pause_ms } = fault {
             let rng = &mut simulation.world.rng;
-            let (node, pause_ms) =
-                (rng.random_range(genesis.get_nodes()), rng.random_range(1..=max_pause_ms));
+            let (node, pause_ms) = (
+                genesis.get_nodes().choose_node(|indexes| rng.random_range(indexes)),
+                rng.random_range(1..=max_pause_ms),
+            );
             simulation.pause_node(node, pause_ms * MILLISECOND);
         }
         simulation.run_for(SECOND / genesis.nodes.len() as u64)?;

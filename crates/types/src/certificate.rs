@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
+use crate::{
+    Committee, Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError,
+    get_view_epoch,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
@@ -21,12 +24,16 @@ pub struct Vote {
 }
 
 impl Vote {
-    pub fn compute_digest(&self, genesis: &Genesis) -> Hash {
-        genesis.compute_value_digest(&Domain::VOTE, self)
+    pub fn get_epoch(&self) -> u64 {
+        get_view_epoch(self.view)
     }
 
-    pub fn sign(&self, genesis: &Genesis, key: &SigningKey) -> Signature {
-        key.sign_digest(&self.compute_digest(genesis))
+    pub fn compute_digest(&self, committee: &Committee) -> Hash {
+        committee.compute_value_digest(&Domain::VOTE, self)
+    }
+
+    pub fn sign(&self, committee: &Committee, key: &SigningKey) -> Signature {
+        key.sign_digest(&self.compute_digest(committee))
     }
 }
 
@@ -54,18 +61,19 @@ impl Certificate {
     }
 
     /// Checks that distinct verifiers with more than two thirds of the stake signed, and every signature.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         let mut batch = SignatureBatch::default();
-        self.add_to_batch(genesis, &mut batch)?;
+        self.add_to_batch(committee, &mut batch)?;
         batch.verify()
     }
 
     /// Checks the signers and leaves the signatures to `batch`.
-    pub fn add_to_batch(&self, genesis: &Genesis, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
-        genesis.check_quorum(self.iter_signers())?;
-        let digest = self.vote.compute_digest(genesis);
+    pub fn add_to_batch(&self, committee: &Committee, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
+        committee.check_view(self.vote.view)?;
+        committee.check_quorum(self.iter_signers())?;
+        let digest = self.vote.compute_digest(committee);
         for (verifier, signature) in &self.signatures {
-            batch.add_decompressed(genesis.get_node_key(*verifier), digest, *signature);
+            batch.add_decompressed(committee.get_node_key(*verifier), digest, *signature);
         }
         Ok(())
     }
@@ -75,7 +83,9 @@ impl Certificate {
         if self.vote.phase != Phase::Commit {
             return Err(VerifyError::NotFinal);
         }
-        if self.vote.height != header.height || self.vote.block_hash != header.compute_hash() {
+        let Vote { height, block_hash, .. } = self.vote;
+        if (self.vote.get_epoch(), height, block_hash) != (header.epoch, header.height, header.compute_hash())
+        {
             return Err(VerifyError::WrongBlock { height: header.height });
         }
         Ok(())
@@ -101,14 +111,14 @@ impl FinalityProof {
         self.descendants.last().unwrap_or(&self.header)
     }
 
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        self.check_links(genesis)?;
-        self.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(genesis))
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+        self.check_links(committee)?;
+        self.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(committee))
     }
 
     /// Checks everything but `Certificate::verify`, for callers that cache verified certificates.
-    pub fn check_links(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        let expected = genesis.get_cluster_id();
+    pub fn check_links(&self, committee: &Committee) -> Result<(), VerifyError> {
+        let expected = committee.get_cluster_id();
         if self.header.cluster_id != expected {
             return Err(VerifyError::WrongCluster { expected, actual: self.header.cluster_id });
         }
@@ -119,7 +129,7 @@ impl FinalityProof {
         }
         match &self.certificate {
             Some(certificate) => certificate.check_finalizes(parent),
-            None if parent == genesis.get_header() => Ok(()),
+            None if parent.height == 0 && parent == committee.get_base_header() => Ok(()),
             None => Err(VerifyError::WrongBlock { height: parent.height }),
         }
     }

@@ -31,6 +31,8 @@ pub enum VerifyError {
     UnorderedSigners,
     #[error("signers hold stake {stake} of {total_stake}, which is not more than two thirds")]
     NoQuorum { stake: u64, total_stake: u64 },
+    #[error("the signatures are of epoch {actual}, expected epoch {expected}")]
+    WrongEpoch { expected: u64, actual: u64 },
     #[error("a lock certificate does not prove finality")]
     NotFinal,
     #[error("header belongs to cluster {actual}, expected {expected}")]

@@ -1,17 +1,18 @@
-//! The genesis: who the nodes are, how much stake they hold, and the initial state.
+//! The genesis: the cluster's permanent identity, its first committee and its initial state.
 
 use std::collections::BTreeSet;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecompressedKey, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signature, Signer,
-    SignerIndex, SigningKey, TransferId, VerifyError,
+    Committee, CommitteeLimits, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signer,
+    SignerIndex, TransferId,
 };
 
-/// An index into the genesis nodes: verifiers first, then sequencers, then observers.
+/// A node's permanent id. The genesis nodes have their indexes, and an id is never reused.
 pub type NodeIndex = u16;
 
 pub const MAX_NODES: usize = 2048;
@@ -65,30 +66,32 @@ impl GenesisDocument {
 #[error("invalid genesis: {0}")]
 pub struct GenesisError(String);
 
-/// A validated genesis. Dereferences to its document.
+/// A validated genesis. The public fields are those of its document.
 #[derive(Debug)]
 pub struct Genesis {
+    pub timestamp_us: u64,
+    pub id_window_before_ms: u32,
+    pub id_window_after_ms: u32,
+    pub account_count: u64,
+    pub generated_accounts: bool,
+    pub state_root: Hash,
+    pub nodes: Vec<GenesisNode>,
+    pub signers: Vec<Signer>,
     document: GenesisDocument,
-    header: Header,
-    /// By node index.
-    node_keys: Vec<DecompressedKey>,
-    total_stake: u64,
-    verifier_count: NodeIndex,
-    sequencer_count: NodeIndex,
+    committee: Arc<Committee>,
 }
 
 impl std::ops::Deref for Genesis {
-    type Target = GenesisDocument;
+    type Target = Committee;
 
-    fn deref(&self) -> &GenesisDocument {
-        &self.document
+    fn deref(&self) -> &Committee {
+        &self.committee
     }
 }
 
 impl Genesis {
     pub fn new(document: GenesisDocument) -> Result<Self, GenesisError> {
-        let total_stake = check_document(&document).map_err(GenesisError)?;
-        let count_role = |role| document.nodes.iter().filter(|node| node.role == role).count() as NodeIndex;
+        check_document(&document).map_err(GenesisError)?;
         let header = Header {
             version: FORMAT_VERSION,
             cluster_id: Domain::GENESIS.hash_value(&document),
@@ -103,9 +106,20 @@ impl Genesis {
             delta_hash: Hash::ZERO,
             state_root: document.state_root,
         };
-        let (verifier_count, sequencer_count) = (count_role(Role::Verifier), count_role(Role::Sequencer));
-        let node_keys = document.nodes.iter().map(|node| node.public_key.decompress()).collect();
-        Ok(Self { document, header, node_keys, total_stake, verifier_count, sequencer_count })
+        let GenesisDocument { max_clock_skew_ms, block_interval_ms, .. } = document;
+        let limits = CommitteeLimits { max_clock_skew_ms, block_interval_ms };
+        Ok(Self {
+            timestamp_us: document.timestamp_us,
+            id_window_before_ms: document.id_window_before_ms,
+            id_window_after_ms: document.id_window_after_ms,
+            account_count: document.account_count,
+            generated_accounts: document.generated_accounts,
+            state_root: document.state_root,
+            nodes: document.nodes.clone(),
+            signers: document.signers.clone(),
+            committee: Arc::new(Committee::new(0, header, (0..).zip(document.nodes.clone()), limits)),
+            document,
+        })
     }
 
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
@@ -116,96 +130,26 @@ impl Genesis {
         serde_json::to_string_pretty(&self.document).expect("the document has only string keys") + "\n"
     }
 
+    pub fn get_document(&self) -> &GenesisDocument {
+        &self.document
+    }
+
+    /// Returns the committee of epoch 0.
+    pub fn get_first_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
     pub fn get_cluster_id(&self) -> Hash {
-        self.header.cluster_id
+        self.committee.get_cluster_id()
     }
 
     /// Returns the header of height 0, which is final without a certificate.
     pub fn get_header(&self) -> &Header {
-        &self.header
-    }
-
-    /// Panics unless `index` names a node. Check an index from a peer first.
-    pub fn get_node(&self, index: NodeIndex) -> &GenesisNode {
-        &self.nodes[usize::from(index)]
-    }
-
-    /// Panics unless `index` names a node.
-    pub fn get_node_key(&self, index: NodeIndex) -> &DecompressedKey {
-        &self.node_keys[usize::from(index)]
-    }
-
-    pub fn find_node(&self, name: &str) -> Option<NodeIndex> {
-        self.nodes.iter().position(|node| node.name == name).map(|index| index as NodeIndex)
+        self.committee.get_base_header()
     }
 
     pub fn find_signer(&self, key: &PublicKey) -> Option<SignerIndex> {
         self.signers.iter().position(|signer| signer.public_key == *key).map(|index| index as SignerIndex)
-    }
-
-    pub fn get_nodes(&self) -> Range<NodeIndex> {
-        0..self.nodes.len() as NodeIndex
-    }
-
-    pub fn get_verifiers(&self) -> Range<NodeIndex> {
-        0..self.verifier_count
-    }
-
-    pub fn get_sequencers(&self) -> Range<NodeIndex> {
-        self.verifier_count..self.verifier_count + self.sequencer_count
-    }
-
-    pub fn get_observers(&self) -> Range<NodeIndex> {
-        self.get_sequencers().end..self.get_nodes().end
-    }
-
-    pub fn is_verifier(&self, index: NodeIndex) -> bool {
-        self.get_verifiers().contains(&index)
-    }
-
-    pub fn is_sequencer(&self, index: NodeIndex) -> bool {
-        self.get_sequencers().contains(&index)
-    }
-
-    pub fn get_view_sequencer(&self, view: u64) -> NodeIndex {
-        self.verifier_count + (view % u64::from(self.sequencer_count)) as NodeIndex
-    }
-
-    /// Returns zero for an index that names no verifier.
-    pub fn get_stake(&self, index: NodeIndex) -> u64 {
-        self.nodes.get(usize::from(index)).map_or(0, |node| node.stake)
-    }
-
-    pub fn get_total_stake(&self) -> u64 {
-        self.total_stake
-    }
-
-    pub fn is_quorum(&self, stake: u64) -> bool {
-        3 * u128::from(stake) > 2 * u128::from(self.total_stake)
-    }
-
-    /// Returns whether verifiers with `stake` include an honest one.
-    pub fn is_blocking(&self, stake: u64) -> bool {
-        3 * u128::from(stake) >= u128::from(self.total_stake)
-    }
-
-    /// Checks that `signers` are verifiers, in strictly ascending order, and a quorum.
-    pub fn check_quorum(&self, signers: impl IntoIterator<Item = NodeIndex>) -> Result<(), VerifyError> {
-        let (mut stake, mut previous) = (0, None);
-        for signer in signers {
-            if !self.is_verifier(signer) {
-                return Err(VerifyError::NotVerifier(signer));
-            }
-            if previous.replace(signer) >= Some(signer) {
-                return Err(VerifyError::UnorderedSigners);
-            }
-            stake += self.get_stake(signer);
-        }
-        if self.is_quorum(stake) {
-            Ok(())
-        } else {
-            Err(VerifyError::NoQuorum { stake, total_stake: self.total_stake })
-        }
     }
 
     /// Returns the id times, in milliseconds, that a block with `timestamp_us` admits.
@@ -223,34 +167,9 @@ impl Genesis {
             ..=(id_time_ms + u64::from(self.id_window_after_ms)) * 1000 + 999
     }
 
-    /// Returns what Ed25519 signs: the keyed hash of the cluster id, the epoch and the hash of `payload`.
+    /// Returns the digest of a signature that holds in every epoch, such as an envelope's. It is that of epoch 0.
     pub fn compute_signing_digest(&self, domain: &Domain, payload: &[u8]) -> Hash {
-        let mut hasher = domain.create_hasher();
-        hasher.update(&self.header.cluster_id.0).update(&self.header.epoch.to_le_bytes());
-        // Hashing the payload by itself keeps it aligned to BLAKE3 chunks, which vector code needs.
-        hasher.update(blake3::hash(payload).as_bytes());
-        Hash(hasher.finalize().into())
-    }
-
-    /// Returns the signing digest of the borsh encoding of `value`.
-    pub fn compute_value_digest(&self, domain: &Domain, value: &impl BorshSerialize) -> Hash {
-        self.compute_signing_digest(domain, &borsh::to_vec(value).expect("a vector accepts every write"))
-    }
-
-    pub fn sign_value(&self, key: &SigningKey, domain: &Domain, value: &impl BorshSerialize) -> Signature {
-        key.sign_digest(&self.compute_value_digest(domain, value))
-    }
-
-    /// Checks that the node `signer` signed `value`. An unknown `signer` is an invalid signature.
-    pub fn verify_value(
-        &self,
-        signer: NodeIndex,
-        domain: &Domain,
-        value: &impl BorshSerialize,
-        signature: &Signature,
-    ) -> Result<(), VerifyError> {
-        let node = self.nodes.get(usize::from(signer)).ok_or(VerifyError::InvalidSignature)?;
-        node.public_key.verify_digest(&self.compute_value_digest(domain, value), signature)
+        self.committee.compute_signing_digest(domain, payload)
     }
 }
 

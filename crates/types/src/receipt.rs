@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::entry_tree::{PartialTree, compute_root_from_ranges};
 use crate::{
-    Block, Domain, Entry, FinalityProof, Genesis, Hash, Header, NodeIndex, Signature, SigningKey, TransferId,
-    VerifyError,
+    Block, Committee, Domain, Entry, FinalityProof, Genesis, Hash, Header, NodeIndex, Signature, SigningKey,
+    TransferId, VerifyError,
 };
 
 /// Proves that consecutive entries are final at their positions.
@@ -35,9 +35,9 @@ impl RangeReceipt {
         self.finality.header.first_position.saturating_add(self.first_index.into())
     }
 
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         self.check_inclusion()?;
-        self.finality.verify(genesis)
+        self.finality.verify(committee)
     }
 
     /// Checks the entries against the header, but not the header's finality.
@@ -205,14 +205,14 @@ pub struct AbsenceStatement {
 }
 
 impl AbsenceStatement {
-    pub fn sign(genesis: &Genesis, verifier: NodeIndex, key: &SigningKey, ids: Vec<TransferId>) -> Self {
-        Self { verifier, signature: genesis.sign_value(key, &Domain::ABSENCE, &ids), ids }
+    pub fn sign(committee: &Committee, verifier: NodeIndex, key: &SigningKey, ids: Vec<TransferId>) -> Self {
+        Self { verifier, signature: committee.sign_value(key, &Domain::ABSENCE, &ids), ids }
     }
 
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        if !genesis.is_verifier(self.verifier) {
+    pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+        if !committee.is_verifier(self.verifier) {
             return Err(VerifyError::NotVerifier(self.verifier));
         }
-        genesis.verify_value(self.verifier, &Domain::ABSENCE, &self.ids, &self.signature)
+        committee.verify_value(self.verifier, &Domain::ABSENCE, &self.ids, &self.signature)
     }
 }

@@ -77,7 +77,7 @@ fn lock_certificate_and_other_cluster_do_not_prove_finality() {
 
 #[test]
 fn genesis_rejects_repeated_and_small_order_keys() {
-    let document = GenesisDocument::clone(&TestCluster::new(&[1; 4], 1, 0).genesis);
+    let document = TestCluster::new(&[1; 4], 1, 0).genesis.get_document().clone();
     let mut identity = [0; 32];
     identity[0] = 1;
     for public_key in [document.nodes[1].public_key, PublicKey(identity), PublicKey([0; 32])] {
@@ -89,7 +89,7 @@ fn genesis_rejects_repeated_and_small_order_keys() {
 
 #[test]
 fn genesis_rejects_an_id_window_shorter_than_twice_the_clock_skew() {
-    let mut document = GenesisDocument::clone(&TestCluster::new(&[1; 4], 1, 0).genesis);
+    let mut document = TestCluster::new(&[1; 4], 1, 0).genesis.get_document().clone();
     document.id_window_after_ms = 2 * document.max_clock_skew_ms;
     assert!(Genesis::new(document.clone()).is_ok());
     document.id_window_after_ms -= 1;
@@ -313,7 +313,7 @@ fn certificate_covers_every_field_of_its_vote_and_the_order_of_keys() {
     let mut certificate = cluster.sign_certificate(vote, 0..3);
     assert_eq!(certificate.verify(&cluster.genesis), Ok(()));
 
-    let mut document = GenesisDocument::clone(&cluster.genesis);
+    let mut document = cluster.genesis.get_document().clone();
     let (first, rest) = document.nodes.split_first_mut().unwrap();
     std::mem::swap(&mut first.public_key, &mut rest[2].public_key);
     let swapped = Genesis::new(document).unwrap();

@@ -109,8 +109,11 @@ impl Reader {
         }
         let genesis = self.get_genesis();
         let needs_observer = matches!(query, Query::AccountHistory { .. });
-        let (verifiers, sequencers) =
-            if needs_observer { (0..0, 0..0) } else { (genesis.get_verifiers(), genesis.get_sequencers()) };
+        let (verifiers, sequencers) = if needs_observer {
+            Default::default()
+        } else {
+            (genesis.get_verifiers(), genesis.get_sequencers())
+        };
         let now = Instant::now();
         let is_healthy = |node: &NodeIndex| !self.get_connection(*node).is_demoted(now);
         let (mut nodes, mut demoted): (Vec<_>, Vec<_>) =

@@ -89,7 +89,7 @@ struct FinalityPoller {
 
 impl ClientTransport {
     pub fn new(cluster: Arc<Cluster>, connections: Arc<[NodeConnection]>) -> Self {
-        let preferred_node = rand::random_range(cluster.genesis.get_sequencers()).into();
+        let preferred_node = cluster.genesis.get_view_sequencer(rand::random()).into();
         let request_counts = connections.iter().map(|_| AtomicUsize::new(0)).collect();
         Self(Arc::new(FinalityPoller { cluster, connections, request_counts, preferred_node }))
     }
@@ -111,8 +111,9 @@ impl RoundTransport for ClientTransport {
         while poller.cluster.get_verified_height() < height && poller.cluster.check_log_unchanged().is_ok() {
             self.prefetch_finality();
             if timeout_at(hedge_time, finality.changed()).await.is_err() {
-                let non_verifiers = verifiers.end..poller.cluster.genesis.get_nodes().end;
-                let verifier = rand::random_range(verifiers.clone());
+                let non_verifiers =
+                    poller.cluster.genesis.get_nodes().filter(|node| !verifiers.contains(node));
+                let verifier = verifiers.choose_node(rand::random_range);
                 non_verifiers.chain([verifier]).for_each(|node| poller.request_poll(node));
                 hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
                 hedge_time = Instant::now() + hedge_delay;

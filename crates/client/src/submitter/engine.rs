@@ -356,7 +356,7 @@ impl Engine {
     }
 
     pub fn handle_disconnect(&mut self, index: usize, error: &NodeError) {
-        let name = &self.genesis.nodes[usize::from(self.genesis.get_sequencers().start) + index].name;
+        let name = &self.genesis.get_node(self.genesis.get_sequencers().as_slice()[index]).name;
         if matches!(error, NodeError::InvalidReply(_)) {
             tracing::warn!("disconnecting from {name}: {error}");
         }

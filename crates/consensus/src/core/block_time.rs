@@ -1,6 +1,6 @@
 //! Bounds a block's timestamp on both sides. This is local policy: safety depends on none of it.
 
-use attestlog_types::Genesis;
+use attestlog_types::Committee;
 
 use super::Core;
 use crate::block_tree::{BlockId, TreeNode, get_block_id};
@@ -12,8 +12,8 @@ const CARRY_OVER_MARGIN_US: u64 = 1_000_000;
 
 /// Returns how old a block may be when it reaches a verifier. The limit doubles with each cycle of views without
 /// finality, so that neither a slow network nor a wrong time can halt the log.
-pub fn compute_max_block_age_us(genesis: &Genesis, failed_cycle_count: u64) -> u64 {
-    let max_age_us = MAX_DELIVERY_US + u64::from(genesis.max_clock_skew_ms) * 1000;
+pub fn compute_max_block_age_us(committee: &Committee, failed_cycle_count: u64) -> u64 {
+    let max_age_us = MAX_DELIVERY_US + u64::from(committee.max_clock_skew_ms) * 1000;
     max_age_us.saturating_mul(1 << failed_cycle_count.min(63))
 }
 
@@ -35,11 +35,11 @@ impl Core {
     }
 
     pub(super) fn get_max_timestamp_us(&self) -> u64 {
-        self.clock.now.wall_us.saturating_add(u64::from(self.genesis.max_clock_skew_ms) * 1000)
+        self.clock.now.wall_us.saturating_add(u64::from(self.committee.max_clock_skew_ms) * 1000)
     }
 
     pub fn get_max_block_age_us(&self) -> u64 {
-        compute_max_block_age_us(&self.genesis, self.count_failed_cycles())
+        compute_max_block_age_us(&self.committee, self.count_failed_cycles())
     }
 
     fn get_min_timestamp_us(&self) -> u64 {

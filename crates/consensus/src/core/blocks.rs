@@ -35,7 +35,7 @@ impl Core {
             }
             _ => {}
         }
-        if self.is_view_distant(proposal.view) || proposal.verify(&self.genesis).is_err() {
+        if self.is_view_distant(proposal.view) || proposal.verify(&self.committee).is_err() {
             return false;
         }
         if proposal.view == self.rules.get_view() {
@@ -45,7 +45,7 @@ impl Core {
                 self.judge.pace.record_proposal(proposal.get_block(), self.view.activity_us);
             }
         }
-        self.proposals.insert_proposal(&self.genesis, proposal)
+        self.proposals.insert_proposal(&self.committee, proposal)
     }
 
     /// Iterates in ascending order over the current view's proposals that are worth executing.

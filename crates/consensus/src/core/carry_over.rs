@@ -72,7 +72,7 @@ impl Core {
     pub(super) fn request_missing_reports(&mut self) {
         let view = self.rules.get_view();
         let reporters: BTreeSet<_> = self.timeouts.iter_reports(view).map(|(verifier, _)| verifier).collect();
-        for verifier in self.genesis.get_verifiers().filter(|verifier| !reporters.contains(verifier)) {
+        for verifier in self.committee.get_verifiers().filter(|verifier| !reporters.contains(verifier)) {
             self.outbox.send(Recipients::Node(verifier), Message::TipsRequest { view });
         }
     }
@@ -82,12 +82,12 @@ impl Core {
         self.examine_reports(carry_over);
         carry_over.target = self.choose_target(carry_over);
         let reporters = &carry_over.examined_reporters;
-        if !self.genesis.is_quorum(self.sum_stake(reporters.iter().copied())) {
+        if !self.committee.is_quorum(self.sum_stake(reporters.iter().copied())) {
             return None;
         }
         let quorum_us = *carry_over.quorum_us.get_or_insert(self.clock.get_now_us());
         let expects_reports = !carry_over.follows_scheduled_handover
-            && (self.genesis.get_verifiers())
+            && (self.committee.get_verifiers())
                 .any(|verifier| self.peers.is_connected(verifier) && !reporters.contains(&verifier));
         if expects_reports && !self.clock.poll_deadline(quorum_us + self.config.report_wait_us) {
             return None;
@@ -102,7 +102,7 @@ impl Core {
         for view in awaited_views {
             self.sequencer
                 .missing_tip_times_us
-                .insert(self.genesis.get_view_sequencer(view), self.clock.get_now_us());
+                .insert(self.committee.get_view_sequencer(view), self.clock.get_now_us());
         }
         let path = self.tree.get_path(carry_over.base, carry_over.target)?;
         let is_checked = |node: &&TreeNode| {
@@ -117,11 +117,11 @@ impl Core {
     /// The reports of a blocking set prove that a tip exists.
     fn is_tip_awaited(&self, tip: &ReportedTip, base: BlockId) -> bool {
         let Proposal { view, .. } = tip.proposal;
-        let missing_us = self.sequencer.missing_tip_times_us.get(&self.genesis.get_view_sequencer(view));
+        let missing_us = self.sequencer.missing_tip_times_us.get(&self.committee.get_view_sequencer(view));
         let is_plausible = view >= self.rules.get_lock().view
             && missing_us.is_none_or(|time_us| self.clock.get_now_us() >= time_us + MISSING_TIP_PENALTY_US);
         self.tree.find_missing_ancestor(tip.proposal.get_block()).is_some_and(|id| id.height > base.height)
-            && (is_plausible || self.genesis.is_blocking(self.sum_stake(tip.reporters.iter().copied())))
+            && (is_plausible || self.committee.is_blocking(self.sum_stake(tip.reporters.iter().copied())))
     }
 
     /// Without the sequencer's signature on each tip, one faulty verifier could invent a rival block.
@@ -138,7 +138,7 @@ impl Core {
             let key = (Reverse(rank), proposal.get_block());
             if let Some(tip) = carry_over.tips.get_mut(&key) {
                 tip.reporters.insert(verifier);
-            } else if proposal.verify(&self.genesis).is_ok() {
+            } else if proposal.verify(&self.committee).is_ok() {
                 if let Some((_, rival)) = carry_over.tips.iter().find(|((other, _), _)| other.0 == rank) {
                     self.handle_evidence(Evidence::Proposals([rival.proposal, proposal]));
                 }
@@ -174,7 +174,7 @@ impl Core {
     /// Counts a failure against each block of `ended_view`, if that view's sequencer is up and got no lock.
     pub(super) fn count_failed_proposals(&mut self, ended_view: u64) {
         if self.rules.get_lock().view >= ended_view
-            || !self.is_sequencer_live(self.genesis.get_view_sequencer(ended_view))
+            || !self.is_sequencer_live(self.committee.get_view_sequencer(ended_view))
         {
             return;
         }

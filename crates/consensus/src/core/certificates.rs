@@ -74,7 +74,7 @@ impl Core {
         if let Some(known) = known.find(|known| known.vote == certificate.vote) {
             return Some(known.clone());
         }
-        certificate.verify(&self.genesis).ok()?;
+        certificate.verify(&self.committee).ok()?;
         store.remember_verified(certificate);
         Some(certificate.clone())
     }
@@ -173,8 +173,9 @@ impl Core {
         let changes_base = handover.get_next_view() == view
             && from == self.get_view_sequencer()
             && self.rules.get_lock().view < view
-            && handover.get_base(&self.genesis).block != self.rules.get_base();
-        if !(handover.get_next_view() > view || changes_base) || !handover.has_valid_timeouts(&self.genesis) {
+            && handover.get_base(&self.committee).block != self.rules.get_base();
+        if !(handover.get_next_view() > view || changes_base) || !handover.has_valid_timeouts(&self.committee)
+        {
             return;
         }
         if let Some(lock) = &handover.lock {
@@ -190,7 +191,7 @@ impl Core {
             self.adopt_certificate(lock);
         }
         if handover.get_next_view() >= self.rules.get_view() {
-            let (ended_view, base) = (handover.timeouts.view, handover.get_base(&self.genesis));
+            let (ended_view, base) = (handover.timeouts.view, handover.get_base(&self.committee));
             self.certificates.highest.handover = Some(handover);
             self.change_rules(|rules| rules.observe_handover(ended_view, base));
         }

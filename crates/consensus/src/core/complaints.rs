@@ -58,7 +58,8 @@ impl Core {
         let interval_us = PING_INTERVAL_HEARTBEATS * self.config.heartbeat_interval_us;
         if self.clock.poll_periodic(&mut self.judge.ping_us, interval_us) {
             self.judge.links.judge_links(|sequencer| self.peers.is_live(sequencer, now_us), now_us);
-            for sequencer in self.genesis.get_sequencers().filter(|node| self.peers.is_live(*node, now_us)) {
+            for sequencer in self.committee.get_sequencers().filter(|node| self.peers.is_live(*node, now_us))
+            {
                 if self.judge.links.start_ping(sequencer, now_us) {
                     self.outbox.send(Recipients::Node(sequencer), Message::Ping { sent_us: now_us });
                 }
@@ -140,7 +141,7 @@ impl Core {
         let get_deadline_us =
             |node| self.peers.get_last_heard_us(node).map_or(0, |time_us| time_us + timeout_us);
         self.clock.poll_deadline(get_deadline_us(sequencer))
-            && self.genesis.get_sequencers().any(|other| get_deadline_us(other) > now_us)
+            && self.committee.get_sequencers().any(|other| get_deadline_us(other) > now_us)
     }
 
     fn get_quick_silence_timeout_us(&self) -> u64 {
@@ -187,7 +188,7 @@ impl Core {
 
     /// Call it before the state of `ended_view` is reset.
     pub(super) fn judge_ended_view(&mut self, ended_view: u64) {
-        let (leader, now_us) = (self.genesis.get_view_sequencer(ended_view), self.clock.get_now_us());
+        let (leader, now_us) = (self.committee.get_view_sequencer(ended_view), self.clock.get_now_us());
         if !self.can_judge() {
             return;
         }
@@ -237,12 +238,12 @@ impl Core {
     fn send_complaints(&mut self) {
         let (view, leader) = (self.rules.get_view(), self.get_view_sequencer());
         let has_standby =
-            self.genesis.get_sequencers().any(|node| node != leader && self.is_sequencer_live(node));
+            self.committee.get_sequencers().any(|node| node != leader && self.is_sequencer_live(node));
         let objection = self.judge.view.objection.filter(|_| has_standby);
         let mut complaints = Vec::from_iter(objection.map(|reason| (view, reason)));
         let mut has_alternative = objection.is_none() && self.judge.view.has_turn;
         for next_view in (view..=u64::MAX).skip(1).take(self.get_cycle_length() as usize - 1) {
-            let sequencer = self.genesis.get_view_sequencer(next_view);
+            let sequencer = self.committee.get_view_sequencer(next_view);
             if !self.is_sequencer_live(sequencer) {
                 continue;
             }
@@ -261,7 +262,7 @@ impl Core {
         });
         for (view, reason) in complaints.into_iter().take(spared_index.unwrap_or(usize::MAX)) {
             if !self.skips.contains(view) && !self.judge.view.complaints.contains_key(&view) {
-                let complaint = Complaint::sign(&self.genesis, &self.key, view, reason);
+                let complaint = Complaint::sign(&self.committee, &self.key, view, reason);
                 self.judge.view.complaints.insert(view, complaint);
                 self.outbox.send(Recipients::Sequencers, Message::Complaint(complaint));
             }

@@ -135,7 +135,7 @@ impl Core {
         self.divergence.last_mismatch_us = Some(self.clock.get_now_us());
         let is_repeated = self.divergence.last_mismatch.replace(id) == Some(id);
         if self.role == Role::Verifier && !is_repeated {
-            let dissent = Box::new(Dissent::sign(&self.genesis, &self.key, id.height, id.hash, trace));
+            let dissent = Box::new(Dissent::sign(&self.committee, &self.key, id.height, id.hash, trace));
             self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
             self.divergence.own_dissent = Some((dissent, self.rules.get_view()));
         }
@@ -179,7 +179,7 @@ impl Core {
         let investigated = self.divergence.investigation.as_ref().map(|current| get_block_id(&current.block));
         let mut ids = investigated.into_iter().chain(self.divergence.last_mismatch);
         let id = ids.find(|id| id.height > self.tree.get_final_height())?;
-        Some((id.height, self.sum_dissenting_stake(id) + self.genesis.get_stake(self.node)))
+        Some((id.height, self.sum_dissenting_stake(id) + self.committee.get_stake(self.node)))
     }
 
     /// If every envelope diverges, each is quarantined and empty blocks keep the height rising. Returns the
@@ -194,13 +194,13 @@ impl Core {
         let id = get_dissented_block(&dissent);
         let is_known =
             self.divergence.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
-        if !is_known && dissent.verify(&self.genesis, from).is_err() {
+        if !is_known && dissent.verify(&self.committee, from).is_err() {
             return;
         }
         if !is_known {
             self.divergence.insert_dissent(from, dissent);
         }
-        let is_blocking = self.genesis.is_blocking(self.sum_dissenting_stake(id));
+        let is_blocking = self.committee.is_blocking(self.sum_dissenting_stake(id));
         if is_blocking {
             self.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
         }
@@ -246,7 +246,7 @@ impl Core {
         let TraceState::Finished(own_trace) = &investigation.trace else { return };
         let (block, id) = (&investigation.block, get_block_id(&investigation.block));
         let stake = self.sum_dissenting_stake(id);
-        let is_blocking = self.genesis.is_blocking(stake);
+        let is_blocking = self.committee.is_blocking(stake);
         let is_urgent = is_blocking && investigation.quarantined_envelope.is_none();
         if stake <= investigation.reported_stake
             || !(is_urgent || self.clock.poll_deadline(investigation.report_us))
@@ -289,8 +289,8 @@ impl Core {
     fn find_blocking_difference(&self, differences: &[(usize, NodeIndex)]) -> Option<usize> {
         let mut stake = 0;
         differences.iter().find_map(|(index, verifier)| {
-            stake += self.genesis.get_stake(*verifier);
-            self.genesis.is_blocking(stake).then_some(*index)
+            stake += self.committee.get_stake(*verifier);
+            self.committee.is_blocking(stake).then_some(*index)
         })
     }
 
@@ -322,7 +322,7 @@ impl Core {
                 results.len() - 1
             });
             results[index].nodes.push(node);
-            results[index].stake += self.genesis.get_stake(node);
+            results[index].stake += self.committee.get_stake(node);
         }
         Box::new(DivergenceReport {
             cause,
@@ -330,7 +330,7 @@ impl Core {
             block_hash: id.hash,
             first_difference: first_index.and_then(|index| DifferingEntry::new(block, index)),
             results,
-            total_stake: self.genesis.get_total_stake(),
+            total_stake: self.committee.get_total_stake(),
             quarantined_envelope: None,
         })
     }

@@ -49,17 +49,17 @@ impl Core {
     }
 
     pub(super) fn handle_evidence(&mut self, evidence: Evidence) {
-        let (offender, view) = (evidence.get_offender(&self.genesis), evidence.get_view());
+        let (offender, view) = (evidence.get_offender(&self.committee), evidence.get_view());
         let is_news = self.equivocation.reported_views.get(&offender).is_none_or(|reported| view > *reported);
         if !is_news
             || view > self.rules.get_view().saturating_add(1)
-            || evidence.verify(&self.genesis).is_err()
+            || evidence.verify(&self.committee).is_err()
         {
             return;
         }
         self.equivocation.reported_views.insert(offender, view);
         // Evidence about an old view proves nothing about a sequencer that has been repaired since.
-        if self.genesis.is_sequencer(offender)
+        if self.committee.is_sequencer(offender)
             && view.saturating_add(self.get_cycle_length()) > self.rules.get_view()
         {
             self.record_offence(offender, ComplaintReason::Lying);

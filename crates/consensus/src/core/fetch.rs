@@ -68,7 +68,7 @@ impl Core {
                     fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
                 // Faulty peers can be first in the order, and a faulty supplier can send one block at a time.
                 let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
-                let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.genesis));
+                let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.committee));
                 let sampled_peer = sampled_peer.filter(|peer| *peer != self.node);
                 for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer)) {
                     self.outbox.send(Recipients::Node(peer), fetch.create_request(id));
@@ -131,7 +131,7 @@ impl Core {
         let offset = usize::from(self.node) % holders.len().max(1);
         holders.rotate_left(offset);
         // After a recovery, an observer can be the only holder.
-        let others = (self.genesis.get_verifiers().chain(self.genesis.get_observers()))
+        let others = (self.committee.get_verifiers().chain(self.committee.get_observers()))
             .filter(|peer| self.peers.is_connected(*peer) && !holders.contains(peer));
         let mut peers: Vec<_> =
             holders.iter().copied().chain(others).filter(|peer| *peer != self.node).collect();

@@ -47,7 +47,7 @@ impl Core {
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
-        if self.genesis.is_sequencer(from) {
+        if self.committee.is_sequencer(from) {
             let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
             self.heartbeats.leading.entry(from).or_insert(heartbeat);
             let (is_leading, now_us) = (from == self.get_view_sequencer(), self.clock.get_now_us());
@@ -64,11 +64,11 @@ impl Core {
     /// A leader could otherwise keep the standbys too far behind to take over. Verifiers share the work by stake.
     fn inform_lagging_sequencer(&mut self, sequencer: NodeIndex, view: u64, certified_height: u64) {
         let (own_view, own_height) = (self.rules.get_view(), self.get_certified_height());
-        let (stake, total_stake) = (self.genesis.get_stake(self.node), self.genesis.get_total_stake());
+        let (stake, total_stake) = (self.committee.get_stake(self.node), self.committee.get_total_stake());
         let follower = self.heartbeats.followers.entry(sequencer).or_insert_with(|| Follower {
             view: 0,
             certified_height: 0,
-            credit: u128::from(total_stake) * u128::from(self.node) / self.genesis.nodes.len() as u128,
+            credit: u128::from(total_stake) * u128::from(self.node) / self.committee.get_id_limit() as u128,
         });
         let is_lagging = view < follower.view || certified_height < follower.certified_height;
         (follower.view, follower.certified_height) = (own_view, own_height);

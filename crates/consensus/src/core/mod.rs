@@ -26,7 +26,7 @@ mod votes;
 use std::sync::Arc;
 
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Domain, Genesis, Hash, NodeIndex, Role, SigningKey};
+use attestlog_types::{Committee, Domain, Genesis, Hash, NodeIndex, Role, SigningKey};
 
 pub use self::block_time::compute_max_block_age_us;
 use crate::block_tree::{BlockId, BlockTree};
@@ -44,6 +44,7 @@ const SAMPLER_SEED_DOMAIN: Domain = Domain::new("attestlog/1/sampler-seed");
 pub struct Core {
     config: CoreConfig,
     genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     node: NodeIndex,
     role: Role,
     key: SigningKey,
@@ -97,24 +98,25 @@ impl Core {
         nonce: [u8; 32],
         now: Time,
     ) -> Self {
+        let committee = genesis.get_first_committee().clone();
         // An envelope that expired before it counted as starved could never give a listed sequencer its turn back.
         config.starvation_us = config.starvation_us.min(u64::from(genesis.id_window_after_ms) * 1000 / 3);
         // Peers see the nonce, but not its signature.
-        let signature = genesis.sign_value(&key, &SAMPLER_SEED_DOMAIN, &nonce);
+        let signature = committee.sign_value(&key, &SAMPLER_SEED_DOMAIN, &nonce);
         let sampler_secret = SAMPLER_SEED_DOMAIN.hash_bytes(&signature.0);
         let mut core = Self {
             node,
-            role: genesis.get_node(node).role,
+            role: committee.get_node(node).role,
             key,
             clock: Clock::new(now),
             outbox: Outbox::default(),
-            peers: Peers::new(genesis.nodes.len(), config.silence_timeout_us),
+            peers: Peers::new(committee.get_id_limit(), config.silence_timeout_us),
             heartbeats: Default::default(),
             sampler: sampler::VerifierSampler::new(sampler_secret),
-            judge: complaints::Judge::new(&config, genesis.get_sequencers().len()),
+            judge: complaints::Judge::new(&config, committee.get_sequencers().len()),
             skips: Default::default(),
             overdue: Default::default(),
-            rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
+            rules: SigningRules::new(committee.get_base_header().compute_hash(), Default::default()),
             certificates: Default::default(),
             view: view::ViewState::new(now.monotonic_us),
             handshake: restart::Handshake::new(nonce),
@@ -130,7 +132,7 @@ impl Core {
             last_finalized_us: now.monotonic_us,
             verifier: Default::default(),
             sequencer: term::SequencerState::new(&config),
-            votes: votes::VoteCollector::new(&genesis),
+            votes: votes::VoteCollector::new(&committee),
             timeouts: Default::default(),
             divergence: Default::default(),
             equivocation: Default::default(),
@@ -138,6 +140,7 @@ impl Core {
             crash_injector: crate::faults::CrashInjector::new(config.faults.crash_point),
             config,
             genesis,
+            committee,
         };
         core.restore_history_gate(&recovered);
         core.restore_state(recovered);
@@ -198,7 +201,7 @@ impl Core {
     }
 
     fn dispatch_message(&mut self, from: NodeIndex, message: Message) {
-        let is_to_sequencer = self.role == Role::Sequencer && self.genesis.is_verifier(from);
+        let is_to_sequencer = self.role == Role::Sequencer && self.committee.is_verifier(from);
         match message {
             Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),
             Message::Certificate(certificate) => self.handle_certificate(from, certificate),
@@ -280,20 +283,20 @@ impl Core {
     }
 
     fn is_peer(&self, node: NodeIndex) -> bool {
-        node != self.node && self.genesis.get_nodes().contains(&node)
+        node != self.node && self.committee.is_member(node)
     }
 
     fn get_view_sequencer(&self) -> NodeIndex {
-        self.genesis.get_view_sequencer(self.rules.get_view())
+        self.committee.get_view_sequencer(self.rules.get_view())
     }
 
     /// Returns the number of views in which every sequencer has one.
     fn get_cycle_length(&self) -> u64 {
-        self.genesis.get_sequencers().len() as u64
+        self.committee.get_sequencers().len() as u64
     }
 
     fn sum_stake(&self, verifiers: impl IntoIterator<Item = NodeIndex>) -> u64 {
-        verifiers.into_iter().map(|verifier| self.genesis.get_stake(verifier)).sum()
+        verifiers.into_iter().map(|verifier| self.committee.get_stake(verifier)).sum()
     }
 
     fn emit_report(&mut self, report: Report) {

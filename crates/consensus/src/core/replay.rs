@@ -238,8 +238,9 @@ impl Core {
 
     /// Iterates round-robin over the peers that have no request.
     fn iter_idle_peers(&self) -> impl Iterator<Item = NodeIndex> {
-        let peer_count = self.genesis.get_nodes().end;
-        let peers = (1..=peer_count).map(move |offset| (self.replay.last_peer + offset) % peer_count);
+        let (nodes, last_peer) = (self.committee.get_nodes(), self.replay.last_peer);
+        let later_peers = nodes.clone().filter(move |peer| *peer > last_peer);
+        let peers = later_peers.chain(nodes.filter(move |peer| *peer <= last_peer));
         peers.filter(|peer| *peer != self.node && !self.replay.requests.contains_key(peer))
     }
 
@@ -247,7 +248,7 @@ impl Core {
     fn is_preferred_peer(&self, peer: NodeIndex) -> bool {
         self.peers.is_connected(peer)
             && peer != self.get_view_sequencer()
-            && !self.genesis.get_observers().contains(&peer)
+            && !self.committee.get_observers().contains(&peer)
             && self.replay.retry_times_us.get(&peer).is_none_or(|time| *time <= self.clock.get_now_us())
     }
 
@@ -275,8 +276,9 @@ impl Core {
     /// can hold so much stake that its peers are no blocking set.
     fn is_pruning_proven(&self, pruned_peers: &BTreeSet<NodeIndex>) -> bool {
         let stake = self.sum_stake(pruned_peers.iter().copied());
-        self.genesis.is_blocking(stake)
-            || (!pruned_peers.is_empty() && self.genesis.is_quorum(stake + self.genesis.get_stake(self.node)))
+        self.committee.is_blocking(stake)
+            || (!pruned_peers.is_empty()
+                && self.committee.is_quorum(stake + self.committee.get_stake(self.node)))
     }
 
     /// A standby that waited for faulty peers to time out would be too far behind for its term.
@@ -288,7 +290,7 @@ impl Core {
         let (heights, is_late) =
             (height..latest.heights.end, self.clock.get_now_us() >= latest.sent_us + delay_us);
         if is_late && self.role == Role::Sequencer && self.is_ready() {
-            let peer = self.sampler.draw_verifier(&self.genesis);
+            let peer = self.sampler.draw_verifier(&self.committee);
             if !self.replay.requests.contains_key(&peer) {
                 self.request_range(peer, heights);
             }
@@ -362,7 +364,7 @@ impl Core {
         let is_linked = (proof.descendants.len() as u64) < REPLAY_WINDOW_BLOCKS / 2
             && blocks.last().is_some_and(|block| *block.get_header() == proof.header)
             && blocks.windows(2).all(|pair| get_parent_id(&pair[1]) == get_block_id(&pair[0]))
-            && proof.check_links(&self.genesis).is_ok();
+            && proof.check_links(&self.committee).is_ok();
         let Some(certificate) = proof.certificate.as_ref().filter(|_| is_linked) else { return false };
         self.detect_amnesia_in_certificate(certificate);
         self.verify_certificate(certificate).inspect(|verified| self.adopt_certificate(verified)).is_some()

@@ -52,7 +52,7 @@ impl Core {
         let stored = decoded.unwrap_or_default();
         self.verifier.writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
         self.verifier.tips = stored.votes.tips;
-        self.rules = SigningRules::new(self.genesis.get_header().compute_hash(), stored.votes.record);
+        self.rules = SigningRules::new(self.committee.get_base_header().compute_hash(), stored.votes.record);
         #[cfg(feature = "fault-injection")]
         self.rules.disable_rule(self.config.faults.disabled_rule);
 
@@ -101,7 +101,7 @@ impl Core {
                 .clock
                 .poll_periodic(&mut self.handshake.observer_request_us, self.config.resend_interval_us)
         {
-            for observer in self.genesis.get_observers() {
+            for observer in self.committee.get_observers() {
                 self.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
             }
         }
@@ -112,19 +112,19 @@ impl Core {
         if self.handshake.is_complete() {
             return;
         }
-        if self.genesis.is_quorum(self.get_handshake_stake()) {
+        if self.committee.is_quorum(self.get_handshake_stake()) {
             self.rules.complete_handshake();
             self.handshake.ready_height = Some(self.rules.get_lock().block.height);
             self.view.failed_view_count = 0;
         } else if self.clock.poll_periodic(&mut self.handshake.request_us, self.config.resend_interval_us) {
-            self.genesis.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
+            self.committee.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
         }
     }
 
     pub(super) fn request_handshake(&mut self, peer: NodeIndex) {
         let is_awaited = !self.handshake.is_complete()
             && peer != self.node
-            && self.genesis.is_verifier(peer)
+            && self.committee.is_verifier(peer)
             && !self.handshake.replied_verifiers.contains(&peer);
         if is_awaited {
             self.outbox
@@ -135,7 +135,7 @@ impl Core {
     pub(super) fn handle_handshake_request(&mut self, from: NodeIndex, nonce: [u8; 32]) {
         if self.can_answer_handshake() {
             let reply =
-                HandshakeReply::sign(&self.genesis, &self.key, nonce, self.get_highest_certificates());
+                HandshakeReply::sign(&self.committee, &self.key, nonce, self.get_highest_certificates());
             self.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
         }
     }
@@ -143,8 +143,8 @@ impl Core {
     pub(super) fn handle_handshake_reply(&mut self, from: NodeIndex, reply: HandshakeReply) {
         let is_counted = !self.handshake.is_complete()
             && reply.nonce == self.handshake.nonce
-            && self.genesis.is_verifier(from)
-            && reply.verify(&self.genesis, from).is_ok();
+            && self.committee.is_verifier(from)
+            && reply.verify(&self.committee, from).is_ok();
         if is_counted {
             self.handshake.replied_verifiers.insert(from);
         }
@@ -160,7 +160,7 @@ impl Core {
         };
         if self.rules.is_unrecorded(signature)
             && certificate.iter_signers().any(|signer| signer == self.node)
-            && certificate.verify(&self.genesis).is_ok()
+            && certificate.verify(&self.committee).is_ok()
         {
             self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
         }
@@ -171,7 +171,7 @@ impl Core {
         let signature = OwnSignature::Timeout { view: timeouts.view };
         if self.rules.is_unrecorded(signature)
             && timeouts.signatures.iter().any(|signature| signature.verifier == self.node)
-            && timeouts.verify(&self.genesis).is_ok()
+            && timeouts.verify(&self.committee).is_ok()
         {
             self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
         }

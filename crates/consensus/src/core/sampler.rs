@@ -1,6 +1,6 @@
 //! Chooses verifiers to ask, so that faulty ones cannot take several turns in a row.
 
-use attestlog_types::{Domain, Genesis, Hash, NodeIndex};
+use attestlog_types::{Committee, Domain, Hash, NodeIndex};
 
 const SECRET_DOMAIN: Domain = Domain::new("attestlog/1/sampler");
 /// 2^64 divided by the golden ratio. Its multiples are spread evenly, and consecutive ones are over a third apart.
@@ -30,12 +30,12 @@ impl VerifierSampler {
     }
 
     /// Returns each verifier with a frequency in proportion to its stake.
-    pub fn draw_verifier(&mut self, genesis: &Genesis) -> NodeIndex {
+    pub fn draw_verifier(&mut self, committee: &Committee) -> NodeIndex {
         self.position = self.position.wrapping_add(GOLDEN_STEP);
-        let offset = ((u128::from(self.position) * u128::from(genesis.get_total_stake())) >> 64) as u64;
+        let offset = ((u128::from(self.position) * u128::from(committee.get_total_stake())) >> 64) as u64;
         let mut stake = 0;
-        let verifier = genesis.get_verifiers().find(|verifier| {
-            stake += genesis.get_stake(*verifier);
+        let verifier = committee.get_verifiers().find(|verifier| {
+            stake += committee.get_stake(*verifier);
             stake > offset
         });
         verifier.expect("the offset is below the total stake")
@@ -50,10 +50,10 @@ mod tests {
 
     #[test]
     fn adjacent_minority_is_never_drawn_twice_in_a_row() {
-        let genesis = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).genesis;
+        let committee = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).genesis;
         let mut sampler = VerifierSampler::new(Hash::ZERO);
-        let draws: Vec<_> = (0..1_000).map(|_| sampler.draw_verifier(&genesis)).collect();
+        let draws: Vec<_> = (0..1_000).map(|_| sampler.draw_verifier(&committee)).collect();
         assert!(draws.windows(2).all(|pair| pair.iter().any(|verifier| *verifier >= 30)));
-        assert!(genesis.get_verifiers().all(|verifier| draws.contains(&verifier)));
+        assert!(committee.get_verifiers().all(|verifier| draws.contains(&verifier)));
     }
 }

@@ -32,7 +32,7 @@ impl Core {
         let first_view = self.rules.get_view().saturating_sub(self.get_cycle_length() - 1);
         let certificates = self.skips.certificates.range(first_view..);
         certificates
-            .map(|(view, certificate)| (self.genesis.get_view_sequencer(*view), certificate.reason))
+            .map(|(view, certificate)| (self.committee.get_view_sequencer(*view), certificate.reason))
             .collect()
     }
 
@@ -44,20 +44,20 @@ impl Core {
         if !self.can_skip(complaint.view) {
             return;
         }
-        let (genesis, view) = (&self.genesis, complaint.view);
+        let (committee, view) = (&self.committee, complaint.view);
         let tally = self.skips.tallies.entry(view).or_default();
-        tally.add_signature(genesis, from, complaint);
-        if genesis.is_quorum(tally.get_stake()) {
-            tally.remove_invalid_signatures(genesis, |verifier, it, batch| {
-                it.add_to_batch(genesis, verifier, batch)
+        tally.add_signature(committee, from, complaint);
+        if committee.is_quorum(tally.get_stake()) {
+            tally.remove_invalid_signatures(committee, |verifier, it, batch| {
+                it.add_to_batch(committee, verifier, batch)
             });
         }
-        if !genesis.is_quorum(tally.get_stake()) {
+        if !committee.is_quorum(tally.get_stake()) {
             return;
         }
         let mut stakes = BTreeMap::<ComplaintReason, u64>::new();
         for (verifier, complaint) in tally.iter_signatures() {
-            *stakes.entry(complaint.reason).or_default() += genesis.get_stake(verifier);
+            *stakes.entry(complaint.reason).or_default() += committee.get_stake(verifier);
         }
         let reason =
             stakes.into_iter().max_by_key(|(_, stake)| *stake).map_or(complaint.reason, |(reason, _)| reason);
@@ -68,7 +68,7 @@ impl Core {
     }
 
     pub(super) fn handle_skip_certificate(&mut self, certificate: SkipCertificate) {
-        if self.can_skip(certificate.view) && certificate.verify(&self.genesis).is_ok() {
+        if self.can_skip(certificate.view) && certificate.verify(&self.committee).is_ok() {
             self.skips.certificates.insert(certificate.view, certificate);
         }
     }

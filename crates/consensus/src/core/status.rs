@@ -22,7 +22,7 @@ impl Core {
             voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
             accepting: open_view.is_some_and(|view| self.can_accept(view)),
             forwarding_target: open_view
-                .map(|view| self.genesis.get_view_sequencer(view))
+                .map(|view| self.committee.get_view_sequencer(view))
                 .filter(|sequencer| *sequencer != self.node),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
@@ -57,17 +57,17 @@ impl Core {
                 && !self.is_ending_on_schedule(*view)
                 && !self.has_sequencer_ended(*view)
         };
-        (self.rules.get_view()..).take(self.genesis.get_sequencers().len() + 1).find(is_open)
+        (self.rules.get_view()..).take(self.committee.get_sequencers().len() + 1).find(is_open)
     }
 
     fn can_accept(&self, view: u64) -> bool {
-        self.genesis.get_view_sequencer(view) == self.node
+        self.committee.get_view_sequencer(view) == self.node
             && self.can_lead(view)
             && (view == self.rules.get_view() || !self.is_far_behind())
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {
-        let total_stake = self.genesis.get_total_stake();
+        let total_stake = self.committee.get_total_stake();
         if let Some(height) = self.tree.get_fork_height() {
             return Some(StallReason::Fork { height });
         }

@@ -108,7 +108,7 @@ impl Core {
         // Replay needs a finality certificate, and fetching a long chain by hash takes a round trip for each block.
         if base.height > self.get_certified_height() && self.tree.find_missing_ancestor(base).is_some() {
             for _ in 0..3 {
-                let verifier = self.sampler.draw_verifier(&self.genesis);
+                let verifier = self.sampler.draw_verifier(&self.committee);
                 self.outbox.send(Recipients::Node(verifier), Message::CertificatesRequest);
             }
         }
@@ -181,13 +181,13 @@ impl Core {
         }
         let timeouts = &self.timeouts.tally;
         let voters = self
-            .genesis
+            .committee
             .get_verifiers()
             .filter(|verifier| self.peers.is_connected(*verifier) && !timeouts.has_signature(*verifier));
         let unlocked_blocks =
             self.tree.iter_ancestors(term.tip).take(self.count_unlocked_blocks(term) as usize);
         self.state_sync.is_some()
-            || (timeouts.get_stake() > 0 && !self.genesis.is_quorum(self.sum_stake(voters)))
+            || (timeouts.get_stake() > 0 && !self.committee.is_quorum(self.sum_stake(voters)))
             || unlocked_blocks
                 .into_iter()
                 .any(|node| self.failed_blocks.get_failures(get_block_id(&node.block)).has_blocking_dissent)
@@ -270,8 +270,8 @@ impl Core {
     /// Without `block`, verifiers are expected to hold it already.
     fn propose_block(&mut self, term: &mut Term, id: BlockId, block: Option<Arc<Block>>) {
         let view = self.rules.get_view();
-        let proposal = Proposal::sign(&self.genesis, &self.key, view, id.height, id.hash);
-        self.proposals.insert_proposal(&self.genesis, proposal);
+        let proposal = Proposal::sign(&self.committee, &self.key, view, id.height, id.hash);
+        self.proposals.insert_proposal(&self.committee, proposal);
         self.votes.open_tally(Vote { phase: Phase::Attest, view, height: id.height, block_hash: id.hash });
         term.tip = id;
         match block {
@@ -299,7 +299,7 @@ impl Core {
             parent_timestamp_us: parent.timestamp_us,
         };
         let now = self.clock.now;
-        let cut_us = cutting::get_cut_time_us(&self.config, self.genesis.block_interval_ms, now, pipeline);
+        let cut_us = cutting::get_cut_time_us(&self.config, self.committee.block_interval_ms, now, pipeline);
         if !cut_us.is_some_and(|cut_us| self.clock.poll_deadline(cut_us)) {
             return;
         }

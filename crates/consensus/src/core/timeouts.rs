@@ -56,10 +56,10 @@ impl Core {
             }
         } else if signature.lock_rank <= self.rules.get_lock().get_rank() {
             // The handover certificate carries this node's lock, so a lower claim needs no proof of its own.
-            self.timeouts.tally.add_signature(&self.genesis, from, signature);
+            self.timeouts.tally.add_signature(&self.committee, from, signature);
             self.assemble_handover();
         } else if self.timeouts.unproven.insert(from, signature).is_none()
-            && self.genesis.is_blocking(self.sum_stake(self.timeouts.unproven.keys().copied()))
+            && self.committee.is_blocking(self.sum_stake(self.timeouts.unproven.keys().copied()))
         {
             // The leader announced its last lock to the verifiers alone, so their timeouts omit it.
             self.outbox.send(Recipients::Node(from), Message::CertificatesRequest);
@@ -72,7 +72,7 @@ impl Core {
         let count = self.timeouts.unproven.len();
         for (verifier, signature) in self.timeouts.unproven.extract_if(.., |_, it| it.lock_rank <= lock_rank)
         {
-            self.timeouts.tally.add_signature(&self.genesis, verifier, signature);
+            self.timeouts.tally.add_signature(&self.committee, verifier, signature);
         }
         if self.timeouts.unproven.len() < count {
             self.assemble_handover();
@@ -80,12 +80,12 @@ impl Core {
     }
 
     fn assemble_handover(&mut self) {
-        let genesis = self.genesis.clone();
-        let Some(timeouts) = self.collect_timeouts(|stake| genesis.is_quorum(stake)) else { return };
+        let committee = self.committee.clone();
+        let Some(timeouts) = self.collect_timeouts(|stake| committee.is_quorum(stake)) else { return };
         let handover = HandoverCertificate { timeouts, lock: self.certificates.highest.lock.clone() };
         // The next view's sequencer broadcasts the certificate when its term starts, and copies would only
         // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it.
-        let successor = genesis.get_view_sequencer(handover.get_next_view());
+        let successor = committee.get_view_sequencer(handover.get_next_view());
         if successor != self.node {
             let to = if self.is_view_usable(handover.get_next_view()) {
                 Recipients::Sequencers
@@ -98,18 +98,18 @@ impl Core {
     }
 
     pub(super) fn relay_blocking_timeouts(&mut self) {
-        let genesis = self.genesis.clone();
-        if let Some(timeouts) = self.collect_timeouts(|stake| genesis.is_blocking(stake)) {
+        let committee = self.committee.clone();
+        if let Some(timeouts) = self.collect_timeouts(|stake| committee.is_blocking(stake)) {
             self.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(timeouts));
         }
     }
 
     /// Returns the valid timeouts of the current view, if their stake satisfies `is_enough`.
     fn collect_timeouts(&mut self, is_enough: impl Fn(u64) -> bool) -> Option<TimeoutSet> {
-        let (genesis, view, tally) = (&self.genesis, self.rules.get_view(), &mut self.timeouts.tally);
+        let (committee, view, tally) = (&self.committee, self.rules.get_view(), &mut self.timeouts.tally);
         if is_enough(tally.get_stake()) {
-            tally.remove_invalid_signatures(genesis, |_, signature, batch| {
-                signature.add_to_batch(genesis, view, batch)
+            tally.remove_invalid_signatures(committee, |_, signature, batch| {
+                signature.add_to_batch(committee, view, batch)
             });
         }
         is_enough(tally.get_stake()).then(|| TimeoutSet {

@@ -172,7 +172,7 @@ impl Core {
 
     fn sign_vote(&mut self, phase: Phase, target: ViewBlock<Hash>, batch: &mut SignedBatch) {
         let vote = create_vote(phase, target);
-        let signature = vote.sign(&self.genesis, &self.key);
+        let signature = vote.sign(&self.committee, &self.key);
         let final_height = self.tree.get_final_height();
         self.verifier.sent_votes.retain(|vote, _| vote.height >= final_height);
         self.verifier.sent_votes.insert(vote, signature);
@@ -235,7 +235,7 @@ impl Core {
         let view = self.rules.get_view();
         let mut timeout = Box::new(Timeout {
             view,
-            signature: TimeoutSignature::sign(&self.genesis, self.node, &self.key, view, lock_rank),
+            signature: TimeoutSignature::sign(&self.committee, self.node, &self.key, view, lock_rank),
             lock: self.certificates.highest.lock.clone().filter(|_| self.rules.is_enforced(Rule::C3)),
             handover: self.get_opening_handover().cloned(),
             tips: self.get_report(),
@@ -274,7 +274,7 @@ impl Core {
     /// `to` names one sequencer or all of them.
     pub(super) fn resend_signatures(&mut self, to: Recipients) {
         let (sequencer, certified_height) = (self.get_view_sequencer(), self.get_certified_height());
-        if to.get_nodes(&self.genesis).contains(&sequencer) {
+        if to.get_nodes(&self.committee).contains(&sequencer) {
             for (&vote, &signature) in &self.verifier.sent_votes {
                 // An attestation at the certified height answers a sequencer that missed that finality.
                 if vote.height > certified_height || !self.view.has_finality {
@@ -292,12 +292,12 @@ impl Core {
         self.verifier.has_blocking_timeouts |= self.role == Role::Verifier
             && timeouts.view == self.rules.get_view()
             && !self.rules.has_timed_out()
-            && timeouts.verify(&self.genesis).is_ok_and(|stake| self.genesis.is_blocking(stake));
+            && timeouts.verify(&self.committee).is_ok_and(|stake| self.committee.is_blocking(stake));
     }
 
     pub(super) fn handle_tips_request(&mut self, from: NodeIndex, view: u64) {
         let is_relevant = view >= self.rules.get_view() && !self.is_view_distant(view);
-        if self.role == Role::Verifier && is_relevant && from == self.genesis.get_view_sequencer(view) {
+        if self.role == Role::Verifier && is_relevant && from == self.committee.get_view_sequencer(view) {
             self.verifier.requested_report_view = Some(view);
         }
     }
@@ -306,7 +306,7 @@ impl Core {
         // In an earlier view the verifier could still attest a block that the report would lack.
         if let Some(view) = self.verifier.requested_report_view.take_if(|view| *view <= self.rules.get_view())
         {
-            let to = Recipients::Node(self.genesis.get_view_sequencer(view));
+            let to = Recipients::Node(self.committee.get_view_sequencer(view));
             self.outbox.send(to, Message::Tips { view, tips: self.get_report() });
         }
     }

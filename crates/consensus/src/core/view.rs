@@ -109,14 +109,14 @@ impl Core {
     }
 
     pub(super) fn handle_term_ending(&mut self, from: NodeIndex, view: u64) {
-        if from == self.genesis.get_view_sequencer(view) && !self.is_view_distant(view) {
+        if from == self.committee.get_view_sequencer(view) && !self.is_view_distant(view) {
             let ending_view = self.view.ending_views.entry(from).or_default();
             *ending_view = view.max(*ending_view);
         }
     }
 
     pub(super) fn handle_end_term(&mut self, from: NodeIndex, view: u64, lock: Option<Certificate>) {
-        if from != self.genesis.get_view_sequencer(view) {
+        if from != self.committee.get_view_sequencer(view) {
             return;
         }
         if let Some(lock) = lock {
@@ -130,16 +130,16 @@ impl Core {
     }
 
     pub(super) fn is_ending_on_schedule(&self, view: u64) -> bool {
-        self.view.ending_views.get(&self.genesis.get_view_sequencer(view)) == Some(&view)
+        self.view.ending_views.get(&self.committee.get_view_sequencer(view)) == Some(&view)
     }
 
     pub(super) fn has_sequencer_ended(&self, view: u64) -> bool {
-        self.view.ended_views.get(&self.genesis.get_view_sequencer(view)) == Some(&view)
+        self.view.ended_views.get(&self.committee.get_view_sequencer(view)) == Some(&view)
     }
 
     /// Whether the sequencer of `view` can be expected to lead it.
     pub(super) fn is_view_usable(&self, view: u64) -> bool {
-        self.is_sequencer_live(self.genesis.get_view_sequencer(view)) && !self.skips.contains(view)
+        self.is_sequencer_live(self.committee.get_view_sequencer(view)) && !self.skips.contains(view)
     }
 
     pub(super) fn is_sequencer_live(&self, sequencer: NodeIndex) -> bool {
@@ -147,7 +147,7 @@ impl Core {
     }
 
     pub(super) fn has_live_sequencer(&self) -> bool {
-        self.genesis.get_sequencers().any(|sequencer| self.is_sequencer_live(sequencer))
+        self.committee.get_sequencers().any(|sequencer| self.is_sequencer_live(sequencer))
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
@@ -156,7 +156,7 @@ impl Core {
         if self.role == Role::Sequencer {
             self.send_certificates(Recipients::Node(peer));
             self.resend_term(Recipients::Node(peer));
-        } else if self.role == Role::Verifier && self.genesis.is_sequencer(peer) {
+        } else if self.role == Role::Verifier && self.committee.is_sequencer(peer) {
             self.resend_signatures(Recipients::Node(peer));
             self.resend_dissent(peer);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_types::{Certificate, Genesis, NodeIndex, Phase, Signature, Vote};
+use attestlog_types::{Certificate, Committee, NodeIndex, Phase, Signature, Vote};
 
 use super::Core;
 use crate::tally::Tally;
@@ -19,11 +19,11 @@ pub(super) struct VoteCollector {
 }
 
 impl VoteCollector {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(committee: &Committee) -> Self {
         Self {
             tallies: BTreeMap::new(),
             ignored_verifiers: BTreeSet::new(),
-            last_vote_heights: vec![0; genesis.get_verifiers().len()],
+            last_vote_heights: vec![0; committee.get_id_limit()],
         }
     }
 
@@ -39,24 +39,24 @@ impl VoteCollector {
     /// Returns a certificate once `vote` has a quorum of valid signatures.
     fn add_vote(
         &mut self,
-        genesis: &Genesis,
+        committee: &Committee,
         from: NodeIndex,
         vote: Vote,
         signature: Signature,
     ) -> Option<Certificate> {
         let tally = self.tallies.get_mut(&vote).filter(|_| !self.ignored_verifiers.contains(&from))?;
-        tally.add_signature(genesis, from, signature);
-        if !genesis.is_quorum(tally.get_stake()) {
+        tally.add_signature(committee, from, signature);
+        if !committee.is_quorum(tally.get_stake()) {
             return None;
         }
-        let digest = vote.compute_digest(genesis);
+        let digest = vote.compute_digest(committee);
         self.ignored_verifiers.extend(tally.remove_invalid_signatures(
-            genesis,
+            committee,
             |verifier, signature, batch| {
-                batch.add_decompressed(genesis.get_node_key(verifier), digest, *signature);
+                batch.add_decompressed(committee.get_node_key(verifier), digest, *signature);
             },
         ));
-        if !genesis.is_quorum(tally.get_stake()) {
+        if !committee.is_quorum(tally.get_stake()) {
             return None;
         }
         let certificate = Certificate::new(vote, tally.iter_signatures());
@@ -76,7 +76,7 @@ impl Core {
     pub(super) fn handle_vote(&mut self, from: NodeIndex, vote: Vote, signature: Signature) {
         self.votes.last_vote_heights[usize::from(from)] = vote.height;
         self.detect_vote_equivocation(from, vote, signature);
-        let Some(certificate) = self.votes.add_vote(&self.genesis, from, vote, signature) else { return };
+        let Some(certificate) = self.votes.add_vote(&self.committee, from, vote, signature) else { return };
         self.adopt_own_certificate(&certificate);
         match vote.phase {
             Phase::Attest => {
@@ -101,33 +101,33 @@ mod tests {
 
     #[test]
     fn repeated_and_corrupt_copies_do_not_displace_a_vote() {
-        let TestCluster { genesis, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let TestCluster { genesis: committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
         let sign_vote =
-            |verifier: NodeIndex| (verifier, VOTE.sign(&genesis, &node_keys[usize::from(verifier)]));
-        let mut collector = VoteCollector::new(&genesis);
+            |verifier: NodeIndex| (verifier, VOTE.sign(&committee, &node_keys[usize::from(verifier)]));
+        let mut collector = VoteCollector::new(&committee);
         collector.open_tally(VOTE);
         for (from, signature) in [sign_vote(0), sign_vote(0), (0, Signature([7; 64])), sign_vote(1)] {
-            assert_eq!(collector.add_vote(&genesis, from, VOTE, signature), None);
+            assert_eq!(collector.add_vote(&committee, from, VOTE, signature), None);
         }
-        let certificate = collector.add_vote(&genesis, 2, VOTE, sign_vote(2).1).unwrap();
-        assert_eq!(certificate.verify(&genesis), Ok(()));
+        let certificate = collector.add_vote(&committee, 2, VOTE, sign_vote(2).1).unwrap();
+        assert_eq!(certificate.verify(&committee), Ok(()));
     }
 
     #[test]
     fn votes_for_distant_views_are_not_retained() {
-        let TestCluster { genesis, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let TestCluster { genesis: committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
         let recovered = RecoveredState {
             disk: DiskCondition::Intact,
             safety: BTreeMap::new(),
-            final_header: *genesis.get_header(),
+            final_header: *committee.get_base_header(),
             final_certificate: None,
             unfinalized_blocks: Vec::new(),
         };
         let (key, now) = (node_keys[4].clone(), Time { monotonic_us: 0, wall_us: 0 });
-        let mut core = Core::new(CoreConfig::default(), genesis.clone(), 4, key, recovered, [0; 32], now);
+        let mut core = Core::new(CoreConfig::default(), committee.clone(), 4, key, recovered, [0; 32], now);
         for view in 1_000..2_000 {
             let vote = Vote { view, ..VOTE };
-            core.handle_vote(0, vote, vote.sign(&genesis, &node_keys[0]));
+            core.handle_vote(0, vote, vote.sign(&committee, &node_keys[0]));
         }
         assert!(core.votes.tallies.is_empty());
         // The debug form stands in for the retained bytes.

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 
 use attestlog_consensus::Message;
@@ -11,7 +10,7 @@ use attestlog_types::{Hash, NodeIndex};
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::lying_sequencers::{build_block, propose_block, run_with_heartbeats};
 
-pub fn advance_clocks(cluster: &mut Cluster, nodes: Range<NodeIndex>, step_us: u64) {
+pub fn advance_clocks(cluster: &mut Cluster, nodes: impl Iterator<Item = NodeIndex>, step_us: u64) {
     nodes.for_each(|node| cluster.get_node(node).clock_offset_us += step_us);
 }
 

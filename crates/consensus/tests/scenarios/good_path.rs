@@ -55,7 +55,7 @@ fn good_path_needs_no_recovery_message_and_two_syncs_for_each_block() {
     assert!(cluster.nodes[0].sync_count as u64 - sync_count <= expected_sync_count);
     assert!(cluster.nodes[4..].iter().all(|sequencer| sequencer.sync_count == 0));
     let sequencer = cluster.get_sequencer(0);
-    let vote_heights = cluster.get_process(sequencer).core.get_last_vote_heights().to_vec();
+    let vote_heights = cluster.get_process(sequencer).core.get_last_vote_heights()[..4].to_vec();
     assert!(vote_heights.iter().all(|vote_height| vote_height + 1 >= cluster.get_height()));
 }
 

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -18,7 +17,12 @@ use attestlog_types::{
 
 use crate::cluster::{Cluster, MS, SECOND};
 
-fn send_message(cluster: &mut Cluster, from: NodeIndex, nodes: Range<NodeIndex>, message: Message) {
+fn send_message(
+    cluster: &mut Cluster,
+    from: NodeIndex,
+    nodes: impl Iterator<Item = NodeIndex>,
+    message: Message,
+) {
     for to in nodes.filter(|to| *to != from) {
         if cluster.is_running(to) {
             cluster.apply_input(to, Input::Message { from, message: message.clone() });
@@ -127,7 +131,7 @@ fn false_claim_of_pruning_starts_no_state_sync() {
         cluster.max_delay_us = 1_900;
         cluster.run_for((310 + 10 * seed) * MS);
         let (liar, sequencers) = (cluster.get_sequencer(0), cluster.genesis.get_sequencers());
-        let withheld = withhold_finality(&mut cluster, sequencers.start);
+        let withheld = withhold_finality(&mut cluster, sequencers.as_slice()[0]);
         cluster.wait_until(SECOND, |_| withheld.borrow().len() >= 20);
         let certificate = withheld.borrow().values().next_back().cloned().unwrap();
         send_message(&mut cluster, liar, sequencers.clone(), Message::Certificate(certificate));

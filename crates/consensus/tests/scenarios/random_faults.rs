@@ -8,7 +8,7 @@ use rand::Rng;
 use crate::cluster::{Cluster, MS, SECOND};
 
 pub fn apply_random_fault(cluster: &mut Cluster) {
-    let node = cluster.random.random_range(cluster.genesis.get_nodes());
+    let node = cluster.genesis.get_nodes().choose_node(|indexes| cluster.random.random_range(indexes));
     match (cluster.is_running(node), cluster.random.random_range(0..10)) {
         (false, _) => cluster.start_node(node),
         (true, 0) => cluster.kill_node(node),

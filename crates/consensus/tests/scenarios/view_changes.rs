@@ -63,7 +63,7 @@ fn thousands_of_failed_views_keep_the_timer_capped() {
 #[test]
 fn log_continues_near_the_largest_view() {
     let mut cluster = Cluster::start_default(4);
-    let view = u64::MAX - 100;
+    let view = attestlog_types::VIEWS_PER_EPOCH - 100;
     let sign_timeout = |verifier| {
         let key = &cluster.keys.node_keys[usize::from(verifier)];
         TimeoutSignature::sign(&cluster.genesis, verifier, key, view, Rank::default())

@@ -14,7 +14,7 @@ const SESSION: SessionId = SessionId(1);
 /// Returns the messages that the first sequencer sends for one payload.
 pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
     let (origin, relays) =
-        (cluster.genesis.get_sequencers().start, Vec::from_iter(cluster.genesis.get_verifiers()));
+        (cluster.genesis.get_view_sequencer(0), Vec::from_iter(cluster.genesis.get_verifiers()));
     let key = cluster.node_keys[usize::from(origin)].clone();
     let mut sender = Disseminator::new(cluster.genesis.clone(), origin, key, SESSION);
     let payload = Bytes::from_iter(0..=255);
@@ -28,7 +28,7 @@ pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
 
 /// Passes `frames` from the first sequencer to the first verifier. Returns whether a payload arrived.
 pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
-    let (origin, now, mut actions) = (cluster.genesis.get_sequencers().start, Instant::now(), Vec::new());
+    let (origin, now, mut actions) = (cluster.genesis.get_view_sequencer(0), Instant::now(), Vec::new());
     let mut receiver = Disseminator::new(cluster.genesis.clone(), 0, cluster.node_keys[0].clone(), SESSION);
     receiver.set_session(origin, SESSION);
     let messages: Vec<_> = frames.iter().filter_map(|frame| Message::decode(frame).ok()).collect();

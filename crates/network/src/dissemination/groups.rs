@@ -15,7 +15,7 @@ pub(crate) struct RelayGroups {
 
 impl RelayGroups {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { verifier_count: genesis.get_verifiers().len(), node_count: genesis.get_nodes().end }
+        Self { verifier_count: genesis.get_verifiers().len(), node_count: genesis.nodes.len() as NodeIndex }
     }
 
     pub fn get_group_count(self) -> usize {

@@ -3,11 +3,10 @@
 //! A lane whose budget is exhausted is not read until it has recovered, so an overrun delays frames and loses none.
 //! `journal/peer-budgets.md` compares the rates with what honest peers use.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use attestlog_types::{Budget, Genesis, MAX_BLOCK_BYTES, NodeIndex};
+use attestlog_types::{Budget, Committee, Genesis, MAX_BLOCK_BYTES, NodeIndex, NodeList};
 use parking_lot::Mutex;
 
 use super::lane::Lane;
@@ -32,8 +31,8 @@ const MAX_EXPECTED_REPLIES: u32 = 64;
 const REPLY_TIMEOUT_US: u64 = 300_000_000;
 
 /// Returns the size limit of a message without a block. One holds at most four signature lists.
-pub fn compute_max_message_bytes(genesis: &Genesis) -> usize {
-    (8 << 10) + 400 * genesis.get_verifiers().len()
+pub fn compute_max_message_bytes(committee: &Committee) -> usize {
+    (8 << 10) + 400 * committee.get_verifiers().len()
 }
 
 /// Returns the size above which a frame from `peer` closes the connection before it is read.
@@ -114,7 +113,7 @@ struct PeerBudget {
 /// Every time is monotonic.
 pub(super) struct PeerBudgets {
     peers: Vec<PeerBudget>,
-    sequencers: Range<NodeIndex>,
+    sequencers: NodeList,
     receives_forwarded_envelopes: bool,
     leader: AtomicU32,
 }

@@ -98,7 +98,11 @@ impl Adversary for ExtremeValues {
             SyncRequest::Blocks { first_height: height, last_height, is_backfill: false },
         ];
         let request = *requests.choose(&mut context.world.rng).expect("the list is not empty");
-        let peer = context.world.rng.random_range(context.cluster.genesis.get_nodes());
+        let peer = context
+            .cluster
+            .genesis
+            .get_nodes()
+            .choose_node(|indexes| context.world.rng.random_range(indexes));
         context.world.send_sync_message(context.index, peer, SyncMessage::Request(request), 0);
     }
 }

@@ -124,7 +124,7 @@ impl Checker {
     }
 
     fn iter_byzantine_verifiers(&self) -> impl Iterator<Item = NodeIndex> {
-        self.byzantine_nodes.range(self.cluster.genesis.get_verifiers()).copied()
+        self.byzantine_nodes.iter().copied().filter(|node| self.cluster.genesis.is_verifier(*node))
     }
 
     fn iter_possible_signers(&self, vote: Vote) -> impl Iterator<Item = NodeIndex> {

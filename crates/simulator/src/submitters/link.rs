@@ -27,7 +27,7 @@ impl LinkId {
 }
 
 pub(super) fn get_process_index(world: &World, sequencer: usize) -> ProcessIndex {
-    usize::from(world.cluster.genesis.get_sequencers().start) + sequencer
+    world.cluster.genesis.get_sequencers().as_slice()[sequencer].into()
 }
 
 /// What all sequencers have written since it was last emptied.

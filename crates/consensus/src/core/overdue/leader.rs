@@ -48,7 +48,7 @@ impl Core {
             relays.distinct_envelopes.push(envelope.clone());
             self.check_envelope(verifier, false, envelope);
         }
-        if self.genesis.is_blocking(self.sum_stake(self.overdue.relays.counts.keys().copied())) {
+        if self.committee.is_blocking(self.sum_stake(self.overdue.relays.counts.keys().copied())) {
             self.overdue.overdue_us.get_or_insert(self.clock.get_now_us());
         }
     }

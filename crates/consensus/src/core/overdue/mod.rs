@@ -58,7 +58,7 @@ impl Core {
     }
 
     fn get_block_interval_us(&self) -> u64 {
-        u64::from(self.genesis.block_interval_ms.unwrap_or(0)) * 1000
+        u64::from(self.committee.block_interval_ms.unwrap_or(0)) * 1000
     }
 
     pub(super) fn get_overdue_timeout_us(&self) -> u64 {
@@ -109,7 +109,7 @@ impl Core {
     }
 
     fn get_report_pause_us(&self, envelope: &Envelope) -> u64 {
-        envelope.as_bytes().len() as u64 * self.genesis.get_verifiers().len() as u64 / REPORT_BYTES_PER_US
+        envelope.as_bytes().len() as u64 * self.committee.get_verifiers().len() as u64 / REPORT_BYTES_PER_US
     }
 
     pub(super) fn handle_overdue_envelope(&mut self, from: NodeIndex, view: u64, envelope: Envelope) {
@@ -118,9 +118,9 @@ impl Core {
             return;
         }
         let is_leading = view == self.rules.get_view() && self.node == self.get_view_sequencer();
-        if self.is_ready() && self.role == Role::Verifier && self.genesis.is_sequencer(from) {
+        if self.is_ready() && self.role == Role::Verifier && self.committee.is_sequencer(from) {
             self.handle_report(from, view, envelope);
-        } else if self.is_ready() && is_leading && self.genesis.is_verifier(from) {
+        } else if self.is_ready() && is_leading && self.committee.is_verifier(from) {
             self.handle_relay(from, envelope);
         }
     }
@@ -135,7 +135,7 @@ impl Core {
 
     /// At the time of the last block, every new id would lie in the future once a stall has lasted long enough.
     fn get_earliest_leader_time_us(&self) -> u64 {
-        self.clock.now.wall_us.saturating_sub(u64::from(self.genesis.max_clock_skew_ms) * 1000)
+        self.clock.now.wall_us.saturating_sub(u64::from(self.committee.max_clock_skew_ms) * 1000)
     }
 
     pub(super) fn handle_envelope_state(

@@ -1,0 +1,229 @@
+//! The nodes of one epoch, with their stakes, their views and their signing context.
+
+use borsh::BorshSerialize;
+
+use crate::{
+    DecompressedKey, Domain, GenesisNode, Hash, Header, NodeIndex, NodeList, Role, Signature, SigningKey,
+    VerifyError,
+};
+
+/// Each epoch has its own range of views, so a view, and with it a vote, names its epoch.
+pub const VIEWS_PER_EPOCH: u64 = 10_000_000_000;
+
+pub fn get_view_epoch(view: u64) -> u64 {
+    view / VIEWS_PER_EPOCH
+}
+
+/// The limits of an epoch that consensus applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitteeLimits {
+    pub max_clock_skew_ms: u32,
+    /// A fixed block cadence. Without one, a block is cut as soon as work waits and the pipeline has room.
+    pub block_interval_ms: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Committee {
+    pub epoch: u64,
+    pub max_clock_skew_ms: u32,
+    pub block_interval_ms: Option<u32>,
+    base_header: Header,
+    /// By node id.
+    members: Vec<Option<(GenesisNode, DecompressedKey)>>,
+    nodes: NodeList,
+    verifiers: NodeList,
+    sequencers: NodeList,
+    observers: NodeList,
+    total_stake: u64,
+}
+
+impl Committee {
+    /// `base_header` is the previous epoch's boundary, or the genesis header. The caller has validated `members`:
+    /// distinct ids and keys, a verifier, a sequencer, and a total stake that fits.
+    pub fn new(
+        epoch: u64,
+        base_header: Header,
+        members: impl IntoIterator<Item = (NodeIndex, GenesisNode)>,
+        limits: CommitteeLimits,
+    ) -> Self {
+        let mut table = Vec::new();
+        for (node, member) in members {
+            table.resize(table.len().max(usize::from(node) + 1), None);
+            let key = member.public_key.decompress();
+            table[usize::from(node)] = Some((member, key));
+        }
+        let iter_members =
+            || (0..=NodeIndex::MAX).zip(&table).filter_map(|(node, entry)| Some((node, &entry.as_ref()?.0)));
+        let list_role =
+            |role| iter_members().filter(|(_, member)| member.role == role).map(|(node, _)| node).collect();
+        Self {
+            epoch,
+            max_clock_skew_ms: limits.max_clock_skew_ms,
+            block_interval_ms: limits.block_interval_ms,
+            base_header,
+            nodes: iter_members().map(|(node, _)| node).collect(),
+            verifiers: list_role(Role::Verifier),
+            sequencers: list_role(Role::Sequencer),
+            observers: list_role(Role::Observer),
+            total_stake: iter_members().map(|(_, member)| member.stake).sum(),
+            members: table,
+        }
+    }
+
+    pub fn get_cluster_id(&self) -> Hash {
+        self.base_header.cluster_id
+    }
+
+    /// Returns the parent of the epoch's first block.
+    pub fn get_base_header(&self) -> &Header {
+        &self.base_header
+    }
+
+    /// Returns the view in which the base block counts as locked. The epoch's first view is the next one.
+    pub fn get_base_view(&self) -> u64 {
+        self.epoch * VIEWS_PER_EPOCH
+    }
+
+    /// Fails unless `view` belongs to this epoch.
+    pub fn check_view(&self, view: u64) -> Result<(), VerifyError> {
+        match get_view_epoch(view) {
+            epoch if epoch == self.epoch => Ok(()),
+            actual => Err(VerifyError::WrongEpoch { expected: self.epoch, actual }),
+        }
+    }
+
+    /// Returns the length of a table that has an element for each member's id.
+    pub fn get_id_limit(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn find_member(&self, node: NodeIndex) -> Option<&GenesisNode> {
+        self.members.get(usize::from(node))?.as_ref().map(|(member, _)| member)
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = (NodeIndex, &GenesisNode)> {
+        self.get_nodes().map(|node| (node, self.get_node(node)))
+    }
+
+    /// Panics unless `node` is a member. Check an id from a peer first.
+    pub fn get_node(&self, node: NodeIndex) -> &GenesisNode {
+        &self.get_entry(node).0
+    }
+
+    /// Panics unless `node` is a member.
+    pub fn get_node_key(&self, node: NodeIndex) -> &DecompressedKey {
+        &self.get_entry(node).1
+    }
+
+    fn get_entry(&self, node: NodeIndex) -> &(GenesisNode, DecompressedKey) {
+        let entry = self.members.get(usize::from(node)).and_then(Option::as_ref);
+        entry.unwrap_or_else(|| panic!("node {node} is not a member of epoch {}", self.epoch))
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<NodeIndex> {
+        self.iter_members().find(|(_, member)| member.name == name).map(|(node, _)| node)
+    }
+
+    pub fn get_nodes(&self) -> NodeList {
+        self.nodes.clone()
+    }
+
+    pub fn get_verifiers(&self) -> NodeList {
+        self.verifiers.clone()
+    }
+
+    pub fn get_sequencers(&self) -> NodeList {
+        self.sequencers.clone()
+    }
+
+    pub fn get_observers(&self) -> NodeList {
+        self.observers.clone()
+    }
+
+    pub fn find_role(&self, node: NodeIndex) -> Option<Role> {
+        self.find_member(node).map(|member| member.role)
+    }
+
+    pub fn is_member(&self, node: NodeIndex) -> bool {
+        self.find_member(node).is_some()
+    }
+
+    pub fn is_verifier(&self, node: NodeIndex) -> bool {
+        self.find_role(node) == Some(Role::Verifier)
+    }
+
+    pub fn is_sequencer(&self, node: NodeIndex) -> bool {
+        self.find_role(node) == Some(Role::Sequencer)
+    }
+
+    pub fn get_view_sequencer(&self, view: u64) -> NodeIndex {
+        self.sequencers.as_slice()[(view % self.sequencers.len() as u64) as usize]
+    }
+
+    /// Returns zero for an id that names no verifier.
+    pub fn get_stake(&self, node: NodeIndex) -> u64 {
+        self.find_member(node).map_or(0, |member| member.stake)
+    }
+
+    pub fn get_total_stake(&self) -> u64 {
+        self.total_stake
+    }
+
+    pub fn is_quorum(&self, stake: u64) -> bool {
+        3 * u128::from(stake) > 2 * u128::from(self.total_stake)
+    }
+
+    /// Returns whether verifiers with `stake` include an honest one.
+    pub fn is_blocking(&self, stake: u64) -> bool {
+        3 * u128::from(stake) >= u128::from(self.total_stake)
+    }
+
+    /// Checks that `signers` are verifiers, in strictly ascending order, and a quorum.
+    pub fn check_quorum(&self, signers: impl IntoIterator<Item = NodeIndex>) -> Result<(), VerifyError> {
+        let (mut stake, mut previous) = (0, None);
+        for signer in signers {
+            if !self.is_verifier(signer) {
+                return Err(VerifyError::NotVerifier(signer));
+            }
+            if previous.replace(signer) >= Some(signer) {
+                return Err(VerifyError::UnorderedSigners);
+            }
+            stake += self.get_stake(signer);
+        }
+        if self.is_quorum(stake) {
+            Ok(())
+        } else {
+            Err(VerifyError::NoQuorum { stake, total_stake: self.total_stake })
+        }
+    }
+
+    /// Returns what Ed25519 signs: the keyed hash of the cluster id, the epoch and the hash of `payload`.
+    pub fn compute_signing_digest(&self, domain: &Domain, payload: &[u8]) -> Hash {
+        let mut hasher = domain.create_hasher();
+        hasher.update(&self.get_cluster_id().0).update(&self.epoch.to_le_bytes());
+        // Hashing the payload by itself keeps it aligned to BLAKE3 chunks, which vector code needs.
+        hasher.update(blake3::hash(payload).as_bytes());
+        Hash(hasher.finalize().into())
+    }
+
+    /// Returns the signing digest of the borsh encoding of `value`.
+    pub fn compute_value_digest(&self, domain: &Domain, value: &impl BorshSerialize) -> Hash {
+        self.compute_signing_digest(domain, &borsh::to_vec(value).expect("a vector accepts every write"))
+    }
+
+    pub fn sign_value(&self, key: &SigningKey, domain: &Domain, value: &impl BorshSerialize) -> Signature {
+        key.sign_digest(&self.compute_value_digest(domain, value))
+    }
+
+    /// Checks that the member `signer` signed `value` in this epoch. An unknown `signer` is an invalid signature.
+    pub fn verify_value(
+        &self,
+        signer: NodeIndex,
+        domain: &Domain,
+        value: &impl BorshSerialize,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        let member = self.find_member(signer).ok_or(VerifyError::InvalidSignature)?;
+        member.public_key.verify_digest(&self.compute_value_digest(domain, value), signature)
+    }
+}
