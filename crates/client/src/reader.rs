@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use attestlog_config::{Addresses, ClusterDirectory};
+use attestlog_network::{ClientAddresses, ClientFiles};
 use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply, Scopes};
 use attestlog_types::{Genesis, NodeIndex};
 use tokio::time::{Instant, timeout};
@@ -74,9 +74,8 @@ struct Shared {
 
 impl Reader {
     /// Connections open on first use. Fails if `addresses` lacks a node of `genesis`.
-    pub fn new(genesis: Arc<Genesis>, addresses: &Addresses, token: &str) -> anyhow::Result<Self> {
-        let client_addresses =
-            addresses.list_nodes(&genesis)?.iter().map(|node| node.client.clone()).collect();
+    pub fn new(genesis: Arc<Genesis>, addresses: &impl ClientAddresses, token: &str) -> anyhow::Result<Self> {
+        let client_addresses = addresses.list_client_addresses(&genesis)?;
         let nodes = genesis.get_nodes();
         let cluster = Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()));
         let connections: Arc<[_]> = nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect();
@@ -100,8 +99,9 @@ impl Reader {
         })
     }
 
-    pub fn from_directory(directory: &ClusterDirectory) -> anyhow::Result<Self> {
-        Self::new(directory.load_genesis()?, &directory.load_addresses()?, &directory.load_token()?)
+    pub fn from_directory(directory: &impl ClientFiles) -> anyhow::Result<Self> {
+        let (genesis, addresses, token) = directory.load_client_files()?;
+        Self::new(genesis, &addresses, &token)
     }
 
     /// Returns a reader that gets its answers only from `node`. It still verifies proofs, but believes that node about

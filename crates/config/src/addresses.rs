@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
+use attestlog_network::ClientAddresses;
 use attestlog_types::Genesis;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,12 @@ pub struct ListenAddresses {
     pub peer: SocketAddr,
     pub client: SocketAddr,
     pub http: SocketAddr,
+}
+
+impl ClientAddresses for Addresses {
+    fn find_client_address(&self, name: &str) -> Option<&str> {
+        self.nodes.get(name).map(|node| node.client.as_str())
+    }
 }
 
 impl Addresses {

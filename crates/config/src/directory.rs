@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_network::PeerConfig;
+use attestlog_network::{ClientAddresses, ClientFiles, PeerConfig};
 use attestlog_types::{Genesis, SigningKey};
 
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
@@ -238,5 +238,11 @@ impl ClusterDirectory {
     pub fn load_gateway_listen_address(&self) -> Result<SocketAddr> {
         let GatewayConfig { listen, http, .. } = self.parse_gateway_config()?;
         Ok(listen.unwrap_or(derive_http_listen_address(&self.load_addresses()?.gateway, &http)?))
+    }
+}
+
+impl ClientFiles for ClusterDirectory {
+    fn load_client_files(&self) -> Result<(Arc<Genesis>, impl ClientAddresses, String)> {
+        Ok((self.load_genesis()?, self.load_addresses()?, self.load_token()?))
     }
 }

@@ -3,31 +3,41 @@
 //! - [`PeerNetwork`] connects the nodes of a cluster with mutual TLS and disseminates blocks.
 //! - [`ClientListener`] and [`connect_client`] are the two ends of a node's client port.
 
+// The client port uses only a part of the modules that it shares with the peers.
+#![cfg_attr(not(feature = "peers"), allow(dead_code))]
+
 mod client;
 mod descriptors;
+#[cfg(feature = "peers")]
 pub mod dissemination;
 mod error;
 mod frame;
 mod handshake;
 mod listener;
+#[cfg(feature = "peers")]
 mod peer;
+#[cfg(feature = "peers")]
 mod processor_time;
 mod queue;
 mod socket;
 mod tls;
 
 pub use client::{
-    Authorizer, ClientConnection, ClientLimits, ClientListener, FrameReader, FrameSender, connect_client,
+    Authorizer, ClientAddresses, ClientConnection, ClientFiles, ClientLimits, ClientListener, FrameReader,
+    FrameSender, connect_client,
 };
 pub use descriptors::DescriptorBudget;
 #[cfg(feature = "fuzzing")]
 pub use dissemination::fuzzing;
+#[cfg(feature = "peers")]
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
+#[cfg(feature = "peers")]
 pub use peer::{
     BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route,
     RoutePolicy, Runtimes, Usage, compute_max_message_bytes,
 };
+#[cfg(feature = "peers")]
 pub use processor_time::measure_processor_time;
 pub use socket::open_listener;
 pub use tls::create_tls_provider;

@@ -3,6 +3,7 @@
 mod connection;
 mod listener;
 mod slots;
+mod sources;
 
 use std::io;
 
@@ -12,6 +13,7 @@ use attestlog_types::{Hash, PublicKey};
 
 pub use connection::{ClientConnection, FrameReader, FrameSender};
 pub use listener::{Authorizer, ClientLimits, ClientListener};
+pub use sources::{ClientAddresses, ClientFiles};
 
 use crate::error::ConnectError;
 use crate::handshake::Dialer;
