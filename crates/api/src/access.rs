@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use attestlog_config::{Scope, TokenGrant};
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
-use attestlog_types::wire::Scopes;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -18,7 +18,9 @@ pub struct MonitorAccess;
 /// Requires the `relay` or the `submit` scope.
 pub struct RelayAccess;
 /// Requires the `submit` scope.
-pub struct SubmitAccess;
+pub struct SubmitAccess(pub TokenGrant);
+/// Requires a scope for which a gateway signs some kind of operation.
+pub struct SigningAccess(pub TokenGrant);
 
 /// The credentials of a read in progress. A long poll must not deliver what was logged after their revocation.
 pub(crate) struct ReadGrant {
@@ -28,7 +30,8 @@ pub(crate) struct ReadGrant {
 
 impl ReadGrant {
     pub fn check_validity(&self) -> Result<(), Problem> {
-        require_scope(authenticate_header(self.authorization.as_ref(), &self.state)?.read, "read")
+        require_scope(authenticate_header(self.authorization.as_ref(), &self.state)?, &[Scope::Read])
+            .map(drop)
     }
 }
 
@@ -36,7 +39,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for ReadAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?.read, "read")?;
+        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Read])?;
         if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
             let authorization = parts.headers.get(header::AUTHORIZATION).cloned();
             connection.replace_read_grant(Some(ReadGrant { state: state.as_ref().clone(), authorization }));
@@ -49,8 +52,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for MonitorAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        let scopes = authenticate_request(parts, state.as_ref())?;
-        require_scope(scopes.monitor || scopes.read, "monitor").map(|()| Self)
+        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Monitor]).map(|_| Self)
     }
 }
 
@@ -58,7 +60,8 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for RelayAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?.relay, "relay or submit").map(|()| Self)
+        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Relay, Scope::Submit])
+            .map(|_| Self)
     }
 }
 
@@ -66,25 +69,34 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for SubmitAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?.submit, "submit").map(|()| Self)
+        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Submit]).map(Self)
     }
 }
 
-fn authenticate_request(parts: &Parts, state: &ApiState) -> Result<Scopes, Problem> {
-    let scopes = authenticate_header(parts.headers.get(header::AUTHORIZATION), state)?;
+impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for SigningAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let scopes = [Scope::Submit, Scope::Accounts, Scope::Freeze, Scope::Limits];
+        require_scope(authenticate_request(parts, state.as_ref())?, &scopes).map(Self)
+    }
+}
+
+fn authenticate_request(parts: &Parts, state: &ApiState) -> Result<TokenGrant, Problem> {
+    let grant = authenticate_header(parts.headers.get(header::AUTHORIZATION), state)?;
     parts
         .extensions
         .get::<Arc<Connection>>()
         .map(|connection| connection.admit_authenticated())
         .transpose()?;
-    Ok(scopes)
+    Ok(grant)
 }
 
-/// Returns the scopes of the token in an `Authorization` header.
+/// Returns the grant of the token in an `Authorization` header.
 pub(crate) fn authenticate_header(
     authorization: Option<&HeaderValue>,
     state: &ApiState,
-) -> Result<Scopes, Problem> {
+) -> Result<TokenGrant, Problem> {
     let to_problem = |detail| Problem::new(StatusCode::UNAUTHORIZED, detail);
     let (_, token) = authorization
         .and_then(|value| value.to_str().ok()?.split_once(' '))
@@ -100,9 +112,11 @@ pub(crate) fn authenticate_header(
     })
 }
 
-fn require_scope(is_granted: bool, scope: &str) -> Result<(), Problem> {
-    if is_granted {
-        return Ok(());
+/// Returns `grant` if it has any of `scopes`.
+fn require_scope(grant: TokenGrant, scopes: &[Scope]) -> Result<TokenGrant, Problem> {
+    if scopes.iter().any(|scope| grant.has_scope(*scope)) {
+        return Ok(grant);
     }
-    Err(Problem::new(StatusCode::FORBIDDEN, format!("the token does not have the {scope} scope")))
+    let names = Vec::from_iter(scopes.iter().map(|scope| scope.get_name())).join(" or ");
+    Err(Problem::new(StatusCode::FORBIDDEN, format!("the token does not have the {names} scope")))
 }

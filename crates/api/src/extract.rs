@@ -56,8 +56,8 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
         let make_size_problem = || Problem::too_large(format!("the body exceeds {MAX_BODY_BYTES} bytes"));
         let (parts, body) = request.into_parts();
-        let read_scopes = || authenticate_header(parts.headers.get(header::AUTHORIZATION), state.as_ref());
-        let scopes = read_scopes()?;
+        let read_grant = || authenticate_header(parts.headers.get(header::AUTHORIZATION), state.as_ref());
+        let grant = read_grant()?;
         let max_length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
         if max_length > MAX_BODY_BYTES as u64 {
             discard_body(body).await;
@@ -67,7 +67,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
             .map_err(|_| Problem::unavailable("too many request bodies are being received"))?;
         match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
             // A caller must not keep a payment ready for after its revocation by withholding the body's end.
-            Ok(Ok(_)) if read_scopes()? != scopes => Err(Problem::new(
+            Ok(Ok(_)) if read_grant()? != grant => Err(Problem::new(
                 StatusCode::FORBIDDEN,
                 "the token's scopes changed while the body was received",
             )),

@@ -5,8 +5,8 @@ mod health;
 
 use std::sync::Arc;
 
+use attestlog_config::TokenGrant;
 use attestlog_types::Genesis;
-use attestlog_types::wire::Scopes;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::response::Response;
@@ -26,7 +26,7 @@ use crate::routes::create_read_routes;
 use crate::web::create_web_router;
 use crate::{Problem, QueryService};
 
-type TokenAuthorizer = Box<dyn Fn(&str) -> Option<Scopes> + Send + Sync>;
+type TokenAuthorizer = Box<dyn Fn(&str) -> Option<TokenGrant> + Send + Sync>;
 
 /// What every handler shares. Cloning is cheap.
 #[derive(Clone)]
@@ -40,11 +40,11 @@ struct SharedState {
 }
 
 impl ApiState {
-    /// `authorizer` returns the scopes of a valid token. It runs on every request and must not block.
+    /// `authorizer` returns the grant of a valid token. It runs on every request and must not block.
     pub fn new(
         genesis: Arc<Genesis>,
         service: Arc<dyn QueryService>,
-        authorizer: impl Fn(&str) -> Option<Scopes> + Send + Sync + 'static,
+        authorizer: impl Fn(&str) -> Option<TokenGrant> + Send + Sync + 'static,
     ) -> Self {
         let body_budget = Semaphore::new(MAX_BUFFERED_BYTES);
         Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_budget }))
@@ -58,7 +58,7 @@ impl ApiState {
         &*self.0.service
     }
 
-    pub(crate) fn authorize_token(&self, token: &str) -> Option<Scopes> {
+    pub(crate) fn authorize_token(&self, token: &str) -> Option<TokenGrant> {
         (self.0.authorizer)(token)
     }
 

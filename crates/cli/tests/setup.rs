@@ -174,7 +174,11 @@ fn token_commands_change_an_open_store() {
     let store = workspace.open_directory("cluster").open_token_store().unwrap();
 
     let token = workspace.expect_success("token create audit --scopes read --dir cluster");
-    assert!(store.authorize(&token).is_some_and(|scopes| scopes.read && !scopes.submit));
+    assert!(
+        store
+            .authorize(&token)
+            .is_some_and(|grant| grant.get_node_scopes().read && !grant.get_node_scopes().submit)
+    );
     workspace.expect_error("token create audit --scopes submit --dir cluster", "exists");
     let listing = workspace.expect_success("token list --dir cluster --json");
     assert!(

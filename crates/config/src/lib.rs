@@ -10,6 +10,7 @@ mod directory;
 pub mod files;
 pub mod genesis_files;
 mod settings;
+mod token_grant;
 mod tokens;
 
 pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
@@ -19,4 +20,5 @@ pub use settings::{
     GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,
     check_range, get_worker_thread_count, parse_delay, parse_timeout,
 };
-pub use tokens::{Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore};
+pub use token_grant::{DEFAULT_KEY_NAMESPACE, Scope, TokenGrant};
+pub use tokens::{TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore};

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,47 +14,19 @@ use attestlog_types::{Hash, PublicKey};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{DEFAULT_KEY_NAMESPACE, Scope, TokenGrant, files};
 
 /// A running process refuses a token at most this long after its removal from `tokens.toml`.
 pub const TOKEN_RELOAD_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Scope {
-    Read,
-    Relay,
-    Submit,
-    Monitor,
-}
-
-impl Scope {
-    pub const ALL: [Self; 4] = [Self::Read, Self::Relay, Self::Submit, Self::Monitor];
-
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Read => "read",
-            Self::Relay => "relay",
-            Self::Submit => "submit",
-            Self::Monitor => "monitor",
-        }
-    }
-}
-
-impl FromStr for Scope {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let scope = Self::ALL.into_iter().find(|scope| text.trim().eq_ignore_ascii_case(scope.get_name()));
-        scope.with_context(|| format!("scope {text:?} is not read, relay, submit or monitor"))
-    }
-}
 
 /// The contents of `tokens.toml`, by token name.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TokenFile {
     pub tokens: BTreeMap<String, TokenRecord>,
+    /// The names of revoked tokens by origin, so that their log entries can still be attributed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub revoked: BTreeMap<String, String>,
 }
 
 impl TokenFile {
@@ -83,6 +54,8 @@ pub struct TokenRecord {
     /// The key with which a client proves the token to a node. Absent in a record of release 0.1.0.
     pub public_key: Option<PublicKey>,
     pub scopes: BTreeSet<Scope>,
+    /// Tokens with the same namespace share their idempotency keys.
+    pub key_namespace: Option<String>,
 }
 
 impl TokenRecord {
@@ -91,6 +64,7 @@ impl TokenRecord {
             hash: Hash(blake3::hash(token.as_bytes()).into()),
             public_key: Some(derive_token_key(token).get_public_key()),
             scopes: scopes.into_iter().collect(),
+            key_namespace: None,
         }
     }
 
@@ -98,9 +72,17 @@ impl TokenRecord {
         std::iter::once(Credential::TokenHash(self.hash.0)).chain(self.public_key.map(Credential::TokenKey))
     }
 
-    fn get_scopes(&self) -> Scopes {
-        let [read, relay, submit, monitor] = Scope::ALL.map(|scope| self.scopes.contains(&scope));
-        Scopes { read, relay: relay || submit, submit, monitor: monitor || read }
+    /// Returns the start of the token's hash, which the log shows in hexadecimal.
+    pub fn get_origin(&self) -> u64 {
+        u64::from_be_bytes(*self.hash.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub fn get_key_namespace(&self) -> &str {
+        self.key_namespace.as_deref().unwrap_or(DEFAULT_KEY_NAMESPACE)
+    }
+
+    fn create_grant(&self) -> TokenGrant {
+        TokenGrant::new(&self.scopes, self.get_origin(), self.get_key_namespace())
     }
 }
 
@@ -112,8 +94,8 @@ pub struct TokenStore {
 }
 
 struct LoadedTokens {
-    scopes_by_credential: HashMap<Credential, Scopes>,
-    /// `None` unless `scopes_by_credential` is the contents of a file.
+    grants: HashMap<Credential, TokenGrant>,
+    /// `None` unless `grants` is the contents of a file.
     file_version: Option<FileVersion>,
     checked_at: Instant,
 }
@@ -124,31 +106,35 @@ type FileVersion = (u64, u64, u64, i64, i64);
 impl TokenStore {
     pub fn open(path: &Path) -> Result<Self> {
         let (checked_at, file_version) = (Instant::now(), Some(read_file_version(path)?));
-        let scopes_by_credential = index_tokens(&files::read_toml(path)?);
+        let grants = index_tokens(&files::read_toml(path)?);
         Ok(Self {
             path: path.to_owned(),
-            state: RwLock::new(LoadedTokens { scopes_by_credential, file_version, checked_at }),
+            state: RwLock::new(LoadedTokens { grants, file_version, checked_at }),
         })
     }
 
-    /// Returns the scopes of a valid `token`. This normally costs one hash and no system call, so
+    /// Returns the grant of a valid `token`. This normally costs one hash and no system call, so
     /// call it for every request, also on a long-lived connection.
-    pub fn authorize(&self, token: &str) -> Option<Scopes> {
-        self.authorize_credential(&Credential::from_bearer(token))
+    pub fn authorize(&self, token: &str) -> Option<TokenGrant> {
+        self.find_grant(&Credential::from_bearer(token))
     }
 
     pub fn authorize_credential(&self, credential: &Credential) -> Option<Scopes> {
+        self.find_grant(credential).map(|grant| grant.get_node_scopes())
+    }
+
+    fn find_grant(&self, credential: &Credential) -> Option<TokenGrant> {
         {
             let state = self.state.read();
-            let scopes = state.scopes_by_credential.get(credential);
-            if scopes.is_some() && state.checked_at.elapsed() < TOKEN_RELOAD_INTERVAL {
-                return scopes.copied();
+            let grant = state.grants.get(credential);
+            if grant.is_some() && state.checked_at.elapsed() < TOKEN_RELOAD_INTERVAL {
+                return grant.cloned();
             }
         }
         // An unknown token also checks the file, so that a new token works at once.
         let mut state = self.state.write();
         let problem = self.reload_if_changed(&mut state).err().map(|error| {
-            (state.scopes_by_credential, state.file_version) = Default::default();
+            (state.grants, state.file_version) = Default::default();
             format!("every API token is refused: {error:#}")
         });
         if PROCESS_PROBLEMS.set_problem(ProblemKind::TokenFile, problem.clone())
@@ -156,14 +142,14 @@ impl TokenStore {
         {
             tracing::error!("{problem}");
         }
-        state.scopes_by_credential.get(credential).copied()
+        state.grants.get(credential).cloned()
     }
 
     fn reload_if_changed(&self, state: &mut LoadedTokens) -> Result<()> {
         state.checked_at = Instant::now();
         let file_version = Some(read_file_version(&self.path)?);
         if file_version != state.file_version {
-            state.scopes_by_credential = index_tokens(&files::read_toml(&self.path)?);
+            state.grants = index_tokens(&files::read_toml(&self.path)?);
             state.file_version = file_version;
             tracing::info!("reloaded the API tokens");
         }
@@ -171,10 +157,10 @@ impl TokenStore {
     }
 }
 
-fn index_tokens(file: &TokenFile) -> HashMap<Credential, Scopes> {
+fn index_tokens(file: &TokenFile) -> HashMap<Credential, TokenGrant> {
     let records = file.tokens.values();
     records
-        .flat_map(|record| record.list_credentials().map(|credential| (credential, record.get_scopes())))
+        .flat_map(|record| record.list_credentials().map(|credential| (credential, record.create_grant())))
         .collect()
 }
 

@@ -18,7 +18,11 @@ fn write_tokens(directory: &ClusterDirectory, tokens: &[(&str, Scope)]) {
         .iter()
         .enumerate()
         .map(|(index, &(token, scope))| (index.to_string(), TokenRecord::new(token, [scope])));
-    files::write_toml(&directory.get_token_file_path(), &TokenFile { tokens: records.collect() }).unwrap();
+    files::write_toml(
+        &directory.get_token_file_path(),
+        &TokenFile { tokens: records.collect(), ..Default::default() },
+    )
+    .unwrap();
 }
 
 #[test]
@@ -94,11 +98,17 @@ fn token_store_follows_creation_and_revocation() {
     write_tokens(&directory, &[("first", Scope::Read)]);
     assert!(!files::read_text(&directory.get_token_file_path()).unwrap().contains("first"));
     let store = directory.open_token_store().unwrap();
-    assert_eq!(store.authorize("first"), Some(Scopes { read: true, monitor: true, ..Scopes::default() }));
+    assert_eq!(
+        store.authorize("first").map(|grant| grant.get_node_scopes()),
+        Some(Scopes { read: true, monitor: true, ..Scopes::default() })
+    );
     assert_eq!(store.authorize("second"), None);
 
     write_tokens(&directory, &[("first", Scope::Read), ("second", Scope::Submit)]);
-    assert_eq!(store.authorize("second"), Some(Scopes { relay: true, submit: true, ..Scopes::default() }));
+    assert_eq!(
+        store.authorize("second").map(|grant| grant.get_node_scopes()),
+        Some(Scopes { relay: true, submit: true, ..Scopes::default() })
+    );
 
     write_tokens(&directory, &[("second", Scope::Submit)]);
     std::thread::sleep(TOKEN_RELOAD_INTERVAL);

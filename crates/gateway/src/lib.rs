@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use attestlog_api::{ApiState, create_extended_router};
 use attestlog_client::{Reader, Submitter};
-use attestlog_types::wire::Scopes;
+use attestlog_config::TokenGrant;
 use axum::Router;
 
 pub use command::{GatewayArguments, run_gateway};
@@ -20,12 +20,12 @@ pub use health::GatewayHealth;
 use metrics::Metrics;
 use reads::VerifiedReads;
 
-/// Returns the gateway's routes. `authorizer` returns the scopes of a valid token.
+/// Returns the gateway's routes. `authorizer` returns the grant of a valid token.
 pub fn create_gateway_router(
     reader: Reader,
     submitter: Submitter,
     health: Arc<GatewayHealth>,
-    authorizer: impl Fn(&str) -> Option<Scopes> + Send + Sync + 'static,
+    authorizer: impl Fn(&str) -> Option<TokenGrant> + Send + Sync + 'static,
 ) -> Router {
     let genesis = reader.get_genesis().clone();
     let metrics = Arc::new(Metrics::new(submitter.clone()));

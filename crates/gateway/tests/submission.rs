@@ -4,10 +4,9 @@
 use std::net::TcpListener;
 
 use attestlog_client::{Reader, Submitter, SubmitterConfig, generate_id};
-use attestlog_config::{Addresses, NodeAddresses};
+use attestlog_config::{Addresses, NodeAddresses, Scope};
 use attestlog_gateway::{GatewayHealth, create_gateway_router};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::wire::Scopes;
 use attestlog_types::{Envelope, Operation};
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -47,9 +46,8 @@ impl Fixture {
         let health =
             GatewayHealth::start(&reader, submitter.clone(), derive_test_key("signer-0").get_public_key());
         let router = create_gateway_router(reader, submitter.clone(), health, |token| match token {
-            "all" => Some(Scopes::ALL),
-            "read" => Some(Scopes { read: true, ..Scopes::default() }),
-            _ => None,
+            "all" => Some(Scope::ALL.into_iter().collect()),
+            _ => token.parse::<Scope>().ok().map(|scope| [scope].into_iter().collect()),
         });
         Self { cluster, router, submitter, _listener: listener }
     }

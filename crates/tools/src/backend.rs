@@ -9,7 +9,7 @@ use attestlog_client::{Outcome, generate_id};
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_types::{
     Account, AccountKind, Currency, Header, Operation, OperationKind, Permissions, PublicKey, SignerIndex,
-    TransferId,
+    TransferId, parse_reference,
 };
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
@@ -153,22 +153,6 @@ pub struct HistoryArguments {
     limit: u32,
     #[command(flatten)]
     common: ReadArguments,
-}
-
-/// Text is padded with zero bytes. The hexadecimal form, with or without a UUID's hyphens, is longer
-/// than any text, so the two cannot be confused.
-pub fn parse_reference(text: &str) -> Result<[u8; 16], &'static str> {
-    const CAUSE: &str = "is neither up to 16 printable ASCII characters nor 32 hexadecimal digits";
-    // Other text has several encodings that look alike, so references would silently fail to match.
-    if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
-        return Err(CAUSE);
-    }
-    let mut reference = [0; 16];
-    match reference.get_mut(..text.len()) {
-        Some(prefix) => prefix.copy_from_slice(text.as_bytes()),
-        None => const_hex::decode_to_slice(text.replace('-', ""), &mut reference).map_err(|_| CAUSE)?,
-    }
-    Ok(reference)
 }
 
 pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use attestlog_api::{ApiState, QueryService, async_trait, create_router};
+use attestlog_config::Scope;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use attestlog_types::wire::*;
 use attestlog_types::*;
@@ -58,9 +59,9 @@ impl MockService {
 
     pub fn create_router(self: &Arc<Self>) -> Router {
         create_router(ApiState::new(self.cluster.genesis.clone(), self.clone(), |token| match token {
-            "all" => Some(Scopes::ALL),
-            "monitor" => Some(Scopes { monitor: true, ..Scopes::default() }),
-            "submit" => Some(Scopes { submit: true, ..Scopes::default() }),
+            "all" => Some(Scope::ALL.into_iter().collect()),
+            "monitor" => Some([Scope::Monitor].into_iter().collect()),
+            "submit" => Some([Scope::Submit].into_iter().collect()),
             _ => None,
         }))
     }

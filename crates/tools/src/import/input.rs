@@ -6,9 +6,9 @@ use std::path::Path;
 use anyhow::{Result, anyhow, ensure};
 use attestlog_config::accounts_file::{CurrencyArguments, parse_account_kind, parse_currency};
 use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
-use attestlog_types::{AccountKind, Currency, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
-
-use crate::backend::parse_reference;
+use attestlog_types::{
+    AccountKind, Currency, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId, parse_reference,
+};
 
 /// Rows are held in memory with their results.
 const MAX_ROW_COUNT: usize = 10_000_000;
