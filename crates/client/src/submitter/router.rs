@@ -7,10 +7,11 @@
 //! An envelope first takes one path: directly to the accepting sequencers, or through a standby. If its receipt
 //! is late, a hedge takes another path, and later ones take every path. Hedges are rationed, and none helps if the
 //! leader has finalized the envelope and withholds its receipt. So a few very late envelopes are probes, which
-//! take every path and are looked up.
+//! take every path and are looked up. Starved envelopes are escalated to the standbys in rounds.
 
 mod channel;
-mod goodput;
+mod congestion;
+mod escalation;
 mod latency;
 mod probes;
 mod selector;
@@ -23,7 +24,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use channel::Channel;
-use goodput::Goodput;
+use congestion::Congestion;
+use escalation::STARVATION_AGE;
 use latency::LatencyEstimator;
 use probes::Probes;
 use selector::{PathSelector, Selection};
@@ -94,7 +96,9 @@ pub(super) struct Router {
     /// When the next hedge without credits, or of an envelope refused as overloaded, is permitted.
     next_rationed_hedge_time: Option<Instant>,
     probes: Probes,
-    goodput: Goodput,
+    /// Where the next round of starved envelopes begins.
+    next_escalated_id: RequestId,
+    congestion: Congestion,
     fallback: Fallback,
     /// The time of the latest call that passed one.
     now: Option<Instant>,
@@ -114,7 +118,8 @@ impl Router {
             credits: MAX_CREDITS,
             next_rationed_hedge_time: None,
             probes: Probes::default(),
-            goodput: Goodput::default(),
+            next_escalated_id: 0,
+            congestion: Congestion::default(),
             fallback: Fallback::Untested(None),
             now: None,
         }
@@ -193,7 +198,7 @@ impl Router {
             }
         }
         self.latency.record_receipt(start_time, now);
-        self.goodput.record_receipt(now);
+        self.congestion.record_receipt(now);
         self.credits = (self.credits + 1).min(MAX_CREDITS);
         let was_overtaken = |sequencer: &Sequencer| {
             sequencer.is_accepting
@@ -278,8 +283,8 @@ impl Router {
             }
         }
         // A liar's claim to accept can have emptied `awaiting_leader`, and a timer can miss a short term.
-        let old_routes =
-            self.routes.iter().filter(|(_, route)| now >= route.start_time + RESEND_INTERVAL / 2);
+        let is_old = |route: &Route| route.was_overloaded || now >= route.start_time + RESEND_INTERVAL / 2;
+        let old_routes = self.routes.iter().filter(|(_, route)| is_old(route));
         self.awaiting_leader.extend(old_routes.map(|(request_id, _)| *request_id));
         let request_ids = mem::take(&mut self.awaiting_leader);
         self.route_envelopes(request_ids);
@@ -312,7 +317,7 @@ impl Router {
         if kind == RefusalKind::Overloaded {
             channel.record_overload();
             route.was_overloaded = true;
-            self.goodput.record_overload(now);
+            self.congestion.record_overload(now);
         }
         // The overload is the leader's, and direct retries would add to it.
         let stays_with_forwarder = path == Path::Forwarded && kind == RefusalKind::Overloaded;
@@ -344,10 +349,8 @@ impl Router {
                 while let Some(&request_id) =
                     channel.queued.first().filter(|_| channel.paused_until.is_none())
                 {
-                    let Route { operation_count, start_time, .. } = self.routes[&request_id];
-                    if !channel.has_capacity_for(operation_count)
-                        || !self.goodput.permits_envelope(channel.get_held_count(), now - start_time)
-                    {
+                    let operation_count = self.routes[&request_id].operation_count;
+                    if !channel.has_capacity_for(operation_count) {
                         break;
                     } else if send(index, path, request_id) {
                         channel.hold_envelope(request_id, operation_count);
@@ -379,6 +382,7 @@ impl Router {
             self.handle_late_envelope(request_id, now);
             self.start_probes(request_id, now);
         }
+        self.escalate_starved_envelopes(now);
     }
 
     fn handle_late_envelope(&mut self, request_id: RequestId, now: Instant) {
@@ -386,13 +390,14 @@ impl Router {
         let backoff = self.compute_backoff(now);
         let route = self.routes.get_mut(&request_id).expect("a timer has a route");
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
-        route.timer = now + age.min(RESEND_INTERVAL);
+        route.timer =
+            now + if age < STARVATION_AGE { age.min(STARVATION_AGE - age) } else { RESEND_INTERVAL };
         self.timers.insert((route.timer, request_id));
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let may_be_overloaded = self.goodput.is_overload_reported(now) || !backoff.is_zero();
+        let may_be_overloaded = self.congestion.is_overload_reported(now) || !backoff.is_zero();
         let is_rationed = route.was_overloaded
             || (may_be_overloaded && self.credits < HEDGE_CREDITS)
-            || self.goodput.is_congested(now);
+            || self.congestion.is_congested(now);
         let is_permitted = (!is_rationed || self.next_rationed_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted {

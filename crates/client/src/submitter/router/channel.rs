@@ -43,10 +43,6 @@ impl Channel {
         self.held.contains(&request_id)
     }
 
-    pub fn get_held_count(&self) -> usize {
-        self.held.len()
-    }
-
     /// Returns the held and the queued envelopes.
     pub fn list_envelopes(&self) -> BTreeSet<RequestId> {
         &self.held | &self.queued

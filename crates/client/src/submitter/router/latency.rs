@@ -44,6 +44,10 @@ impl LatencyEstimator {
         self.hedge_delay
     }
 
+    pub fn get_max_hedge_delay(&self) -> Duration {
+        self.max_hedge_delay
+    }
+
     pub fn record_receipt(&mut self, send_time: Instant, now: Instant) {
         if self.next_send_time.is_some_and(|time| send_time < time) {
             return;

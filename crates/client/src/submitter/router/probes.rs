@@ -47,7 +47,7 @@ impl Router {
     /// Call it before removing the envelopes `request_ids`, whose outcomes one lookup has found.
     pub fn handle_found_envelopes(&mut self, request_ids: &[RequestId], now: Instant) {
         // In an overload, a lookup often overtakes a receipt.
-        if self.goodput.is_congested(now) {
+        if self.congestion.is_congested(now) {
             return;
         }
         let is_held_on = |path: Path| {

@@ -3,6 +3,7 @@
 use tokio::time::Instant;
 
 use super::channel::Channel;
+use super::escalation::Round;
 use super::{Path, RequestId};
 
 #[derive(Default)]
@@ -16,6 +17,7 @@ pub(super) struct Sequencer {
     pub last_progress_time: Option<Instant>,
     /// By `Path`. At most one of them holds or queues an envelope, because a refusal names no path.
     pub channels: [Channel; 2],
+    pub round: Option<Round>,
 }
 
 impl Sequencer {

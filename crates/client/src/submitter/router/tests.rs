@@ -316,17 +316,43 @@ fn one_late_envelope_is_probed_and_the_others_only_if_it_is_final() {
 }
 
 #[test]
-fn new_leader_gets_a_backlog_at_the_pace_of_receipts() {
-    let mut fixture = Fixture { router: Router::new(vec![0], Duration::ZERO), now: Instant::now() };
-    (1..=100).for_each(|request_id| fixture.add_envelope(request_id));
-    assert_eq!(fixture.advance_ms(10), []);
-    fixture.set_accepting(0, true);
-    let mut sent = fixture.advance_ms(0);
-    for expected_count in [8, 8, 16, 32, 36] {
-        assert_eq!(sent.len(), expected_count);
-        sent.iter().for_each(|(index, request_id)| fixture.receive_receipt_after_ms(0, *index, *request_id));
-        sent = fixture.advance_ms(1);
-    }
+fn overload_of_one_sequencer_keeps_no_envelope_from_the_next() {
+    let mut fixture = Fixture::new();
+    (2..=100).for_each(|request_id| fixture.add_envelope(request_id));
+    fixture.advance_ms(0);
+    (1..=100).for_each(|request_id| fixture.refuse_envelope(0, request_id, RefusalKind::Overloaded));
+    fixture.advance_ms(10);
+    fixture.set_accepting(1, true);
+    assert_eq!(fixture.advance_ms(0).iter().filter(|(index, _)| *index == 1).count(), 100);
+}
+
+/// Returns the sizes of the first rounds at standby 1. The leader claims an overload, and serves only those rounds.
+fn list_round_sizes(latency_ms: u64) -> Vec<usize> {
+    let mut fixture = Fixture::with_standbys(false);
+    fixture.router.handle_disconnect(2);
+    (1..=99).for_each(|request_id| fixture.add_envelope(request_id));
+    fixture.advance_ms(0);
+    (1..=99).for_each(|request_id| fixture.refuse_envelope(0, request_id, RefusalKind::Overloaded));
+    let list_round = |fixture: &Fixture| {
+        fixture.router.sequencers[1].round.as_ref().map_or(Vec::new(), |round| round.unresolved.clone())
+    };
+    fixture.advance_ms(999);
+    assert!(list_round(&fixture).is_empty());
+    let serve_round = |_| {
+        fixture.advance_ms(1);
+        let round = list_round(&fixture);
+        assert!(round.iter().all(|request_id| fixture.router.is_held(1, *request_id)));
+        fixture.now += Duration::from_millis(latency_ms);
+        round.iter().for_each(|request_id| fixture.receive_receipt_after_ms(0, 0, *request_id));
+        round.len()
+    };
+    (0..4).map(serve_round).collect()
+}
+
+#[test]
+fn rounds_of_starved_envelopes_grow_only_while_they_are_served_promptly() {
+    assert_eq!(list_round_sizes(390), [1, 4, 16, 64]);
+    assert_eq!(list_round_sizes(410), [1, 1, 1, 1]);
 }
 
 #[test]
