@@ -75,3 +75,23 @@ with a block whose matching entries are all before that position. That block use
 without noticing that the run had more, and would have skipped the rest silently. Rereading the loop found it before any
 test ran. Heights now come from a lazy iterator, and a page ends early only at a matching entry that it does not return.
 The randomized test uses a budget of three blocks so that this boundary occurs all the time.
+
+## Completeness
+
+Receipts prove each entry of a page, and nothing proves that none is missing. A cluster's only observer, which has no stake, could therefore
+hide a payment from the fraud team. Merging the pages of several observers helped only a cluster that has several.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the sum of the entries with the certified balance | Checks only a whole history, and misses rejections and entries that cancel. |
+| An entry counter in the account's 4 spare bytes | Free to maintain, but a page needs the counter at both of its ends, and nodes keep no old state. |
+| A sequence number for each account in every entry | Proves any page, and adds up to 8 bytes to a transfer's 31. Format 1's entries stay uncovered. |
+| Sequencers index too | Complete only if an honest one answers in time, and their cores limit the rate. |
+| **Verifiers index too, and a blocking set must return the same page** | Needs no new assumption, and covers rejections, duplicates and format 1. |
+
+Honest verifiers are at different heights, so the client first takes a fresh head and ends the period at its timestamp. A page is then a
+function of the log alone, and pages are compared for equality, without receipts or merging.
+
+The price is the index on every verifier (the figures above: 5.3 bytes and about 0.2 µs a transfer, on threads of low priority), and a page
+read by a third of the stake instead of by one node. Observers still answer for periods that a blocking set has pruned. The client does not
+fall back to them when verifiers are merely slow or still indexing, since an observer could then omit entries again.

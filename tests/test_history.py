@@ -1,10 +1,12 @@
-"""An observer's account history equals the log, in pages and by time, also after a kill, a gap or retention."""
+"""An account's history equals the log, in pages and by time, also after a kill, a gap or retention."""
 
 import json
 import re
 import shutil
 
 from harness.cluster import wait_until
+
+OBSERVER = "--node=observer-0"
 
 
 def read_history(cluster, account, *options):
@@ -43,7 +45,8 @@ def test_history_equals_the_feed(start_local_cluster):
     log = read_log(cluster)
 
     for account in [1, 77, 200]:
-        assert read_history(cluster, account, "--limit=500") == select_entries(log, account)
+        for source in [[], [OBSERVER]]:
+            assert read_history(cluster, account, "--limit=500", *source) == select_entries(log, account)
     assert read_history(cluster, 0) == []
 
     expected = select_entries(log, 77)
@@ -55,8 +58,8 @@ def test_history_equals_the_feed(start_local_cluster):
     cluster.kill_nodes("observer-0")
     shutil.rmtree(cluster.get_data_directory("observer-0") / "history")
     cluster.run_command("cluster", "up")
-    wait_until(lambda: cluster.try_command("history", 1).returncode == 0, "the index is rebuilt")
-    assert read_history(cluster, 1, "--limit=10000") == select_entries(log, 1)
+    wait_until(lambda: cluster.try_command("history", 1, OBSERVER).returncode == 0, "the index is rebuilt")
+    assert read_history(cluster, 1, OBSERVER, "--limit=10000") == select_entries(log, 1)
 
 
 def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
@@ -68,11 +71,13 @@ def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
     cluster.run_command("freeze", 1)
     log = read_log(cluster)
 
-    assert read_history(cluster, 1, "--from-time", log[-1]["timestamp"]) == log[-1:]
-    assert re.search("not indexed yet|cannot read the log", cluster.run_failing_command("history", 77, "--limit=10000"))
+    assert read_history(cluster, 1, OBSERVER, "--from-time", log[-1]["timestamp"]) == log[-1:]
+    assert re.search(
+        "not indexed yet|cannot read the log", cluster.run_failing_command("history", 77, OBSERVER, "--limit=10000")
+    )
     restart_observer(cluster, "")
-    wait_until(lambda: cluster.try_command("history", 77).returncode == 0, "the gap is backfilled")
-    assert read_history(cluster, 77, "--limit=10000") == select_entries(log, 77)
+    wait_until(lambda: cluster.try_command("history", 77, OBSERVER).returncode == 0, "the gap is backfilled")
+    assert read_history(cluster, 77, OBSERVER, "--limit=10000") == select_entries(log, 77)
 
 
 def test_history_names_the_time_from_which_retention_has_kept_it(start_local_cluster):
@@ -80,9 +85,28 @@ def test_history_names_the_time_from_which_retention_has_kept_it(start_local_clu
     restart_observer(cluster, 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n')
     load = cluster.start_command("bench", "--rate=200", "--duration=120s")
     pattern = re.compile(r"retention has removed .* history after \d{4}-")
-    wait_until(lambda: pattern.search(cluster.try_command("history", 1).stderr), "pruning begins")
+    wait_until(lambda: pattern.search(cluster.try_command("history", 1, OBSERVER).stderr), "pruning begins")
     load.kill()
 
     freeze_id = cluster.run_json("freeze", 1)["id"]
     [entry] = [entry for entry in read_log(cluster) if entry["id"] == freeze_id]
-    assert entry in read_history(cluster, 1, "--from-time", entry["timestamp"])
+    assert entry in read_history(cluster, 1, OBSERVER, "--from-time", entry["timestamp"])
+
+
+def test_observer_answers_for_a_period_that_the_verifiers_have_pruned(start_local_cluster):
+    cluster = start_local_cluster("--accounts=200", "--id-window-after=2s", "--id-window-before=1s")
+    first_id = cluster.run_json("transfer", "--debit=1", "--credit=2", "--amount=1")["id"]
+    verifiers = [f"verifier-{index}" for index in range(4)]
+    cluster.run_command("cluster", "down")
+    for name in verifiers:
+        settings = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n'
+        cluster.get_node_path(name, "node.toml").write_text(settings)
+    cluster.run_command("cluster", "up")
+    load = cluster.start_command("bench", "--rate=200", "--duration=120s")
+
+    def is_pruned(name):
+        return "retention has removed" in cluster.try_command("history", 1, "--node", name).stderr
+
+    wait_until(lambda: all(map(is_pruned, verifiers)), "every verifier has pruned")
+    load.kill()
+    assert cluster.run_json("history", 1, "--limit=1")["entries"][0]["id"] == first_id

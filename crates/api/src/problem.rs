@@ -76,9 +76,10 @@ fn truncate_text(mut text: String) -> String {
 impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Self {
         let status = match error {
-            QueryError::NotReady | QueryError::HeightNotReached { .. } | QueryError::Unavailable(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            QueryError::NotReady
+            | QueryError::HeightNotReached { .. }
+            | QueryError::Unavailable(_)
+            | QueryError::Pruned(_) => StatusCode::SERVICE_UNAVAILABLE,
             QueryError::NotFound(_) => StatusCode::NOT_FOUND,
             QueryError::Invalid(_) => StatusCode::BAD_REQUEST,
             QueryError::Forbidden => StatusCode::FORBIDDEN,

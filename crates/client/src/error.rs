@@ -102,8 +102,9 @@ pub enum ReadError {
     Timeout(Duration),
     #[error("the answer has no proof, and verifiers with a third of the stake did not confirm it")]
     Unconfirmed,
-    #[error("only observers answer this query, and the genesis lists none")]
-    NoObserver,
+    /// A blocking set of verifiers, or the pinned node, says that retention has removed the data.
+    #[error("{0}")]
+    Pruned(String),
     /// A reader with `with_min_height(0)` may still get an answer.
     #[error("cannot confirm the latest height: {0}")]
     NotFresh(FreshnessError),

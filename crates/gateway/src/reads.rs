@@ -91,12 +91,10 @@ impl VerifiedReads {
             }
             Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
             Query::AccountHistory { account, from_us, to_us, from_position, limit } => {
-                // The observer had to reach this height; its claim of a higher one has no proof.
-                let height = reader.get_floor_height();
                 let page = reader.read_account_history(account, from_us..to_us, from_position, limit).await?;
                 let answer =
                     Answer::AccountHistory { entries: page.entries, next_position: page.next_position };
-                return Ok(QueryReply { height, answer });
+                return Ok(QueryReply { height: page.height, answer });
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
             Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),

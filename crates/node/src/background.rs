@@ -9,7 +9,7 @@ use attestlog_storage::{Maintenance, SnapshotStore};
 
 use crate::shared::Shared;
 
-const MAINTENANCE_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: i32 = 10;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Scrubs 40 million accounts in about ten minutes.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -17,11 +17,16 @@ const IDLE_DELAY: Duration = Duration::from_millis(500);
 const CHUNK_DELAY: Duration = Duration::from_millis(10);
 const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
 
+pub fn lower_thread_priority() {
+    // Only on Linux does this affect the calling thread alone.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(BACKGROUND_NICENESS);
+}
+
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
     shared.spawn_thread("maintenance", move |_| {
-        // Sealing then waits for the end of a sequencer's term. On Linux this affects the calling thread alone.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(MAINTENANCE_NICENESS);
+        // Sealing then waits for the end of a sequencer's term.
+        lower_thread_priority();
         loop {
             // Storage has logged the error, and reports it as a problem.
             sleep(maintenance.run_step().unwrap_or(Maintenance::FAILURE_PAUSE));

@@ -1,4 +1,4 @@
-//! Runs an observer's account history index over the published chain.
+//! Runs the account history index over the published chain.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,16 +11,17 @@ use attestlog_storage::StorageError;
 use attestlog_types::wire::{Answer, QueryError, QueryReply};
 use attestlog_types::{Block, Header};
 
+use crate::background::lower_thread_priority;
 use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";
 const IDLE_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
-/// Returns `None` unless this node is an observer.
+/// Returns `None` on a sequencer, whose cores limit the rate of payments.
 pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
     let replica = &shared.replica;
-    if !replica.genesis.get_observers().contains(&replica.node) {
+    if replica.genesis.is_sequencer(replica.node) {
         return Ok(None);
     }
     let index = Arc::new(HistoryIndex::open(
@@ -45,6 +46,7 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
 
 /// `run_step` returns whether more work is waiting. A failure delays history queries and nothing else.
 fn repeat_step(shared: &Shared, task: &'static str, run_step: impl Fn() -> Result<bool>) -> ! {
+    lower_thread_priority();
     loop {
         let step = run_step();
         let cause = step.as_ref().err().map(ToString::to_string);
@@ -61,7 +63,10 @@ pub fn read_history(
     index: &HistoryIndex,
     query: &HistoryQuery,
 ) -> std::result::Result<QueryReply, QueryError> {
-    let page = index.read_page(query).map_err(|error| QueryError::Unavailable(error.to_string()))?;
+    let page = index.read_page(query).map_err(|error| match error {
+        HistoryError::Pruned { .. } => QueryError::Pruned(error.to_string()),
+        _ => QueryError::Unavailable(error.to_string()),
+    })?;
     let answer = Answer::AccountHistory { entries: page.entries, next_position: page.next_position };
     Ok(QueryReply { height: page.height, answer })
 }

@@ -24,7 +24,7 @@ const MAX_INLINE_SIGNATURES: usize = 32;
 
 pub struct NodeService {
     shared: Arc<Shared>,
-    /// Only an observer has one.
+    /// A sequencer has none.
     history: Option<Arc<HistoryIndex>>,
     rounds: Arc<FreshnessRounds<PeerTransport>>,
     queued_reads: Semaphore,

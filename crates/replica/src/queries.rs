@@ -84,7 +84,7 @@ impl Replica {
                 (head, Answer::StateChunk(chunk.encode()))
             }
             Query::AccountHistory { .. } => {
-                return Err(QueryError::Unavailable("only observers keep account histories".into()));
+                return Err(QueryError::Unavailable("a sequencer keeps no account histories".into()));
             }
             Query::CommitHeight => {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;

@@ -151,6 +151,9 @@ pub struct HistoryArguments {
     from: u64,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     limit: u32,
+    /// Ask this verifier or observer alone. Its entries are verified, but not that it lists all of them.
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
     #[command(flatten)]
     common: ReadArguments,
 }
@@ -300,7 +303,12 @@ async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
 async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
     ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
-    let reader = arguments.common.cluster.create_reader()?;
+    let mut reader = arguments.common.cluster.create_reader()?;
+    if let Some(name) = &arguments.node {
+        let node =
+            reader.get_genesis().find_node(name).with_context(|| format!("there is no node {name:?}"))?;
+        reader = reader.with_pinned_node(node);
+    }
     let page =
         reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?;
     let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();

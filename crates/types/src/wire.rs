@@ -155,7 +155,7 @@ pub enum Query {
         index: u32,
     },
     /// Entries that name `account`, in ascending order from `from_position`, in blocks with timestamps in
-    /// `from_us..to_us`. Only observers answer.
+    /// `from_us..to_us`. Verifiers and observers answer.
     AccountHistory {
         account: u64,
         from_us: u64,
@@ -280,6 +280,9 @@ pub enum QueryError {
     Forbidden,
     #[error("too many queries are in progress")]
     Overloaded,
+    /// Retention has removed the data from this node.
+    #[error("{0}")]
+    Pruned(String),
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

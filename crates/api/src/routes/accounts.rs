@@ -109,7 +109,7 @@ pub(super) struct HistoryParameters {
     fresh: Option<bool>,
 }
 
-/// The entries that name an account, in log order. Observers answer it, directly or through the gateway.
+/// The entries that name an account, in log order. Every server but a sequencer answers it.
 #[utoipa::path(get, path = "/v1/accounts/{id}/history", params(("id" = u64, Path), HistoryParameters),
     responses((status = OK, description = "One page", body = HistoryPage)))]
 pub(super) async fn get_account_history(

@@ -42,6 +42,9 @@ struct Attempt<'a> {
     claim_stake: Option<u64>,
     not_found_stake: u64,
     invalid_query_stake: u64,
+    pruned_stake: u64,
+    /// The message of the node with which `pruned_stake` became a blocking set.
+    pruned_message: Option<String>,
     error: Option<ReadError>,
 }
 
@@ -52,9 +55,32 @@ impl Reader {
         min_height: u64,
         query: Query,
         first_choice: Option<NodeIndex>,
+        judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
+    ) -> Result<T, ReadError> {
+        self.query_candidates(self.order_nodes(first_choice), min_height, query, judge).await
+    }
+
+    /// Like `query_nodes`, but asks only the nodes with `role`, or the pinned node.
+    pub(super) async fn query_role<T>(
+        &self,
+        role: Role,
+        min_height: u64,
+        query: Query,
+        judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
+    ) -> Result<T, ReadError> {
+        let mut nodes = self.order_nodes(None);
+        nodes.retain(|node| self.pinned_node.is_some() || self.get_genesis().get_node(*node).role == role);
+        self.query_candidates(nodes, min_height, query, judge).await
+    }
+
+    async fn query_candidates<T>(
+        &self,
+        candidates: Vec<NodeIndex>,
+        min_height: u64,
+        query: Query,
         mut judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
     ) -> Result<T, ReadError> {
-        let mut attempt = Attempt::new(self, self.order_nodes(&query, first_choice)?);
+        let mut attempt = Attempt::new(self, candidates);
         let deadline = Instant::now() + self.timeout;
         let mut hedge_delay = get_hedge_delay(&query);
         let mut hedge_time = Instant::now() + hedge_delay;
@@ -99,25 +125,15 @@ impl Reader {
 
     /// Rotates over verifiers and observers. Sequencers, which are on the write path, come after them,
     /// and demoted nodes last.
-    fn order_nodes(
-        &self,
-        query: &Query,
-        first_choice: Option<NodeIndex>,
-    ) -> Result<Vec<NodeIndex>, ReadError> {
+    fn order_nodes(&self, first_choice: Option<NodeIndex>) -> Vec<NodeIndex> {
         if let Some(node) = self.pinned_node {
-            return Ok(vec![node]);
+            return vec![node];
         }
         let genesis = self.get_genesis();
-        let needs_observer = matches!(query, Query::AccountHistory { .. });
-        let (verifiers, sequencers) = if needs_observer {
-            Default::default()
-        } else {
-            (genesis.get_verifiers(), genesis.get_sequencers())
-        };
         let now = Instant::now();
         let is_healthy = |node: &NodeIndex| !self.get_connection(*node).is_demoted(now);
         let (mut nodes, mut demoted): (Vec<_>, Vec<_>) =
-            verifiers.chain(genesis.get_observers()).partition(is_healthy);
+            genesis.get_verifiers().chain(genesis.get_observers()).partition(is_healthy);
         let rotation = self.shared.rotation.fetch_add(1, Ordering::Relaxed);
         for list in [&mut nodes, &mut demoted] {
             // The successor replaces a demoted `first_choice`, so that all clients agree on the replacement.
@@ -125,11 +141,11 @@ impl Reader {
             let first_index = index.checked_rem(list.len()).unwrap_or(0);
             list.rotate_left(first_index);
         }
-        for node in sequencers {
+        for node in genesis.get_sequencers() {
             if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
         }
         nodes.append(&mut demoted);
-        if nodes.is_empty() { Err(ReadError::NoObserver) } else { Ok(nodes) }
+        nodes
     }
 }
 
@@ -152,6 +168,8 @@ impl<'a> Attempt<'a> {
             claim_stake: None,
             not_found_stake: 0,
             invalid_query_stake: 0,
+            pruned_stake: 0,
+            pruned_message: None,
             error: None,
         }
     }
@@ -204,6 +222,15 @@ impl<'a> Attempt<'a> {
                     return Some(Err(ReadError::InvalidQuery(message)));
                 }
             }
+            Err(NodeError::Query(QueryError::Pruned(message))) => {
+                self.pruned_stake += stake;
+                // Other nodes may retain more, so this ends the read only once all of them have answered.
+                if self.reader.is_confirmed(self.pruned_stake) {
+                    self.pruned_message.get_or_insert(message.clone());
+                }
+                self.record_failure(node, NodeError::Query(QueryError::Unavailable(message)));
+                return None;
+            }
             Err(error) => {
                 self.record_failure(node, error);
                 return None;
@@ -230,6 +257,9 @@ impl<'a> Attempt<'a> {
     }
 
     fn into_error(self) -> ReadError {
+        if let Some(message) = self.pruned_message {
+            return ReadError::Pruned(message);
+        }
         match self.claim_stake {
             Some(_) => ReadError::Unconfirmed,
             None => self.error.unwrap_or(ReadError::Timeout(self.reader.timeout)),

@@ -1,25 +1,20 @@
-//! Reads of an account's history. No proof shows that a page is complete, so the pages of all observers are merged.
+//! Reads of an account's history. No proof shows that a page is complete, so a blocking set must return the same one.
 
-use std::collections::BTreeMap;
+mod observers;
+
 use std::ops::Range;
-use std::time::Duration;
 
-use attestlog_types::NodeIndex;
-use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryReply};
-use futures_util::future::join_all;
-use tokio::time::{Instant, timeout};
+use attestlog_types::Role;
+use attestlog_types::wire::{Answer, BlockSelector, LoggedEntry, Query, QueryReply};
 
 use super::failover::Verdict;
-use super::{Reader, check_match, check_min_height, make_mismatch_error};
-use crate::{LookupResult, NodeError, ReadError};
-
-/// How long the other observers may take once one has answered.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+use super::{Reader, check_min_height, make_mismatch_error};
+use crate::ReadError;
 
 /// Entries that name one account, in log order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryPage {
-    /// The lowest final height that one of the observers claims.
+    /// The final height up to which the history was read.
     pub height: u64,
     pub entries: Vec<LoggedEntry>,
     /// The `from_position` of the next page, or `None` on the last.
@@ -27,8 +22,8 @@ pub struct HistoryPage {
 }
 
 impl Reader {
-    /// Returns up to `limit` entries that name `account`. Every committed or rejected entry is checked against
-    /// its receipt, and none is missing if one of the observers that answer is honest.
+    /// Returns up to `limit` entries that name `account`, on which verifiers with a third of the stake agree. For a
+    /// period that the verifiers have pruned, none is missing if one of the observers that answer is honest.
     pub async fn read_account_history(
         &self,
         account: u64,
@@ -36,92 +31,56 @@ impl Reader {
         from_position: u64,
         limit: u32,
     ) -> Result<HistoryPage, ReadError> {
-        self.ensure_fresh().await?;
-        let (min_height, Range { start: from_us, end: to_us }) = (self.get_min_height(), time_range_us);
-        let query = Query::AccountHistory { account, from_us, to_us, from_position, limit };
-        let parse_page = |reply: QueryReply| {
+        let head = self.read_finality(BlockSelector::Latest).await?.header;
+        // Honest nodes are at different heights, and agree only on a period that has ended.
+        let (from_us, to_us) = (time_range_us.start, time_range_us.end.min(head.timestamp_us + 1));
+        let request = PageRequest { height: head.height, account, from_us, to_us, from_position, limit };
+        if self.pinned_node.is_some() {
+            return self.read_observed_page(&request).await;
+        }
+        match self.read_confirmed_page(&request).await {
+            Err(ReadError::Pruned(_)) if self.get_genesis().get_observers().next().is_some() => {
+                self.read_observed_page(&request).await
+            }
+            result => result,
+        }
+    }
+
+    async fn read_confirmed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
+        let (height, mut stakes_by_page) = (request.height, Vec::<(HistoryPage, u64)>::new());
+        let judge = |node, reply: QueryReply| {
             let Answer::AccountHistory { entries, next_position } = reply.answer else {
                 return Err(make_mismatch_error());
             };
-            let is_requested = |logged: &LoggedEntry| {
-                let operation = &logged.entry.operation;
-                (operation.debit == account || operation.credit == account)
-                    && logged.position >= from_position
-                    && (from_us..to_us).contains(&logged.timestamp_us)
-            };
-            check_min_height(reply.height, min_height)?;
-            check_match(entries.len() <= limit as usize && entries.iter().all(is_requested))?;
-            check_match(entries.is_sorted_by(|first, second| first.position < second.position))?;
-            check_match(next_position.is_none_or(|position| position > from_position))?;
-            Ok(HistoryPage { height: reply.height, entries, next_position })
+            check_min_height(reply.height, height)?;
+            let page = HistoryPage { height, entries, next_position };
+            let index = stakes_by_page.iter().position(|(other, _)| *other == page).unwrap_or_else(|| {
+                stakes_by_page.push((page, 0));
+                stakes_by_page.len() - 1
+            });
+            stakes_by_page[index].1 += self.get_genesis().get_stake(node);
+            Ok(match self.is_confirmed(stakes_by_page[index].1) {
+                true => Verdict::Accept(stakes_by_page.swap_remove(index).0),
+                false => Verdict::AskVerifiers,
+            })
         };
-        let judge = |node, reply| Ok(Verdict::Accept((node, parse_page(reply)?)));
-        let (first_node, first_page) = self.query_nodes(min_height, query.clone(), None, judge).await?;
-
-        let read_other_page = async |node| {
-            let connection = self.get_connection(node);
-            let reply = timeout(COMPARISON_TIMEOUT, connection.send_query(min_height, query.clone())).await;
-            let page = parse_page(reply.inspect_err(|_| connection.demote_node()).ok()?.ok()?).ok()?;
-            if page.entries != first_page.entries {
-                self.check_history(node, &page.entries).await.ok()?;
-            }
-            Some(page)
-        };
-        let other_nodes = self.get_genesis().get_observers().filter(|node| {
-            self.pinned_node.is_none()
-                && *node != first_node
-                && !self.get_connection(*node).is_demoted(Instant::now())
-        });
-        let (first_check, other_pages) = tokio::join!(
-            self.check_history(first_node, &first_page.entries),
-            join_all(other_nodes.map(read_other_page))
-        );
-        let mut pages: Vec<_> = other_pages.into_iter().flatten().collect();
-        match first_check {
-            Ok(()) => pages.push(first_page),
-            // An equal page has not been checked.
-            Err(error) => {
-                pages.retain(|page| page.entries != first_page.entries);
-                if pages.is_empty() {
-                    return Err(error);
-                }
-            }
-        }
-        Ok(merge_pages(pages, limit as usize))
-    }
-
-    async fn check_history(&self, node: NodeIndex, entries: &[LoggedEntry]) -> Result<(), ReadError> {
-        let outcomes: Vec<_> = entries.iter().filter(|logged| logged.entry.result.is_outcome()).collect();
-        let Some(last) = outcomes.last() else { return Ok(()) };
-        let ids: Vec<_> = outcomes.iter().map(|logged| logged.entry.operation.id).collect();
-        let results = self.with_min_height(last.height).lookup_ids(&ids).await?;
-        for (logged, result) in outcomes.into_iter().zip(results) {
-            if !matches!(result, LookupResult::Found(receipt) if receipt.to_logged_entry() == *logged) {
-                self.get_connection(node).demote_node();
-                let message =
-                    format!("no receipt confirms the history entry at position {}", logged.position);
-                return Err(self.make_node_error(node, NodeError::InvalidReply(message)));
-            }
-        }
-        Ok(())
+        self.query_role(Role::Verifier, height, request.to_query(), judge).await
     }
 }
 
-/// Returns the union of `pages`, up to the position and height that every one of them covers.
-fn merge_pages(pages: Vec<HistoryPage>, limit: usize) -> HistoryPage {
-    let height = pages.iter().map(|page| page.height).min().unwrap_or(0);
-    let end_position = pages.iter().filter_map(|page| page.next_position).min();
-    let mut candidates: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
-    candidates.retain(|logged| end_position.is_none_or(|end| logged.position < end));
-    let is_past_height =
-        candidates.iter().any(|logged| logged.height > height && logged.entry.result.is_outcome());
-    candidates.retain(|logged| logged.height <= height);
-    // Only outcomes have receipts, so they come last and replace other claims about their positions.
-    candidates.sort_by_key(|logged| logged.entry.result.is_outcome());
-    let by_position = BTreeMap::from_iter(candidates.into_iter().map(|logged| (logged.position, logged)));
-    let mut remaining = by_position.into_values();
-    let entries = remaining.by_ref().take(limit).collect();
-    let next_position =
-        remaining.next().map(|logged| logged.position).or(end_position.filter(|_| !is_past_height));
-    HistoryPage { height, entries, next_position }
+struct PageRequest {
+    /// Of the last block before `to_us`, or of a later one.
+    height: u64,
+    account: u64,
+    from_us: u64,
+    to_us: u64,
+    from_position: u64,
+    limit: u32,
+}
+
+impl PageRequest {
+    fn to_query(&self) -> Query {
+        let Self { account, from_us, to_us, from_position, limit, .. } = *self;
+        Query::AccountHistory { account, from_us, to_us, from_position, limit }
+    }
 }

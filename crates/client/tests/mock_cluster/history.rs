@@ -1,8 +1,8 @@
-//! One honest observer makes a history complete.
+//! A blocking set makes a history complete, and one honest observer that of a pruned period.
 
 use attestlog_client::Reader;
-use attestlog_types::ResultCode;
-use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryReply};
+use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryError, QueryReply};
+use attestlog_types::{NodeIndex, ResultCode};
 
 use crate::cluster::*;
 
@@ -21,34 +21,46 @@ async fn read_whole_history(reader: &Reader) -> Vec<LoggedEntry> {
     entries
 }
 
-#[tokio::test]
-async fn faulty_observer_cannot_omit_or_alter_an_outcome() {
-    let tampers: [Tamper; 7] = [
-        |entries, _, _| entries.retain(|logged| logged.position != 1),
-        |entries, next_position, _| (*entries, *next_position) = (Vec::new(), None),
-        |_, next_position, _| *next_position = None,
-        |_, next_position, _| *next_position = Some(u64::MAX),
-        |entries, _, _| entries[0].entry.operation.amount += 1,
-        |entries, _, _| entries[0].entry.result = ResultCode::Duplicate,
-        |entries, next_position, height| (*entries, *next_position, *height) = (Vec::new(), None, 0),
-    ];
-    for (index, tamper) in tampers.into_iter().enumerate() {
-        let cluster = MockCluster::start_with_observers(2);
-        (1..=5).for_each(|amount| cluster.commit_operations(vec![create_transfer(amount)]));
-        cluster.set_query_handler([OBSERVER, OBSERVER + 1], move |chain, node, query| {
+const TAMPERS: [Tamper; 7] = [
+    |entries, _, _| entries.retain(|logged| logged.position != 1),
+    |entries, next_position, _| (*entries, *next_position) = (Vec::new(), None),
+    |_, next_position, _| *next_position = None,
+    |_, next_position, _| *next_position = Some(u64::MAX),
+    |entries, _, _| entries[0].entry.operation.amount += 1,
+    |entries, _, _| entries[0].entry.result = ResultCode::Duplicate,
+    |entries, next_position, height| (*entries, *next_position, *height) = (Vec::new(), None, 0),
+];
+
+/// Logs five transfers. `liars` alter their pages with `tamper`, and `pruned_nodes` have none.
+fn start_cluster(tamper: Tamper, liars: Vec<NodeIndex>, pruned_nodes: Vec<NodeIndex>) -> MockCluster {
+    let cluster = MockCluster::start_with_observers(2);
+    (1..=5).for_each(|amount| cluster.commit_operations(vec![create_transfer(amount)]));
+    for node in 0..=OBSERVER + 1 {
+        let (is_liar, is_pruned) = (liars.contains(&node), pruned_nodes.contains(&node));
+        cluster.set_query_handler([node], move |chain, node, query| {
             let Query::AccountHistory { from_position, limit, .. } = *query else {
                 return Some(chain.answer_query(node, query));
             };
+            if is_pruned {
+                return Some(Err(QueryError::Pruned("pruned".into())));
+            }
             let all_entries = chain.list_entries();
             let mut height = all_entries.last().unwrap().height;
             let mut remaining = all_entries.into_iter().filter(|logged| logged.position >= from_position);
             let mut entries: Vec<_> = remaining.by_ref().take(limit as usize).collect();
             let mut next_position = remaining.next().map(|logged| logged.position);
-            if node == OBSERVER {
+            if is_liar {
                 tamper(&mut entries, &mut next_position, &mut height);
             }
             Some(Ok(QueryReply { height, answer: Answer::AccountHistory { entries, next_position } }))
         });
+    }
+    cluster
+}
+
+async fn check_each_tamper(liars: &[NodeIndex], pruned_nodes: &[NodeIndex]) {
+    for (index, tamper) in TAMPERS.into_iter().enumerate() {
+        let cluster = start_cluster(tamper, liars.to_vec(), pruned_nodes.to_vec());
         let expected = cluster.lock_chain().list_entries();
         for _ in 0..ROTATION_LENGTH {
             assert_eq!(read_whole_history(&cluster.create_reader()).await, expected, "tamper {index}");
@@ -57,9 +69,23 @@ async fn faulty_observer_cannot_omit_or_alter_an_outcome() {
 }
 
 #[tokio::test]
-async fn silent_observer_does_not_fail_a_history() {
-    let cluster = MockCluster::start_with_observers(2);
-    cluster.commit_operations(vec![create_transfer(5)]);
+async fn all_observers_and_a_minority_cannot_omit_or_alter_an_entry() {
+    check_each_tamper(&[&MINORITY[..], &[OBSERVER, OBSERVER + 1]].concat(), &[]).await;
+}
+
+#[tokio::test]
+async fn minority_that_claims_pruning_does_not_hand_the_history_to_the_observers() {
+    check_each_tamper(&[OBSERVER, OBSERVER + 1], &MINORITY).await;
+}
+
+#[tokio::test]
+async fn faulty_observer_cannot_omit_or_alter_an_outcome_of_a_pruned_period() {
+    check_each_tamper(&[OBSERVER], &[&MINORITY[..], &MAJORITY].concat()).await;
+}
+
+#[tokio::test]
+async fn silent_observer_does_not_fail_the_history_of_a_pruned_period() {
+    let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
     cluster.set_query_handler([OBSERVER], |_, _, _| None);
     let expected = cluster.lock_chain().list_entries();
     assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);

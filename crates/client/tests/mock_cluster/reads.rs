@@ -207,9 +207,9 @@ async fn state_chunks_are_checked_against_the_state_root() {
 }
 
 #[tokio::test]
-async fn account_history_is_checked_against_receipts() {
+async fn account_history_of_one_observer_is_checked_against_receipts() {
     let cluster = start_with_payment();
-    let reader = cluster.create_reader();
+    let reader = cluster.create_reader().with_pinned_node(OBSERVER);
     let page = reader.read_account_history(2, 0..u64::MAX, 0, 10).await.unwrap();
     assert_eq!(page.entries, cluster.lock_chain().list_entries());
     cluster.tamper_with_replies(|_, node, reply| {
