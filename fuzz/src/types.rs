@@ -48,13 +48,13 @@ pub const BLOCK: Target = Target {
     create_seeds: || LOG.0.iter().map(|block| block.as_bytes().to_vec()).collect(),
     check_input: |input| {
         // A fuzzer cannot find `body_hash`, so the body is also decoded by itself.
-        let body = input.get(Header::ENCODED_BYTES..).unwrap_or_default();
+        let body = input.get(Header::MIN_ENCODED_BYTES..).unwrap_or_default();
         for entry_count in 0..body.len().min(16) {
             let _ = BlockBody::decode(Bytes::copy_from_slice(&body[..body.len() - entry_count]), entry_count);
         }
         let Ok(block) = Block::decode(Bytes::copy_from_slice(input)) else { return false };
         assert_eq!(block.iter_entries().count(), block.get_header().entry_count as usize);
-        assert_eq!(block.get_header().encode()[..], input[..Header::ENCODED_BYTES]);
+        assert_eq!(block.get_header().encode()[..], input[..block.get_header().get_encoded_length()]);
         if create_ledger().execute_block(&block, ExecutionPath::Tuned).is_ok() {
             assert_eq!(block.get_header().state_root, LOG.0[0].get_header().state_root);
         }

@@ -72,11 +72,12 @@ fn read_blocks(replica: &Replica, first_height: u64, last_height: u64) -> SyncRe
 
 fn select_certificates(replica: &Replica, blocks: &[Bytes]) -> Vec<Certificate> {
     let (mut certificates, mut last_certified) = (Vec::new(), None::<Header>);
-    for header in blocks.iter().filter_map(|block| block.first_chunk().map(Header::decode)) {
-        let is_due = last_certified.is_none_or(|last| {
-            header.timestamp_us >= last.timestamp_us + CERTIFICATE_INTERVAL_US
-                || header.height >= last.height + CERTIFICATE_INTERVAL_BLOCKS
-        });
+    for header in blocks.iter().filter_map(|block| Header::decode(&mut &block[..]).ok()) {
+        let is_due = header.is_boundary()
+            || last_certified.is_none_or(|last| {
+                header.timestamp_us >= last.timestamp_us + CERTIFICATE_INTERVAL_US
+                    || header.height >= last.height + CERTIFICATE_INTERVAL_BLOCKS
+            });
         if is_due && let Ok(Some(certificate)) = replica.chain.get_reader().read_certificate(header.height) {
             certificates.push(certificate);
             last_certified = Some(header);

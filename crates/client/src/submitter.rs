@@ -237,9 +237,7 @@ impl Submitter {
 
 /// Refuses what could not be signed, so that it never shares an envelope with another submission.
 pub(crate) fn check_operations(operations: &[Operation]) -> Result<(), SubmitError> {
-    if let Some(last) = operations.last().filter(|last| last.linked) {
-        return Err(SubmitError::Invalid(format!("operation {} is linked but is the last", last.id)));
-    }
+    attestlog_types::operation::check_groups(operations).map_err(|error| SubmitError::Invalid(error.0))?;
     if let Some(group) = split_groups(operations).find(|group| group.len() > MAX_ENVELOPE_OPERATIONS) {
         let message =
             format!("a linked group has {} operations, over {MAX_ENVELOPE_OPERATIONS}", group.len());

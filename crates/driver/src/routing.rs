@@ -8,6 +8,7 @@ use attestlog_types::{DecodeError, NodeIndex};
 
 use crate::{CatchUpEvent, CommitHeightMessage, PeerFrame, ServerJob};
 
+#[expect(clippy::large_enum_variant, reason = "the largest variant is the most frequent")]
 pub enum Delivery {
     Core(Input),
     Server(ServerJob),

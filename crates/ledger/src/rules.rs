@@ -134,6 +134,7 @@ impl<'a, S: AccountStore> Interpreter<'a, S> {
             OperationKind::Unfreeze => self.set_frozen(operation.debit, false),
             OperationKind::AddSigner => self.add_signer(operation),
             OperationKind::RevokeSigner => self.revoke_signer(operation.debit),
+            _ => Err(ResultCode::Unauthorized),
         }
     }
 
@@ -236,6 +237,7 @@ fn get_required_permissions(operation: &Operation) -> Permissions {
         },
         OperationKind::Freeze | OperationKind::Unfreeze => Permissions::FREEZE,
         OperationKind::AddSigner | OperationKind::RevokeSigner => Permissions::ADMINISTER,
+        _ => Permissions::ADMINISTER,
     }
 }
 

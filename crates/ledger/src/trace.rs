@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::state::{LEAF_ACCOUNTS, NODE_ARITY, compute_state_root, get_tree_depth};
-use attestlog_types::{Account, Block, Domain, Hash, Operation, OperationKind, ResultCode};
+use attestlog_types::{Account, Block, Domain, Hash, Operation, ResultCode};
 use zerocopy::IntoBytes;
 
 use crate::delta::DeltaHasher;
@@ -129,14 +129,7 @@ impl<'a> Overlay<'a> {
     }
 
     fn digest_entry(&self, operation: &Operation, result: ResultCode) -> u64 {
-        let ids: &[u64] = match operation.kind {
-            OperationKind::Transfer => &[operation.debit, operation.credit],
-            OperationKind::OpenAccount | OperationKind::Freeze | OperationKind::Unfreeze => {
-                &[operation.debit]
-            }
-            OperationKind::AddSigner | OperationKind::RevokeSigner => &[],
-        };
-        let accounts: Vec<_> = ids.iter().map(|&id| self.find_account(id, NO_HINT)).collect();
+        let accounts: Vec<_> = operation.iter_accounts().map(|id| self.find_account(id, NO_HINT)).collect();
         let digest = TRACE_DOMAIN.hash_value(&(result, accounts));
         u64::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"))
     }

@@ -394,6 +394,7 @@ impl Submissions {
                     request_id,
                     first_index: span.operations.start as u32,
                     results: block.get_results()[span.operations.clone()].to_vec(),
+                    effects: block.get_effect_range(span.operations.clone()).to_vec(),
                     proof: block.get_entry_tree().prove_range(span.operations.clone()),
                 }));
             }

@@ -186,16 +186,12 @@ impl Client {
                     world.schedule_event(delay_us, Event::ResendEnvelopes);
                 }
                 ServerMessage::Finality(proof) => connection.finality = Some(*proof),
-                ServerMessage::Receipt { request_id, first_index, results, proof } => {
+                ServerMessage::Receipt { request_id, first_index, results, effects, proof } => {
                     connection.unanswered.remove(&(request_id as usize));
                     let submission = &mut self.submissions[request_id as usize];
                     submission.needs_lookup = true;
-                    let operations = submission.pooled.envelope.get_operations().iter();
-                    let entries = operations.zip(results).map(|(&operation, result)| Entry {
-                        operation,
-                        signer: 0,
-                        result,
-                    });
+                    let operations = submission.pooled.envelope.get_operations();
+                    let entries = Entry::zip_entries(operations, 0, &results, &effects, first_index);
                     let finality = connection.finality.clone().expect("a finality proof precedes a receipt");
                     let receipt =
                         RangeReceipt { finality, first_index, entries: entries.collect(), proof }.into();

@@ -27,7 +27,8 @@ const MIN_CACHED_FRAME_COUNT: usize = 4;
 /// The cache's charge for an open segment.
 const OPEN_SEGMENT_BYTES: usize = 128 << 10;
 /// A decoded entry takes one operation and up to two tree nodes.
-const DECODED_ENTRY_BYTES: usize = 128;
+const DECODED_ENTRY_BYTES: usize =
+    size_of::<attestlog_types::Operation>() + 2 * size_of::<attestlog_types::Hash>();
 
 /// A segment id and a frame index.
 type FrameKey = (u64, usize);

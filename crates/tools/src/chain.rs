@@ -48,7 +48,7 @@ pub fn scan_chain(
             while parent.height < end.height {
                 let batch = source.read_batch(&parent, end.height);
                 let last_header = (batch.as_ref().ok())
-                    .and_then(|batch| batch.blocks.last()?.first_chunk().map(Header::decode));
+                    .and_then(|batch| Header::decode(&mut &batch.blocks.last()?[..]).ok());
                 // The receiver verifies the header, and closes the channel if it is false.
                 match (sender.send(batch), last_header) {
                     (Ok(()), Some(header)) => parent = header,

@@ -27,7 +27,7 @@ pub fn build_entry_row<'a>(
     logged: &'a LoggedEntry,
     currency: &'a Option<Currency>,
 ) -> [Value<'a>; ENTRY_COLUMNS.len()] {
-    let Entry { operation, signer, result } = &logged.entry;
+    let Entry { operation, signer, result, .. } = &logged.entry;
     [
         Value::Unsigned(logged.position),
         Value::Unsigned(logged.height),

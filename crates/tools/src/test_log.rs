@@ -63,7 +63,7 @@ impl TestLog {
     }
 
     pub fn get_header(&self, height: u64) -> Header {
-        Header::decode(self.blocks[height as usize - 1].first_chunk().unwrap())
+        Header::decode(&mut &self.blocks[height as usize - 1][..]).unwrap()
     }
 
     pub fn into_source(self, cluster: &TestCluster) -> Source {

@@ -1,4 +1,4 @@
-//! Blocks: a header, the envelopes, and one result for each operation.
+//! Blocks: a header, a body, the effects, and one result for each operation.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -6,131 +6,38 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use zerocopy::IntoBytes;
 
-use crate::encoded_block::split_contents;
+use crate::body_codec::MAX_EXPIRY_RUN_BYTES;
+use crate::encoded_block::{decode_effects, encode_effects, split_results};
+use crate::entry::skip_effects;
 use crate::entry_tree::compute_entries_root;
-use crate::envelope::{compute_envelope_hash, get_signed_digest, take_envelope};
 use crate::operation::check_signer_keys;
 use crate::wire::LoggedEntry;
 use crate::{
-    DecodeError, Domain, Entry, EntryTree, Envelope, FORMAT_VERSION, Genesis, Hash, Header, Operation,
-    ResultCode, Signature, SignerIndex,
+    BlockBody, DecodeError, Domain, Effect, Entry, EntryTree, FORMAT_2, FORMAT_VERSION, Hash, Header,
+    HeaderOptions, IndexedEffect, Operation, ResultCode,
 };
 
 pub const MAX_BLOCK_ENTRIES: usize = 65_536;
+/// They count towards `MAX_BLOCK_ENTRIES`.
+pub const MAX_BLOCK_EXPIRIES: usize = 32_768;
+/// The limit on a body's envelopes.
 pub const MAX_BLOCK_BODY_BYTES: usize = 4 << 20;
-pub const MAX_BLOCK_BYTES: usize = Header::ENCODED_BYTES + MAX_BLOCK_BODY_BYTES + MAX_BLOCK_ENTRIES;
-
-/// Where one envelope lies in a body.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EnvelopeSpan {
-    pub signer: SignerIndex,
-    /// Indexes into the body's operations.
-    pub operations: Range<usize>,
-    /// Offsets into the body's bytes.
-    pub bytes: Range<usize>,
-}
-
-/// The concatenated envelopes of a block.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct BlockBody {
-    bytes: Bytes,
-    envelopes: Vec<EnvelopeSpan>,
-    operations: Vec<Operation>,
-}
-
-impl BlockBody {
-    pub fn from_envelopes(envelopes: &[Envelope]) -> Result<Self, DecodeError> {
-        let byte_count = envelopes.iter().map(|envelope| envelope.as_bytes().len()).sum();
-        let operation_count = envelopes.iter().map(|envelope| envelope.get_operations().len()).sum();
-        check_size(byte_count, operation_count)?;
-        let mut bytes = Vec::with_capacity(byte_count);
-        let mut operations = Vec::with_capacity(operation_count);
-        let mut spans = Vec::with_capacity(envelopes.len());
-        for envelope in envelopes {
-            let (first_byte, first_operation) = (bytes.len(), operations.len());
-            bytes.extend_from_slice(envelope.as_bytes());
-            operations.extend_from_slice(envelope.get_operations());
-            spans.push(EnvelopeSpan {
-                signer: envelope.get_signer(),
-                operations: first_operation..operations.len(),
-                bytes: first_byte..bytes.len(),
-            });
-        }
-        Ok(Self { bytes: bytes.into(), envelopes: spans, operations })
-    }
-
-    /// Decodes a body that must hold exactly `entry_count` operations, without `check_signer_keys`.
-    pub fn decode(bytes: Bytes, entry_count: usize) -> Result<Self, DecodeError> {
-        check_size(bytes.len(), entry_count)?;
-        let mut operations = Vec::with_capacity(entry_count.min(bytes.len() / Operation::MIN_ENCODED_BYTES));
-        let mut envelopes = Vec::new();
-        let mut input = &bytes[..];
-        while !input.is_empty() && operations.len() < entry_count {
-            let (first_byte, first_operation) = (bytes.len() - input.len(), operations.len());
-            let signer = take_envelope(&mut input, &mut operations)?;
-            envelopes.push(EnvelopeSpan {
-                signer,
-                operations: first_operation..operations.len(),
-                bytes: first_byte..bytes.len() - input.len(),
-            });
-        }
-        if !input.is_empty() || operations.len() != entry_count {
-            return Err(DecodeError::new(format!("the body does not hold exactly {entry_count} operations")));
-        }
-        Ok(Self { bytes, envelopes, operations })
-    }
-
-    pub fn as_bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-
-    #[inline]
-    pub fn get_envelopes(&self) -> &[EnvelopeSpan] {
-        &self.envelopes
-    }
-
-    #[inline]
-    pub fn get_operations(&self) -> &[Operation] {
-        &self.operations
-    }
-
-    /// Equals `Envelope::compute_hash` of the envelope at `span`.
-    pub fn compute_envelope_hash(&self, span: &EnvelopeSpan) -> Hash {
-        compute_envelope_hash(&self.bytes[span.bytes.clone()])
-    }
-
-    /// Equals `Envelope::get_signed_digest` of the envelope at `span`.
-    pub fn get_signed_digest(&self, genesis: &Genesis, span: &EnvelopeSpan) -> (Hash, Signature) {
-        get_signed_digest(genesis, &self.bytes[span.bytes.clone()])
-    }
-
-    /// Pairs the operations at the indexes `range` with their signers and with `results[range]`.
-    fn iter_entries<'a>(
-        &'a self,
-        results: &'a [ResultCode],
-        range: Range<usize>,
-    ) -> impl Iterator<Item = Entry> + 'a {
-        let mut envelope_index = self.envelopes.partition_point(|span| span.operations.end <= range.start);
-        range.map(move |index| {
-            envelope_index += usize::from(self.envelopes[envelope_index].operations.end == index);
-            let signer = self.envelopes[envelope_index].signer;
-            Entry { operation: self.operations[index], signer, result: results[index] }
-        })
-    }
-}
+/// An expiry is longer than an effect, and has none.
+pub const MAX_BLOCK_BYTES: usize = Header::MAX_ENCODED_BYTES
+    + MAX_EXPIRY_RUN_BYTES
+    + MAX_BLOCK_BODY_BYTES
+    + (MAX_BLOCK_ENTRIES - MAX_BLOCK_EXPIRIES) * Effect::MAX_INDEXED_BYTES
+    + MAX_BLOCK_ENTRIES;
 
 fn name_height(header: &Header, error: DecodeError) -> DecodeError {
     DecodeError::new(format!("block at height {}: {error}", header.height))
 }
 
-fn check_size(byte_count: usize, operation_count: usize) -> Result<(), DecodeError> {
-    if byte_count <= MAX_BLOCK_BODY_BYTES && operation_count <= MAX_BLOCK_ENTRIES {
-        return Ok(());
-    }
-    Err(DecodeError::new(format!(
-        "a body of {byte_count} bytes and {operation_count} operations exceeds the limits of \
-         {MAX_BLOCK_BODY_BYTES} and {MAX_BLOCK_ENTRIES}"
-    )))
+/// Returns whether a block of format 1 can have these contents.
+fn fit_format_1(body: &BlockBody, results: &[ResultCode], effects: &[IndexedEffect]) -> bool {
+    effects.is_empty()
+        && results.iter().all(|result| result.fits_format_1())
+        && body.get_operations().iter().all(Operation::fits_format_1)
 }
 
 /// A block whose body and results match its header. Its signatures, keys and execution may not have been checked.
@@ -141,38 +48,57 @@ pub struct Block {
     hash: Hash,
     body: BlockBody,
     results: Vec<ResultCode>,
+    effects: Vec<IndexedEffect>,
     entry_tree: OnceLock<EntryTree>,
 }
 
 /// The part of a new block that does not depend on the state, so it can be hashed while the state tree is.
 pub struct BlockContents {
-    /// The encoding of the block, with zeros for the header.
+    /// The encoding of the block, with zeros for the longest header.
     bytes: Vec<u8>,
     body: BlockBody,
     body_hash: Hash,
     results: Vec<ResultCode>,
+    effects: Vec<IndexedEffect>,
     entry_tree: EntryTree,
 }
 
 impl BlockContents {
     pub fn new(body: BlockBody, results: Vec<ResultCode>) -> Self {
-        assert_eq!(results.len(), body.operations.len(), "one result for each operation");
+        Self::with_effects(body, results, Vec::new())
+    }
+
+    pub fn with_effects(body: BlockBody, results: Vec<ResultCode>, effects: Vec<IndexedEffect>) -> Self {
+        assert_eq!(results.len(), body.get_operations().len(), "one result for each operation");
+        let parts =
+            [&[0; Header::MAX_ENCODED_BYTES][..], &body.bytes, &encode_effects(&effects), results.as_bytes()];
         Self {
-            bytes: [&[0; Header::ENCODED_BYTES][..], &body.bytes, results.as_bytes()].concat(),
+            bytes: parts.concat(),
             body_hash: Domain::BODY.hash_bytes(&body.bytes),
-            entry_tree: EntryTree::build(body.iter_entries(&results, 0..results.len())),
+            entry_tree: EntryTree::build(body.iter_entries(&results, &effects, 0..results.len())),
             body,
             results,
+            effects,
         }
     }
 
     /// Returns the child of `parent` with these contents.
     pub fn into_block(self, parent: &Header, timestamp_us: u64, delta_hash: Hash, state_root: Hash) -> Block {
-        let Self { mut bytes, mut body, body_hash, results, entry_tree } = self;
+        self.into_block_with_options(parent, timestamp_us, delta_hash, state_root, HeaderOptions::default())
+    }
+
+    pub fn into_block_with_options(
+        self,
+        parent: &Header,
+        timestamp_us: u64,
+        delta_hash: Hash,
+        state_root: Hash,
+        options: HeaderOptions,
+    ) -> Block {
+        let Self { mut bytes, mut body, body_hash, results, effects, entry_tree } = self;
         let header = Header {
-            version: FORMAT_VERSION,
-            cluster_id: parent.cluster_id,
-            epoch: parent.epoch,
+            version: FORMAT_2,
+            epoch: parent.get_child_epoch(),
             height: parent.height + 1,
             parent_hash: parent.compute_hash(),
             timestamp_us,
@@ -182,16 +108,19 @@ impl BlockContents {
             entries_root: entry_tree.get_root(),
             delta_hash,
             state_root,
+            ..parent.with_options(options)
         };
-        bytes[..Header::ENCODED_BYTES].copy_from_slice(&header.encode());
+        let start = Header::MAX_ENCODED_BYTES - header.get_encoded_length();
+        bytes[start..Header::MAX_ENCODED_BYTES].copy_from_slice(&header.encode());
         let bytes = Bytes::from(bytes);
-        body.bytes = bytes.slice(Header::ENCODED_BYTES..bytes.len() - results.len());
-        Block { bytes, header, hash: header.compute_hash(), body, results, entry_tree: entry_tree.into() }
+        body.bytes = bytes.slice(Header::MAX_ENCODED_BYTES..Header::MAX_ENCODED_BYTES + body.bytes.len());
+        let (bytes, hash) = (bytes.slice(start..), header.compute_hash());
+        Block { bytes, header, hash, body, results, effects, entry_tree: entry_tree.into() }
     }
 }
 
 impl Block {
-    /// Builds the child of `parent` from the outputs of executing `body`.
+    /// Builds the child of `parent` from the outputs of executing `body`, which has no effects.
     pub fn assemble(
         parent: &Header,
         timestamp_us: u64,
@@ -203,38 +132,58 @@ impl Block {
         BlockContents::new(body, results).into_block(parent, timestamp_us, delta_hash, state_root)
     }
 
-    /// Decodes `header || body || results`, and checks `body_hash` and `entries_root`.
+    /// Decodes `header || body || effects || results`, and checks `body_hash` and `entries_root`.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let block = Self::decode_without_key_checks(bytes)?;
-        check_signer_keys(&block.body.operations).map_err(|error| name_height(&block.header, error))?;
+        check_signer_keys(block.body.get_operations()).map_err(|error| name_height(&block.header, error))?;
         Ok(block)
     }
 
     /// Leaves `check_signer_keys` to the verification of the block's signatures. So does the borsh decoding.
     fn decode_without_key_checks(bytes: Bytes) -> Result<Self, DecodeError> {
-        let header =
-            Header::decode(bytes.first_chunk().ok_or_else(|| DecodeError::new("block header is truncated"))?);
+        let header = Header::decode(&mut &bytes[..])?;
         Self::decode_contents(header, bytes).map_err(|error| name_height(&header, error))
     }
 
     fn decode_contents(header: Header, bytes: Bytes) -> Result<Self, DecodeError> {
-        if header.version != FORMAT_VERSION {
+        if !header.has_known_format() {
             return Err(DecodeError::new(format!(
-                "format version is {}, expected {FORMAT_VERSION}",
+                "format version is {}, expected {FORMAT_2}, or {FORMAT_VERSION} without optional fields",
                 header.version
             )));
         }
         let entry_count = header.entry_count as usize;
-        let (body_bytes, results) = split_contents(&header, &bytes)?;
+        let (contents, results) = split_results(&header, &bytes)?;
         let (body, results) =
-            (BlockBody::decode(bytes.slice_ref(body_bytes), entry_count)?, results.to_vec());
+            (BlockBody::decode_prefix(&bytes.slice_ref(contents), entry_count)?, results.to_vec());
+        let effects = decode_effects(&contents[body.bytes.len()..], body.get_expiries().len()..entry_count)?;
+        if header.version == FORMAT_VERSION && !fit_format_1(&body, &results, &effects) {
+            return Err(DecodeError::new("a block of format 1 holds a kind, field or result of format 2"));
+        }
         if Domain::BODY.hash_bytes(&body.bytes) != header.body_hash {
             return Err(DecodeError::new("the body does not match body_hash"));
         }
-        if compute_entries_root(body.iter_entries(&results, 0..entry_count)) != header.entries_root {
+        if compute_entries_root(body.iter_entries(&results, &effects, 0..entry_count)) != header.entries_root
+        {
             return Err(DecodeError::new("the operations and results do not match entries_root"));
         }
-        Ok(Self { bytes, header, hash: header.compute_hash(), body, results, entry_tree: OnceLock::new() })
+        Ok(Self {
+            bytes,
+            header,
+            hash: header.compute_hash(),
+            body,
+            results,
+            effects,
+            entry_tree: OnceLock::new(),
+        })
+    }
+
+    /// Returns the block that release 0.1.0 would have built, or an error if format 1 cannot hold the contents.
+    /// Builders never call this.
+    pub fn convert_to_format_1(&self) -> Result<Self, DecodeError> {
+        let mut bytes = self.bytes.to_vec();
+        bytes[0] = FORMAT_VERSION as u8;
+        Self::decode(bytes.into())
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -266,6 +215,17 @@ impl Block {
         &self.results
     }
 
+    #[inline]
+    pub fn get_effects(&self) -> &[IndexedEffect] {
+        &self.effects
+    }
+
+    /// Returns the effects of the entries at the indexes `range`.
+    pub fn get_effect_range(&self, range: Range<usize>) -> &[IndexedEffect] {
+        let effects = skip_effects(&self.effects, range.start);
+        &effects[..effects.len() - skip_effects(effects, range.end).len()]
+    }
+
     pub fn iter_entries(&self) -> impl Iterator<Item = Entry> + '_ {
         self.iter_entry_range(0..self.results.len())
     }
@@ -283,7 +243,7 @@ impl Block {
 
     /// `range` holds indexes within the block, not log positions.
     pub fn iter_entry_range(&self, range: Range<usize>) -> impl Iterator<Item = Entry> + '_ {
-        self.body.iter_entries(&self.results, range)
+        self.body.iter_entries(&self.results, &self.effects, range)
     }
 
     /// Builds the tree on first use.

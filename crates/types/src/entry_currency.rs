@@ -4,7 +4,7 @@
 //! state gives it. The rule depends only on the log up to the entry, so that every reader gets the same value
 //! at any time: an account that may have been opened after the entry gives no currency.
 
-use crate::{Block, Currency, Operation, OperationKind, ResultCode};
+use crate::{Block, Currency, Effect, Operation, OperationKind, ResultCode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CurrencySource {
@@ -21,16 +21,21 @@ pub enum CurrencySource {
 pub struct MissingAccount(pub u64);
 
 impl CurrencySource {
-    /// Describes the entry `index`. The slices must hold its linked group from the first member on.
+    /// Describes the entry `index`. The slices must hold its linked group from the first member on. A committed
+    /// capture or void has the currency of its effect's debit account instead.
     pub fn new(operations: &[Operation], results: &[ResultCode], index: usize) -> Self {
         use ResultCode::*;
         let (operation, account) = (&operations[index], operations[index].debit);
         match (operation.kind, results[index]) {
-            (OperationKind::AddSigner | OperationKind::RevokeSigner, _) => Self::Known(None),
+            (kind, _) if kind.count_account_fields() == 0 => Self::Known(None),
             (OperationKind::OpenAccount, _) => Self::Known(Some(operation.get_account_settings().0)),
             (_, Committed) => Self::Account(account),
             // The account may have existed only within this group, whose failure removed it again.
-            (_, CurrencyMismatch | AccountFrozen | InsufficientFunds | Overflow | NotFrozen) => {
+            (
+                _,
+                CurrencyMismatch | AccountFrozen | InsufficientFunds | Overflow | NotFrozen
+                | BalanceLimitExceeded,
+            ) => {
                 let mut earlier_members = operations[..index].iter().rev().take_while(|member| member.linked);
                 match earlier_members
                     .find(|member| member.kind == OperationKind::OpenAccount && member.debit == account)
@@ -68,7 +73,10 @@ impl CurrencySource {
 impl Block {
     /// `index` is an entry's index in this block.
     pub fn get_currency_source(&self, index: usize) -> CurrencySource {
-        CurrencySource::new(self.get_body().get_operations(), self.get_results(), index)
+        match self.get_effect_range(index..index + 1) {
+            [(_, Effect::HoldResolved { debit, .. })] => CurrencySource::Account(*debit),
+            _ => CurrencySource::new(self.get_body().get_operations(), self.get_results(), index),
+        }
     }
 
     pub fn iter_currency_sources(&self) -> impl Iterator<Item = CurrencySource> + '_ {

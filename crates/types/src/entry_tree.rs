@@ -4,63 +4,10 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use zerocopy::{IntoBytes, TryFromBytes};
+use zerocopy::IntoBytes;
 
-use crate::codec::take_array;
 use crate::hash::VectorWidth;
-use crate::{DecodeError, Domain, Hash, Operation, OperationKind, ResultCode, SignerIndex, TransferId};
-
-/// One log position: an operation, who signed it and what came of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Entry {
-    pub operation: Operation,
-    pub signer: SignerIndex,
-    pub result: ResultCode,
-}
-
-impl Entry {
-    /// Returns the borsh encoding followed by one zero byte: one BLAKE3 compression.
-    #[inline]
-    pub fn encode_leaf(&self) -> [u8; 64] {
-        let operation = &self.operation;
-        let mut leaf = [0; 64];
-        leaf[..16].copy_from_slice(operation.id.as_bytes());
-        leaf[16..24].copy_from_slice(&operation.debit.to_le_bytes());
-        leaf[24..32].copy_from_slice(&operation.credit.to_le_bytes());
-        leaf[32..40].copy_from_slice(&operation.amount.to_le_bytes());
-        leaf[40..56].copy_from_slice(&operation.reference);
-        leaf[56..58].copy_from_slice(&operation.code.to_le_bytes());
-        leaf[58] = operation.kind as u8;
-        leaf[59] = operation.linked.into();
-        leaf[60..62].copy_from_slice(&self.signer.to_le_bytes());
-        leaf[62] = self.result as u8;
-        leaf
-    }
-
-    /// The inverse of [`Self::encode_leaf`].
-    #[inline]
-    pub fn decode_leaf(leaf: &[u8; 64]) -> Result<Self, DecodeError> {
-        let input = &mut &leaf[..];
-        let id = TransferId::from_bytes(take_array(input)?)?;
-        let debit = u64::from_le_bytes(take_array(input)?);
-        let credit = u64::from_le_bytes(take_array(input)?);
-        let amount = u64::from_le_bytes(take_array(input)?);
-        let reference = take_array(input)?;
-        let code = u16::from_le_bytes(take_array(input)?);
-        let [kind, linked, signer_low, signer_high, result, padding] = take_array(input)?;
-        let (Some(kind), 0 | 1, Some(result), 0) = (
-            OperationKind::try_read_from_bytes(&[kind]).ok(),
-            linked,
-            ResultCode::try_read_from_bytes(&[result]).ok(),
-            padding,
-        ) else {
-            return Err(DecodeError::new(format!("the entry of {id} has an unknown kind, flag or result")));
-        };
-        let operation = Operation { id, debit, credit, amount, reference, code, kind, linked: linked == 1 };
-        Ok(Self { operation, signer: SignerIndex::from_le_bytes([signer_low, signer_high]), result })
-    }
-}
+use crate::{Domain, Entry, Hash};
 
 /// Every level of the tree, leaves first.
 #[derive(Debug, Clone)]
@@ -248,10 +195,41 @@ fn fold_ranges(
     siblings.next().is_none().then(|| level[0])
 }
 
+/// A leaf is an entry's encoding, padded with zeros to whole BLAKE3 blocks. Leaves of one size are hashed together.
 fn hash_leaves(entries: impl Iterator<Item = Entry>) -> Vec<Hash> {
-    let leaves: Vec<[u8; 64]> = entries.map(|entry| entry.encode_leaf()).collect();
+    let capacity = entries.size_hint().0;
+    let mut block_counts: Vec<u8> = Vec::with_capacity(capacity);
+    let (mut short, mut medium, mut long) = (Vec::with_capacity(capacity), Vec::new(), Vec::new());
+    for entry in entries {
+        let row = entry.encode_row();
+        if !Entry::has_extension(&row) {
+            block_counts.push(1);
+            short.push(row);
+            continue;
+        }
+        let mut leaf = [0; 192];
+        leaf[..64].copy_from_slice(&row);
+        let mut padding = &mut leaf[63..];
+        entry.write_extension(&mut padding).expect("an entry has at most 137 bytes");
+        if padding.len() >= 64 {
+            block_counts.push(2);
+            medium.push(*leaf.first_chunk::<128>().expect("the leaf is longer"));
+        } else {
+            block_counts.push(3);
+            long.push(leaf);
+        }
+    }
+    let mut hashes = [hash_equal_leaves(&short), hash_equal_leaves(&medium), hash_equal_leaves(&long)];
+    if let Some(all) = hashes.iter_mut().find(|hashes| hashes.len() == block_counts.len()) {
+        return std::mem::take(all);
+    }
+    let mut hashes = hashes.map(Vec::into_iter);
+    block_counts.iter().filter_map(|count| hashes[usize::from(*count) - 1].next()).collect()
+}
+
+fn hash_equal_leaves<const N: usize>(leaves: &[[u8; N]]) -> Vec<Hash> {
     let mut hashes = vec![Hash::ZERO; leaves.len()];
-    VectorWidth::detect().hash_contiguous::<64>(&Domain::ENTRY_LEAF, leaves.as_flattened(), &mut hashes);
+    VectorWidth::detect().hash_contiguous::<N>(&Domain::ENTRY_LEAF, leaves.as_flattened(), &mut hashes);
     hashes
 }
 

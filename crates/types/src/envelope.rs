@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::codec::take_array;
+use crate::body_codec::{RunDecoder, check_envelope, encode_run, take_run};
 use crate::operation::check_signer_keys;
 use crate::{
     DecodeError, Domain, Genesis, Hash, Operation, OperationKind, Permissions, Signature, SignerIndex,
@@ -12,9 +12,11 @@ use crate::{
 };
 
 pub const MAX_ENVELOPE_OPERATIONS: usize = 8192;
+pub const MAX_ATTACHMENT_BYTES: usize = 512 << 10;
+const ATTACHMENT_DOMAIN: Domain = Domain::new("attestlog/2/attachment");
 /// Checking this many keys costs less than the envelope's signature.
 const MAX_UNPERMITTED_SIGNERS: usize = 4;
-const SIGNATURE_BYTES: usize = 64;
+pub(crate) const SIGNATURE_BYTES: usize = 64;
 /// The signer index, the operation count and the signature.
 pub const ENVELOPE_OVERHEAD_BYTES: usize = 4 + SIGNATURE_BYTES;
 pub const MAX_ENVELOPE_BYTES: usize =
@@ -35,16 +37,34 @@ impl Envelope {
         key: &SigningKey,
         operations: Vec<Operation>,
     ) -> Result<Self, DecodeError> {
+        Self::sign_parts(genesis, signer, key, operations, None)
+    }
+
+    /// Signs an operation that holds `compute_attachment_hash(attachment)`.
+    pub fn sign_with_attachment(
+        genesis: &Genesis,
+        signer: SignerIndex,
+        key: &SigningKey,
+        operation: Operation,
+        attachment: &[u8],
+    ) -> Result<Self, DecodeError> {
+        Self::sign_parts(genesis, signer, key, vec![operation], Some(attachment))
+    }
+
+    fn sign_parts(
+        genesis: &Genesis,
+        signer: SignerIndex,
+        key: &SigningKey,
+        operations: Vec<Operation>,
+        attachment: Option<&[u8]>,
+    ) -> Result<Self, DecodeError> {
         check_operation_count(operations.len())?;
-        check_last_group(&operations)?;
-        let mut bytes =
-            Vec::with_capacity(ENVELOPE_OVERHEAD_BYTES + operations.len() * Operation::MAX_ENCODED_BYTES);
-        bytes.extend_from_slice(&signer.to_le_bytes());
-        bytes.extend_from_slice(&(operations.len() as u16).to_le_bytes());
-        for operation in &operations {
-            operation.check_fields()?;
-            operation.encode(&mut bytes);
-        }
+        check_envelope(&operations, attachment)?;
+        operations.iter().try_for_each(Operation::check_fields)?;
+        let mut bytes = Vec::with_capacity(
+            ENVELOPE_OVERHEAD_BYTES + operations.len() * Operation::MAX_PLAIN_ENCODED_BYTES,
+        );
+        encode_run(signer, operations.iter(), attachment, &mut bytes);
         let signature = key.sign_digest(&genesis.compute_signing_digest(&Domain::ENVELOPE, &bytes));
         bytes.extend_from_slice(&signature.0);
         Ok(Self { bytes: bytes.into(), signer, operations: Arc::new(operations) })
@@ -59,7 +79,7 @@ impl Envelope {
     pub fn decode_without_key_checks(bytes: Bytes) -> Result<Self, DecodeError> {
         let mut input = &bytes[..];
         let mut operations = Vec::new();
-        let signer = take_envelope(&mut input, &mut operations)?;
+        let signer = take_run(&mut input, false, &mut operations)?.0.signer;
         if !input.is_empty() {
             return Err(DecodeError::new(format!("{} bytes follow the envelope", input.len())));
         }
@@ -95,6 +115,10 @@ impl Envelope {
         &self.operations
     }
 
+    pub fn get_attachment(&self) -> Option<&[u8]> {
+        find_attachment(&self.bytes, &self.operations[0])
+    }
+
     pub fn compute_hash(&self) -> Hash {
         compute_envelope_hash(&self.bytes)
     }
@@ -117,42 +141,22 @@ pub(crate) fn get_signed_digest(genesis: &Genesis, envelope_bytes: &[u8]) -> (Ha
     (genesis.compute_signing_digest(&Domain::ENVELOPE, payload), Signature(*signature))
 }
 
-/// Removes one envelope from the front of `input`, appending its operations to `operations`.
-pub(crate) fn take_envelope(
-    input: &mut &[u8],
-    operations: &mut Vec<Operation>,
-) -> Result<SignerIndex, DecodeError> {
-    let (signer, operation_count) = take_envelope_prefix(input)?;
-    operations.reserve(usize::from(operation_count).min(input.len() / Operation::MIN_ENCODED_BYTES));
-    for _ in 0..operation_count {
-        operations.push(Operation::decode_without_key_check(input)?);
-    }
-    check_last_group(operations)?;
-    take_array::<SIGNATURE_BYTES>(input)?;
-    Ok(signer)
+pub fn compute_attachment_hash(attachment: &[u8]) -> Hash {
+    ATTACHMENT_DOMAIN.hash_bytes(attachment)
 }
 
-/// Removes an envelope's signer and operation count from the front of `input`.
+/// `envelope_bytes` is a valid envelope that holds `operation`.
+pub(crate) fn find_attachment<'a>(envelope_bytes: &'a [u8], operation: &Operation) -> Option<&'a [u8]> {
+    let mut input = operation.kind.has_attachment().then_some(envelope_bytes)?;
+    let mut decoder = RunDecoder::start_run(&mut input, false).ok()?;
+    decoder.take_operation(&mut input).ok()?;
+    decoder.take_suffix(&mut input, operation).ok()?.attachment
+}
+
 #[inline]
-pub(crate) fn take_envelope_prefix(input: &mut &[u8]) -> Result<(SignerIndex, u16), DecodeError> {
-    let signer = SignerIndex::from_le_bytes(take_array(input)?);
-    let operation_count = u16::from_le_bytes(take_array(input)?);
-    check_operation_count(operation_count.into())?;
-    Ok((signer, operation_count))
-}
-
-fn check_operation_count(count: usize) -> Result<(), DecodeError> {
+pub(crate) fn check_operation_count(count: usize) -> Result<(), DecodeError> {
     if (1..=MAX_ENVELOPE_OPERATIONS).contains(&count) {
         return Ok(());
     }
     Err(DecodeError::new(format!("an envelope holds 1 to {MAX_ENVELOPE_OPERATIONS} operations, not {count}")))
-}
-
-fn check_last_group(operations: &[Operation]) -> Result<(), DecodeError> {
-    match operations.last() {
-        Some(last) if last.linked => {
-            Err(DecodeError::new(format!("operation {} is linked but is the last", last.id)))
-        }
-        _ => Ok(()),
-    }
 }

@@ -105,6 +105,9 @@ impl Genesis {
             entries_root: Hash::ZERO,
             delta_hash: Hash::ZERO,
             state_root: document.state_root,
+            next_epoch_hash: None,
+            skip_hash: None,
+            tables_hash: None,
         };
         let GenesisDocument { max_clock_skew_ms, block_interval_ms, .. } = document;
         let limits = CommitteeLimits { max_clock_skew_ms, block_interval_ms };

@@ -8,12 +8,16 @@ compile_error!("account records are hashed in memory order, which must be little
 pub mod account;
 pub mod account_denial;
 pub mod account_multiproof;
+pub mod action;
 pub mod block;
+pub mod block_body;
+mod body_codec;
 pub mod budget;
 pub mod certificate;
 mod codec;
 pub mod committee;
 pub mod encoded_block;
+pub mod entry;
 pub mod entry_currency;
 pub mod entry_tree;
 pub mod envelope;
@@ -27,6 +31,7 @@ pub mod holdings;
 pub mod mock_signature;
 mod node_list;
 pub mod operation;
+mod operation_codec;
 pub mod receipt;
 pub mod receipt_index;
 pub mod record;
@@ -42,22 +47,27 @@ pub mod wire;
 
 pub use account::{Account, AccountKind, Currency};
 pub use account_multiproof::{AccountMultiproof, ProvenAccounts};
+pub use action::{Action, FreezeDirection, HOLD_TIMEOUT_SECONDS};
 pub use block::{
-    Block, BlockBody, BlockContents, EnvelopeSpan, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
+    Block, BlockContents, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_BLOCK_EXPIRIES,
 };
+pub use block_body::{BlockBody, EnvelopeSpan};
 pub use budget::Budget;
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
 pub use committee::{Committee, CommitteeLimits, VIEWS_PER_EPOCH, get_view_epoch};
 pub use encoded_block::{EncodedBlock, EnvelopeEntries};
+pub use entry::{Effect, Entry, IndexedEffect, Movement, NO_SIGNER};
 pub use entry_currency::{CurrencySource, MissingAccount};
-pub use entry_tree::{Entry, EntryTree};
-pub use envelope::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS};
+pub use entry_tree::EntryTree;
+pub use envelope::{
+    Envelope, MAX_ATTACHMENT_BYTES, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, compute_attachment_hash,
+};
 pub use error::{DecodeError, VerifyError};
 pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex, Role};
 pub use hash::{Domain, Hash};
-pub use header::{FORMAT_VERSION, Header};
+pub use header::{FORMAT_2, FORMAT_VERSION, Header, HeaderOptions};
 pub use node_list::NodeList;
-pub use operation::{Operation, OperationKind};
+pub use operation::{KeyHash, Operation, OperationKind};
 pub use receipt::{AbsenceStatement, BlockReceipt, RangeReceipt, ReceiptSplitter};
 pub use receipt_index::ReceiptIndex;
 pub use reference::{REFERENCE_PATTERN, parse_reference};

@@ -43,6 +43,20 @@ pub enum ResultCode {
     LastAdministrator = 16,
     /// The account to unfreeze is not frozen.
     NotFrozen = 17,
+    /// The group's idempotency key has an earlier outcome, whose position is in the entry's effect.
+    DuplicateKey = 18,
+    UnknownHold = 19,
+    HoldExpired = 20,
+    ExceedsHold = 21,
+    BalanceLimitExceeded = 22,
+    /// The index of a batch record is not the next free one.
+    BatchConflict = 23,
+    InvalidEpochConfig = 24,
+    MissingApproval = 25,
+    StaleEpoch = 26,
+    ChangePending = 27,
+    NoScheduledChange = 28,
+    MembersNotReady = 29,
 }
 
 impl ResultCode {
@@ -52,14 +66,18 @@ impl ResultCode {
         !matches!(self, Self::Duplicate | Self::OutOfWindow)
     }
 
-    /// Returns `committed`, `rejected`, `duplicate` or `out_of_window`.
+    /// Returns `committed`, `rejected`, `duplicate`, `duplicate_key` or `out_of_window`.
     pub fn get_status(self) -> &'static str {
         if self.get_reason().is_some() { "rejected" } else { self.get_name() }
     }
 
+    pub fn fits_format_1(self) -> bool {
+        self as u8 <= Self::NotFrozen as u8
+    }
+
     /// Returns the reason of a rejection.
     pub fn get_reason(self) -> Option<&'static str> {
-        (self.is_outcome() && self != Self::Committed).then(|| self.get_name())
+        (self.is_outcome() && !matches!(self, Self::Committed | Self::DuplicateKey)).then(|| self.get_name())
     }
 
     pub fn get_name(self) -> &'static str {
@@ -82,6 +100,18 @@ impl ResultCode {
             Self::CapacityExceeded => "capacity_exceeded",
             Self::LastAdministrator => "last_administrator",
             Self::NotFrozen => "not_frozen",
+            Self::DuplicateKey => "duplicate_key",
+            Self::UnknownHold => "unknown_hold",
+            Self::HoldExpired => "hold_expired",
+            Self::ExceedsHold => "exceeds_hold",
+            Self::BalanceLimitExceeded => "balance_limit_exceeded",
+            Self::BatchConflict => "batch_conflict",
+            Self::InvalidEpochConfig => "invalid_epoch_config",
+            Self::MissingApproval => "missing_approval",
+            Self::StaleEpoch => "stale_epoch",
+            Self::ChangePending => "change_pending",
+            Self::NoScheduledChange => "no_scheduled_change",
+            Self::MembersNotReady => "members_not_ready",
         }
     }
 }

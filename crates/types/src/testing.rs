@@ -50,7 +50,7 @@ impl TestCluster {
         let signer_key = derive_test_key("signer-0");
         let signers = vec![Signer {
             public_key: signer_key.get_public_key(),
-            permissions: Permissions::ALL,
+            permissions: Permissions::ALL_OF_FORMAT_1,
             revoked: false,
         }];
         let accounts: Vec<_> = generate_accounts(account_count).collect();

@@ -27,6 +27,12 @@ impl TransferId {
         }
     }
 
+    /// Overwrites the version and variant bits, so it changes only what `from_bytes` rejects.
+    pub(crate) fn from_bytes_lossy(bytes: [u8; 16]) -> Self {
+        let value = u128::from_be_bytes(bytes);
+        Self::new((value >> 80) as u64, value)
+    }
+
     #[inline]
     pub fn as_bytes(&self) -> &[u8; 16] {
         &self.0

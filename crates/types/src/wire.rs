@@ -78,6 +78,8 @@ pub enum ServerMessage {
         request_id: u64,
         first_index: u32,
         results: Vec<ResultCode>,
+        /// By index in the block.
+        effects: Vec<crate::IndexedEffect>,
         proof: Vec<Hash>,
     },
     Refused {

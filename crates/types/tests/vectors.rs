@@ -49,8 +49,13 @@ fn create_vectors() -> Value {
         genesis.get_header(),
         GENESIS_TIMESTAMP_US + 1,
         std::slice::from_ref(&envelope),
-    );
-    let child = *build_unexecuted_block(block.get_header(), GENESIS_TIMESTAMP_US + 2, &[]).get_header();
+    )
+    .convert_to_format_1()
+    .unwrap();
+    let child = *build_unexecuted_block(block.get_header(), GENESIS_TIMESTAMP_US + 2, &[])
+        .convert_to_format_1()
+        .unwrap()
+        .get_header();
     let certificate = cluster.certify_header(&child);
     let finality = FinalityProof {
         header: *block.get_header(),

@@ -280,8 +280,8 @@ proptest! {
         let mut bytes = Vec::new();
         operation.encode(&mut bytes);
         prop_assert_eq!(Operation::decode(&mut &bytes[..]), Ok(operation));
-        let entry = Entry { operation, signer: code, result: ResultCode::Overflow };
-        prop_assert_eq!(&entry.encode_leaf()[..63], &encode_frame(&entry)[..]);
+        let entry = Entry { operation, signer: code, result: ResultCode::Overflow, effect: None };
+        prop_assert_eq!(&entry.encode_row()[..63], &encode_frame(&entry)[..]);
         for changed in iter_bit_flips(&bytes) {
             let mut input = &changed[..];
             if let Ok(decoded) = Operation::decode(&mut input) {

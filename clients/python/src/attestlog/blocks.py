@@ -92,7 +92,7 @@ def decode_header(data: bytes) -> Header:
 
 def check_child(parent: Header, child: Header) -> None:
     expected_fields = {
-        "version": parent.version,
+        "version": max(parent.version, min(child.version, 2)),
         "cluster_id": parent.cluster_id,
         "epoch": parent.epoch,
         "height": parent.height + 1,

@@ -57,7 +57,7 @@ impl LogEntry {
 
 impl From<LoggedEntry> for LogEntry {
     fn from(LoggedEntry { position, height, timestamp_us, entry }: LoggedEntry) -> Self {
-        let Entry { operation, signer, result } = entry;
+        let Entry { operation, signer, result, .. } = entry;
         Self {
             position,
             height,

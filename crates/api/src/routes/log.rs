@@ -119,7 +119,7 @@ impl PageReader {
 
     async fn read_next_blocks(&mut self, state: &ApiState, wait_ms: u32) -> Result<(), QueryError> {
         let missing_count = (self.positions.end - self.get_next_position()) as usize;
-        let max_bytes = (missing_count * Operation::MAX_ENCODED_BYTES).max(MIN_READ_BYTES) as u32;
+        let max_bytes = (missing_count * Operation::MAX_PLAIN_ENCODED_BYTES).max(MIN_READ_BYTES) as u32;
         let page =
             state.get_service().read_blocks(self.read_height, self.next_height, max_bytes, wait_ms).await?;
         self.read_height = self.read_height.max(page.height);

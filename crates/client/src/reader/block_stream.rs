@@ -305,7 +305,7 @@ fn check_header_chain(from_height: u64, blocks: &[Bytes], last_header: &Header) 
 }
 
 fn decode_header(block: &Bytes) -> Result<Header, NodeError> {
-    Ok(Header::decode(block.first_chunk().ok_or_else(make_mismatch_error)?))
+    Header::decode(&mut &block[..]).map_err(|_| make_mismatch_error())
 }
 
 fn decode_blocks(blocks: Vec<Bytes>) -> Result<Vec<Arc<Block>>, DecodeError> {

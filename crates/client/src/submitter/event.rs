@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::wire::{Refusal, ServerMessage};
-use attestlog_types::{Entry, Envelope, FinalityProof, Hash, RangeReceipt, ResultCode};
+use attestlog_types::{Entry, Envelope, FinalityProof, Hash, IndexedEffect, RangeReceipt, ResultCode};
 
 use super::router::RequestId;
 use crate::NodeError;
@@ -15,6 +15,7 @@ pub struct ReceiptClaim {
     finality: Arc<FinalityProof>,
     first_index: u32,
     results: Vec<ResultCode>,
+    effects: Vec<IndexedEffect>,
     proof: Vec<Hash>,
 }
 
@@ -47,10 +48,17 @@ impl EventDecoder {
                 self.current_finality = Some(Arc::from(proof));
                 None
             }
-            ServerMessage::Receipt { request_id, first_index, results, proof } => {
+            ServerMessage::Receipt { request_id, first_index, results, effects, proof } => {
                 let missing = || NodeError::InvalidReply("a receipt precedes its finality proof".into());
                 let finality = self.current_finality.clone().ok_or_else(missing)?;
-                Some(Event::Receipt(ReceiptClaim { request_id, finality, first_index, results, proof }))
+                Some(Event::Receipt(ReceiptClaim {
+                    request_id,
+                    finality,
+                    first_index,
+                    results,
+                    effects,
+                    proof,
+                }))
             }
             ServerMessage::Refused { request_id, refusal } => Some(Event::Refused(request_id, refusal)),
             ServerMessage::Reply { .. } => None,
@@ -61,18 +69,14 @@ impl EventDecoder {
 impl ReceiptClaim {
     /// Builds the entries from the envelope that was sent, so a valid proof covers every field of it.
     pub(super) fn verify(self, envelope: &Envelope) -> Result<RangeReceipt, NodeError> {
-        let Self { finality, first_index, results, proof, .. } = self;
+        let Self { finality, first_index, results, effects, proof, .. } = self;
         let (operations, signer) = (envelope.get_operations(), envelope.get_signer());
         if results.len() != operations.len() {
             let message =
                 format!("a receipt has {} results for {} operations", results.len(), operations.len());
             return Err(NodeError::InvalidReply(message));
         }
-        let entries = operations
-            .iter()
-            .zip(results)
-            .map(|(&operation, result)| Entry { operation, signer, result })
-            .collect();
+        let entries = Entry::zip_entries(operations, signer, &results, &effects, first_index).collect();
         let range = RangeReceipt { finality: Arc::unwrap_or_clone(finality), first_index, entries, proof };
         range.check_inclusion()?;
         Ok(range)

@@ -66,7 +66,10 @@ impl Chain {
         let results = block.get_results().to_vec();
         let proof = block.get_entry_tree().prove_range(0..results.len());
         let finality = ServerMessage::Finality(self.prove_finality(self.get_height()));
-        vec![finality, ServerMessage::Receipt { request_id, first_index: 0, results, proof }]
+        vec![
+            finality,
+            ServerMessage::Receipt { request_id, first_index: 0, results, effects: Vec::new(), proof },
+        ]
     }
 
     pub fn prove_finality(&self, height: u64) -> Box<FinalityProof> {

@@ -165,7 +165,7 @@ async fn invalid_or_excess_submissions_are_refused_before_sending() {
     let config =
         SubmitterConfig { max_in_flight_operations: 1, timeout: LONG_TIMEOUT, ..SubmitterConfig::default() };
     let submitter = cluster.start_submitter_with(config).await;
-    let invalid_freeze = Operation { amount: 1, ..Operation::new_freeze(generate_id(), 1) };
+    let invalid_freeze = Operation { amount: 3, ..Operation::new_freeze(generate_id(), 1) };
     for operations in [vec![link(create_transfer(1))], vec![invalid_freeze], vec![create_transfer(1); 2]] {
         assert!(matches!(submitter.submit(operations).await, Err(SubmitError::Invalid(_))));
     }

@@ -146,7 +146,7 @@ fn forge_block(
     let (results, proof) = (block.get_results().to_vec(), block.get_entry_tree().prove_range(0..1));
     vec![
         ServerMessage::Finality(finality.into()),
-        ServerMessage::Receipt { request_id, first_index: 0, results, proof },
+        ServerMessage::Receipt { request_id, first_index: 0, results, effects: Vec::new(), proof },
     ]
 }
 

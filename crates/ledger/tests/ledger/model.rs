@@ -107,6 +107,7 @@ impl Model {
                 self.signers.push(Signer { public_key, permissions, revoked: false });
             }
             (OperationKind::RevokeSigner, _) => return self.revoke_signer(operation.debit as usize),
+            _ => return Unauthorized,
         }
         Committed
     }

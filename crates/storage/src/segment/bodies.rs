@@ -3,9 +3,12 @@
 //! Entries are stored by column: byte `i` of every entry's fixed-size encoding forms column `i`, and
 //! each column is compressed alone so that it gets its own entropy table. The encoding of an
 //! operation is canonical, so encoding the entries again gives the exact bytes of the block.
+//!
+//! What format 2 adds follows as opaque byte strings, so a new kind or optional field changes nothing here.
 
 use std::io;
 
+use attestlog_types::encoded_block::{BlockEncoder, RunSuffix};
 use attestlog_types::{
     DecodeError, EncodedBlock, Entry, EnvelopeEntries, Header, MAX_BLOCK_ENTRIES, Operation, Signature,
 };
@@ -16,7 +19,7 @@ use wide::u8x16;
 use super::frame::{MAX_FRAME_BYTES, compress_bytes, compress_column, decompress_bytes};
 use crate::container::encode_value;
 
-/// The size of `Entry::encode_leaf`.
+/// The size of `Entry::encode_row`.
 const ROW_BYTES: usize = 64;
 /// Rows are transposed in square tiles.
 const TILE_ROWS: usize = ROW_BYTES;
@@ -26,6 +29,8 @@ const LANE_COUNT: usize = 16;
 const GATHERED_COLUMN_COUNT: usize = 8;
 
 const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
+/// Far above the longest extension of an entry.
+const MAX_EXTENSION_BYTES: usize = 256;
 
 type Row = [u8; ROW_BYTES];
 type Tile = [Row; TILE_ROWS];
@@ -34,10 +39,18 @@ type Tile = [Row; TILE_ROWS];
 struct Bodies {
     /// Compressed.
     columns: [Vec<u8>; ROW_BYTES],
-    /// Compressed: each envelope's operation count, as a `u16`.
+    /// Compressed: the operation count of each envelope or run of expiries, as a `u16`.
     envelope_lengths: Vec<u8>,
     /// Each envelope's signature. They are incompressible.
     signatures: Vec<u8>,
+}
+
+/// Follows [`Bodies`], unless no entry has an extension or an attachment.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Extensions {
+    /// Compressed: the concatenated output of `Entry::write_extension`.
+    entries: Vec<u8>,
+    attachments: Vec<Vec<u8>>,
 }
 
 /// Encodes body sections. It keeps its buffers from frame to frame.
@@ -49,6 +62,7 @@ pub(super) struct BodyEncoder {
     /// miss the cache on every write, because the hardware prefetches only a few streams.
     tiles: Vec<Tile>,
     columns: [Vec<Row>; GATHERED_COLUMN_COUNT],
+    extension_bytes: Vec<u8>,
 }
 
 impl BodyEncoder {
@@ -60,22 +74,39 @@ impl BodyEncoder {
     ) -> Result<Vec<u8>, DecodeError> {
         self.rows.clear();
         self.tiles.clear();
-        let (mut envelope_lengths, mut signatures) = (Vec::new(), Vec::new());
+        self.extension_bytes.clear();
+        let (mut envelope_lengths, mut signatures, mut attachments) = (Vec::new(), Vec::new(), Vec::new());
         for block in blocks {
             block.visit_envelopes(|envelope| {
                 envelope_lengths.extend((envelope.operations.len() as u16).to_le_bytes());
-                signatures.extend(envelope.signature);
+                signatures.extend(envelope.suffix.signature);
+                attachments.extend(envelope.suffix.attachment.map(<[u8]>::to_vec));
                 self.add_rows(&envelope);
                 visit(&envelope);
             })?;
         }
         let columns = self.compress_columns();
-        Ok(encode_value(&Bodies { columns, envelope_lengths: compress_bytes(&envelope_lengths), signatures }))
+        let mut section = encode_value(&Bodies {
+            columns,
+            envelope_lengths: compress_bytes(&envelope_lengths),
+            signatures,
+        });
+        if !self.extension_bytes.is_empty() || !attachments.is_empty() {
+            section.extend(encode_value(&Extensions {
+                entries: compress_bytes(&self.extension_bytes),
+                attachments,
+            }));
+        }
+        Ok(section)
     }
 
     fn add_rows(&mut self, envelope: &EnvelopeEntries) {
-        for (&operation, &result) in envelope.operations.iter().zip(envelope.results) {
-            self.rows.push(Entry { operation, signer: envelope.signer, result }.encode_leaf());
+        for entry in envelope.iter_entries() {
+            let row = entry.encode_row();
+            if Entry::has_extension(&row) {
+                entry.write_extension(&mut self.extension_bytes).expect("a vector accepts every write");
+            }
+            self.rows.push(row);
             if self.rows.len() == TILE_ROWS {
                 self.finish_tile();
             }
@@ -140,17 +171,26 @@ pub(super) fn decode_bodies(section: &[u8], headers: &[Header]) -> io::Result<Ve
 }
 
 /// Like [`decode_bodies`], with a separate result for each block once the section is decompressed.
-pub(super) fn decode_each_body(section: &[u8], headers: &[Header]) -> io::Result<Vec<io::Result<Bytes>>> {
-    let bodies: Bodies = borsh::from_slice(section)?;
+pub(super) fn decode_each_body(mut section: &[u8], headers: &[Header]) -> io::Result<Vec<io::Result<Bytes>>> {
+    let bodies = Bodies::deserialize(&mut section)?;
     let rows = join_columns(&bodies.columns, headers.iter().map(|header| header.entry_count as usize).sum())?;
     let envelope_lengths = decompress_bytes(&bodies.envelope_lengths, rows.len() * size_of::<u16>())?;
-    let lengths = envelope_lengths.as_chunks().0.iter().map(|length| u16::from_le_bytes(*length));
-    let mut envelopes = lengths.zip(bodies.signatures.chunks_exact(size_of::<Signature>()));
+    let mut extensions = Extensions::default();
+    if !section.is_empty() {
+        extensions = borsh::from_slice(section)?;
+        extensions.entries = decompress_bytes(&extensions.entries, rows.len() * MAX_EXTENSION_BYTES)?;
+    }
+    let mut streams = Streams {
+        envelope_lengths: &envelope_lengths,
+        signatures: &bodies.signatures,
+        extensions: &extensions.entries,
+        attachments: &extensions.attachments,
+    };
     let mut remaining_rows = &rows[..];
     let take_block = |header: &Header| {
         let rows =
             remaining_rows.split_off(..header.entry_count as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
-        encode_block(header, rows, &mut envelopes)
+        streams.encode_block(header, rows)
     };
     Ok(headers.iter().map(take_block).collect())
 }
@@ -174,26 +214,34 @@ fn join_columns(compressed_columns: &[Vec<u8>; ROW_BYTES], row_count: usize) -> 
     Ok(rows)
 }
 
-/// `envelopes` yields the operation count and the signature of each envelope.
-fn encode_block<'a>(
-    header: &Header,
-    mut rows: &[Row],
-    envelopes: &mut impl Iterator<Item = (u16, &'a [u8])>,
-) -> io::Result<Bytes> {
-    let mut bytes = Vec::with_capacity(Header::ENCODED_BYTES + rows.len() * Operation::MAX_ENCODED_BYTES);
-    bytes.extend_from_slice(&header.encode());
-    let mut results = Vec::with_capacity(rows.len());
-    while let Some(first_row) = rows.first() {
-        let (length, signature) = envelopes.next().ok_or(io::ErrorKind::UnexpectedEof)?;
-        bytes.extend_from_slice(&Entry::decode_leaf(first_row)?.signer.to_le_bytes());
-        bytes.extend_from_slice(&length.to_le_bytes());
-        for row in rows.split_off(..usize::from(length)).ok_or(io::ErrorKind::UnexpectedEof)? {
-            let entry = Entry::decode_leaf(row)?;
-            entry.operation.encode(&mut bytes);
-            results.push(entry.result as u8);
+/// The unread parts of a decompressed section, apart from the rows.
+struct Streams<'a> {
+    envelope_lengths: &'a [u8],
+    signatures: &'a [u8],
+    extensions: &'a [u8],
+    attachments: &'a [Vec<u8>],
+}
+
+impl Streams<'_> {
+    fn encode_block(&mut self, header: &Header, mut rows: &[Row]) -> io::Result<Bytes> {
+        const TRUNCATED: io::ErrorKind = io::ErrorKind::UnexpectedEof;
+        let mut encoder = BlockEncoder::new(header, rows.len());
+        let mut entries = Vec::new();
+        while !rows.is_empty() {
+            let length = u16::deserialize(&mut self.envelope_lengths)?;
+            entries.clear();
+            for row in rows.split_off(..usize::from(length)).ok_or(TRUNCATED)? {
+                entries.push(Entry::decode_row(row, &mut self.extensions)?);
+            }
+            let (first, mut suffix) = (entries.first().ok_or(TRUNCATED)?, RunSuffix::default());
+            if first.get_signer().is_some() {
+                suffix.signature = self.signatures.split_off(..size_of::<Signature>()).ok_or(TRUNCATED)?;
+            }
+            if first.operation.kind.has_attachment() {
+                suffix.attachment = Some(self.attachments.split_off_first().ok_or(TRUNCATED)?);
+            }
+            encoder.add_envelope(&entries, suffix);
         }
-        bytes.extend_from_slice(signature);
+        Ok(encoder.finish())
     }
-    bytes.append(&mut results);
-    Ok(bytes.into())
 }

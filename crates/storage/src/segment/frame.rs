@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::io;
 
-use attestlog_types::{Certificate, EncodedBlock, Hash, Header};
+use attestlog_types::{Certificate, EncodedBlock, Hash, Header, HeaderOptions};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{CParameter, ParamSwitch};
@@ -93,6 +93,7 @@ impl HeaderDelta {
     fn apply(self, parent: &Header) -> Header {
         let Self { elapsed_us, entry_count, body_hash, entries_root, delta_hash, state_root } = self;
         Header {
+            epoch: parent.get_child_epoch(),
             height: parent.height.wrapping_add(1),
             parent_hash: parent.compute_hash(),
             timestamp_us: parent.timestamp_us.wrapping_add(elapsed_us),
@@ -102,9 +103,18 @@ impl HeaderDelta {
             entries_root,
             delta_hash,
             state_root,
-            ..*parent
+            ..parent.with_options(HeaderOptions::default())
         }
     }
+}
+
+/// The fields of a header that `HeaderDelta::apply` does not give. They follow the certificates, for those headers
+/// that change the version or have optional fields.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HeaderPatch {
+    height: u64,
+    version: u16,
+    options: HeaderOptions,
 }
 
 pub(crate) struct FrameHeaders {
@@ -120,17 +130,36 @@ impl FrameHeaders {
             .windows(2)
             .map(|pair| HeaderDelta::new(pair[0].get_header(), pair[1].get_header()))
             .collect();
-        compress_bytes(&encode_value(&(blocks[0].get_header(), deltas, certificates)))
+        let mut bytes = encode_value(&(blocks[0].get_header(), deltas, certificates));
+        for pair in blocks.windows(2) {
+            let (header @ Header { height, version, .. }, parent) =
+                (*pair[1].get_header(), pair[0].get_header());
+            if version != parent.version || header.get_options() != HeaderOptions::default() {
+                bytes.extend(encode_value(&HeaderPatch { height, version, options: header.get_options() }));
+            }
+        }
+        compress_bytes(&bytes)
     }
 
     pub(super) fn decode(section: &[u8]) -> io::Result<Self> {
-        let (mut header, deltas, certificates): (Header, Vec<HeaderDelta>, _) =
-            borsh::from_slice(&decompress_bytes(section, MAX_HEADER_SECTION_BYTES)?)?;
+        let bytes = decompress_bytes(section, MAX_HEADER_SECTION_BYTES)?;
+        let input = &mut &bytes[..];
+        let (mut header, deltas, certificates) = <(Header, Vec<HeaderDelta>, _)>::deserialize(input)?;
+        let mut read_patch = || (!input.is_empty()).then(|| HeaderPatch::deserialize(input)).transpose();
+        let mut next_patch = read_patch()?;
         let mut headers = Vec::with_capacity(deltas.len() + 1);
         headers.push(header);
         for delta in deltas {
             header = delta.apply(&header);
+            if let Some(HeaderPatch { version, options, .. }) =
+                next_patch.take_if(|patch| patch.height == header.height)
+            {
+                (header, next_patch) = (Header { version, ..header.with_options(options) }, read_patch()?);
+            }
             headers.push(header);
+        }
+        if let Some(HeaderPatch { height, .. }) = next_patch {
+            return Err(io::Error::other(format!("the frame has no header to patch at height {height}")));
         }
         Ok(Self { headers, certificates })
     }

@@ -125,7 +125,9 @@ impl SegmentBuilder {
     }
 
     fn add_certificate(&mut self, header: &Header, certificate: Certificate) {
-        if header.timestamp_us - self.last_certified.timestamp_us >= CERTIFICATE_INTERVAL_US
+        // Only its own certificate proves a boundary, and the next epoch's certificates prove no earlier block.
+        if header.is_boundary()
+            || header.timestamp_us - self.last_certified.timestamp_us >= CERTIFICATE_INTERVAL_US
             || header.height - self.last_certified.height >= CERTIFICATE_INTERVAL_BLOCKS
         {
             self.certificates.push(certificate);

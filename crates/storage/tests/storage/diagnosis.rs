@@ -111,7 +111,7 @@ fn changed_envelope_signature_in_a_frame_gives_its_height() {
 /// Returns the height that each byte of the decompressed header section belongs to, or `None` for a count.
 fn list_heights_by_offset(disk: &Disk) -> Vec<Option<u64>> {
     const DELTA_BYTES: usize = 140;
-    let mut heights = [vec![Some(1); Header::ENCODED_BYTES], vec![None; 4]].concat();
+    let mut heights = [vec![Some(1); Header::MIN_ENCODED_BYTES], vec![None; 4]].concat();
     heights.extend((2..=FINAL_HEIGHT).flat_map(|height| [Some(height); DELTA_BYTES]).chain([None; 4]));
     for certificate in disk.open_archive(DATA_DIRECTORY).unwrap().read_certificates(1..=FINAL_HEIGHT).unwrap()
     {

@@ -43,6 +43,9 @@ static CHAIN: LazyLock<Vec<(Arc<Block>, Certificate)>> = LazyLock::new(|| {
     (0..CHAIN_LENGTH).map(build_next).collect()
 });
 
+/// The stored vectors end here.
+const LAST_FORMAT_1_HEIGHT: u64 = 11;
+
 /// Builds a child of `parent` with 0 to 3 envelopes of mixed operations and results. `fork` tells rivals apart.
 pub fn build_block(parent: &Header, fork: u64) -> Arc<Block> {
     let (height, timestamp_us) = (parent.height + 1, parent.timestamp_us + BLOCK_INTERVAL_US + fork);
@@ -67,14 +70,9 @@ pub fn build_block(parent: &Header, fork: u64) -> Arc<Block> {
     let body = BlockBody::from_envelopes(&(0..height % 4).map(sign_envelope).collect::<Vec<_>>()).unwrap();
     let codes = [ResultCode::Committed, ResultCode::InsufficientFunds, ResultCode::Duplicate];
     let results = codes.into_iter().cycle().take(body.get_operations().len()).collect();
-    Arc::new(Block::assemble(
-        parent,
-        timestamp_us,
-        body,
-        results,
-        Hash([height as u8; 32]),
-        parent.state_root,
-    ))
+    let block =
+        Block::assemble(parent, timestamp_us, body, results, Hash([height as u8; 32]), parent.state_root);
+    Arc::new(if height <= LAST_FORMAT_1_HEIGHT { block.convert_to_format_1().unwrap() } else { block })
 }
 
 pub fn get_genesis() -> Arc<Genesis> {

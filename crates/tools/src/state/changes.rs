@@ -61,6 +61,7 @@ impl StateChanges {
                 self.added_signers.push(Signer { public_key, permissions, revoked: false });
             }
             OperationKind::RevokeSigner => self.revoked_signers.push(operation.debit as usize),
+            _ => {}
         }
     }
 }
