@@ -224,13 +224,15 @@ impl ClusterDirectory {
         addresses: &Addresses,
     ) -> Result<PeerConfig> {
         Ok(PeerConfig {
-            genesis: genesis.clone(),
+            roster: attestlog_types::Roster::from_genesis(genesis).into(),
             node: genesis
                 .find_node(name)
                 .with_context(|| format!("the genesis has no node named {name:?}"))?,
             key: self.load_node_key(name)?,
             listen_address: self.load_listen_addresses(name)?.peer.to_string(),
-            peer_addresses: addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()).collect(),
+            peer_addresses: (0..)
+                .zip(addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()))
+                .collect(),
             dissemination: self.load_node_config(name)?.tuning.dissemination,
         })
     }

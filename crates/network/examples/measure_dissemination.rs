@@ -180,11 +180,11 @@ impl Benchmark {
             if is_cut { UNREACHABLE_ADDRESS.into() } else { addresses[usize::from(peer)].clone() }
         };
         PeerConfig {
-            genesis: self.cluster.genesis.clone(),
+            roster: attestlog_types::Roster::from_genesis(&self.cluster.genesis).into(),
             node,
             key: self.cluster.node_keys[usize::from(node)].clone(),
             listen_address: addresses[usize::from(node)].clone(),
-            peer_addresses: self.cluster.genesis.get_nodes().map(get_address).collect(),
+            peer_addresses: self.cluster.genesis.get_nodes().map(|peer| (peer, get_address(peer))).collect(),
             dissemination: DisseminationConfig {
                 method,
                 max_direct_egress_bytes: 0,

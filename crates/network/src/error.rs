@@ -42,7 +42,7 @@ pub enum Rejection {
     OtherCluster { expected: Hash, actual: Hash },
     #[error("the handshake message is malformed")]
     MalformedHello,
-    #[error("key {0} does not belong to another node in the genesis")]
+    #[error("key {0} belongs to no other member of the current or the scheduled epoch")]
     UnknownNode(PublicKey),
     #[error("the token is unknown or revoked")]
     InvalidToken,
@@ -68,6 +68,8 @@ pub enum ReadError {
     Closed,
     #[error("a frame of {length} bytes exceeds the limit of {limit} bytes")]
     FrameTooLarge { length: usize, limit: usize },
+    #[error("the peer's key is no longer admitted")]
+    KeyRetired,
     #[error("frame kind {0} is not valid on this connection")]
     InvalidKind(u8),
     #[error("{0}")]

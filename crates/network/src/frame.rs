@@ -70,6 +70,10 @@ impl FrameDecoder {
         Self { max_frame_bytes, header: [0; HEADER_BYTES], header_length: 0, payload: Vec::new() }
     }
 
+    pub fn set_limit(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
     /// Cancel safe: a partial frame stays in `self`.
     pub async fn read_frame(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> Result<Frame, ReadError> {
         // Buffered frames need no socket call, so without this a busy sender would never yield the thread.

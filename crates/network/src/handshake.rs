@@ -5,6 +5,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
+use attestlog_types::protocol_version::{get_latest_version, has_common_version};
 use attestlog_types::{Hash, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::BufReader;
@@ -16,8 +17,6 @@ use crate::frame::{Frame, FrameDecoder, write_frames};
 use crate::socket::{FailureDetection, configure_socket, connect_socket};
 use crate::tls::get_remote_key;
 
-/// Raise this with any incompatible change to frames or to the messages inside them.
-const PROTOCOL_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 4096;
 /// rustls asks its socket for 4 KiB at a time. This buffer turns that into one system call for 16 reads.
@@ -29,7 +28,7 @@ pub(crate) type SecureStream = TlsStream<BufReader<TcpStream>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello<Request> {
-    /// First in every protocol version.
+    /// The latest that the dialer speaks. It is first in every protocol version.
     version: u16,
     cluster_id: Hash,
     request: Request,
@@ -39,12 +38,13 @@ struct Hello<Request> {
 pub(crate) struct Dialer<'a> {
     pub connector: &'a TlsConnector,
     pub cluster_id: Hash,
-    pub expected_key: PublicKey,
+    /// The listener must prove one of these. Without any, the caller must not rely on who answers.
+    pub expected_keys: &'a [PublicKey],
     pub detection: FailureDetection,
 }
 
 impl Dialer<'_> {
-    /// Connects to `address`, and sends `request` only once the listener has proved `expected_key`.
+    /// Connects to `address`, and sends `request` only once the listener has proved an expected key.
     pub async fn dial<Reply: BorshDeserialize>(
         &self,
         address: &str,
@@ -54,7 +54,7 @@ impl Dialer<'_> {
         configure_socket(&socket, self.detection)?;
         limit_handshake_time(async {
             let mut stream = self.connect_tls(socket).await?;
-            let hello = Hello { version: PROTOCOL_VERSION, cluster_id: self.cluster_id, request };
+            let hello = Hello { version: get_latest_version(), cluster_id: self.cluster_id, request };
             write_message(&mut stream, borsh::to_vec(&hello)?).await?;
             let frame = FrameDecoder::new(MAX_HELLO_BYTES).read_frame(&mut stream).await?;
             let reply: Result<Reply, Rejection> = borsh::from_slice(&frame.payload)?;
@@ -71,8 +71,12 @@ impl Dialer<'_> {
         let connection = stream.get_mut().1;
         connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         match get_remote_key(connection) {
-            Some(actual) if actual == self.expected_key => Ok(stream.into()),
-            Some(actual) => Err(ConnectError::WrongKey { expected: self.expected_key, actual }),
+            Some(actual) => match self.expected_keys {
+                [expected, ..] if !self.expected_keys.contains(&actual) => {
+                    Err(ConnectError::WrongKey { expected: *expected, actual })
+                }
+                _ => Ok(stream.into()),
+            },
             None => Err(ConnectError::Tls(io::Error::other("the listener presented no key"))),
         }
     }
@@ -104,8 +108,8 @@ pub(crate) async fn accept_connection<Request: BorshDeserialize, Reply: BorshSer
 
 fn parse_hello<Request: BorshDeserialize>(bytes: &[u8], cluster_id: Hash) -> Result<Request, Rejection> {
     let version = u16::deserialize(&mut &bytes[..]).map_err(|_| Rejection::MalformedHello)?;
-    if version != PROTOCOL_VERSION {
-        return Err(Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, actual: version });
+    if !has_common_version(version) {
+        return Err(Rejection::UnsupportedVersion { expected: get_latest_version(), actual: version });
     }
     let hello: Hello<Request> = borsh::from_slice(bytes).map_err(|_| Rejection::MalformedHello)?;
     if hello.cluster_id != cluster_id {
@@ -114,11 +118,11 @@ fn parse_hello<Request: BorshDeserialize>(bytes: &[u8], cluster_id: Hash) -> Res
     Ok(hello.request)
 }
 
-async fn write_message(stream: &mut SecureStream, message: Vec<u8>) -> io::Result<()> {
+pub(crate) async fn write_message(stream: &mut SecureStream, message: Vec<u8>) -> io::Result<()> {
     write_frames(stream, &[Frame::from_payload(message.into())]).await
 }
 
-async fn limit_handshake_time<T>(
+pub(crate) async fn limit_handshake_time<T>(
     handshake: impl Future<Output = Result<T, ConnectError>>,
 ) -> Result<T, ConnectError> {
     let timeout = ConnectError::Timeout { stage: "handshake", timeout: HANDSHAKE_TIMEOUT };
@@ -132,9 +136,11 @@ mod tests {
     #[test]
     fn version_is_checked_before_the_rest_of_the_hello() {
         let parse = |bytes| parse_hello::<u8>(bytes, Hash::ZERO);
-        let expected = Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, actual: 999 };
+        let expected = Rejection::UnsupportedVersion { expected: get_latest_version(), actual: 999 };
         assert_eq!(parse(&const { 999u16.to_le_bytes() }), Err(expected));
-        assert_eq!(parse(&const { PROTOCOL_VERSION.to_le_bytes() }), Err(Rejection::MalformedHello));
+        assert_eq!(parse(&const { 2u16.to_le_bytes() }), Err(Rejection::MalformedHello));
+        assert_eq!(parse(&const { 3u16.to_le_bytes() }), Err(Rejection::MalformedHello));
+        assert!(matches!(parse(&const { 1u16.to_le_bytes() }), Err(Rejection::UnsupportedVersion { .. })));
         assert_eq!(parse(&[]), Err(Rejection::MalformedHello));
     }
 }

@@ -35,7 +35,7 @@ pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
 #[cfg(feature = "peers")]
 pub use peer::{
     BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route,
-    RoutePolicy, Runtimes, Usage, compute_max_message_bytes,
+    RoutePolicy, Runtimes, Usage, compute_max_message_bytes, fetch_epoch_proofs,
 };
 #[cfg(feature = "peers")]
 pub use processor_time::measure_processor_time;

@@ -8,8 +8,8 @@ use attestlog_network::{
     DisseminationConfig, DisseminationMethod, Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes,
     StartError,
 };
-use attestlog_types::NodeIndex;
 use attestlog_types::testing::{TestCluster, derive_test_key};
+use attestlog_types::{NodeIndex, Roster};
 use bytes::Bytes;
 use common::{wait_until, with_timeout};
 use parking_lot::Mutex;
@@ -79,11 +79,11 @@ fn create_cluster(verifier_count: usize) -> TestCluster {
 
 fn create_config(cluster: &TestCluster, node: NodeIndex) -> PeerConfig {
     PeerConfig {
-        genesis: cluster.genesis.clone(),
+        roster: Roster::from_genesis(&cluster.genesis).into(),
         node,
         key: cluster.node_keys[usize::from(node)].clone(),
         listen_address: "127.0.0.1:0".into(),
-        peer_addresses: vec![UNREACHABLE_ADDRESS.into(); cluster.node_keys.len()],
+        peer_addresses: cluster.genesis.get_nodes().map(|peer| (peer, UNREACHABLE_ADDRESS.into())).collect(),
         dissemination: DisseminationConfig::default(),
     }
 }
@@ -231,7 +231,7 @@ async fn plain_text_and_other_clusters_are_rejected() {
 #[tokio::test]
 async fn key_that_differs_from_the_genesis_is_a_start_error() {
     let config = PeerConfig { key: derive_test_key("other"), ..create_config(&create_cluster(1), 0) };
-    assert!(Node::start(config).is_err_and(|error| error.to_string().contains("the genesis pins key")));
+    assert!(Node::start(config).is_err_and(|error| error.to_string().contains("expected one of")));
 }
 
 #[tokio::test]

@@ -1,12 +1,13 @@
 //! The node's end of the client port.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_types::token::Credential;
 use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
 use attestlog_types::{Hash, PublicKey, SigningKey};
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -50,6 +51,7 @@ impl Default for ClientLimits {
 pub struct ClientListener {
     local_address: SocketAddr,
     connections: mpsc::Receiver<ClientConnection>,
+    admission: Weak<Admission>,
     _accept_task: JoinSet<()>,
 }
 
@@ -65,13 +67,14 @@ impl ClientListener {
         let (listener, local_address) = bind_listener(address)?;
         let (output, connections) = mpsc::channel(64);
         let admission = Arc::new(Admission {
-            acceptor: create_acceptor(key)?,
+            acceptor: Mutex::new(create_acceptor(key)?),
             cluster_id,
             authorize,
             limits,
             connection_slots: ConnectionSlots::new(limits.max_connections),
             output,
         });
+        let weak_admission = Arc::downgrade(&admission);
         let mut accept_task = JoinSet::new();
         accept_task.spawn(run_listener(
             listener,
@@ -79,7 +82,15 @@ impl ClientListener {
             limits.max_pending_handshakes,
             move |socket, address| admission.clone().admit_client(socket, address),
         ));
-        Ok(Self { local_address, connections, _accept_task: accept_task })
+        Ok(Self { local_address, connections, admission: weak_admission, _accept_task: accept_task })
+    }
+
+    /// Changes the key of later handshakes. Open connections stay.
+    pub fn set_key(&self, key: &SigningKey) -> Result<(), StartError> {
+        if let Some(admission) = self.admission.upgrade() {
+            *admission.acceptor.lock() = create_acceptor(key)?;
+        }
+        Ok(())
     }
 
     /// Returns the next connection, or `None` once the runtime shuts down. Cancel safe.
@@ -93,7 +104,7 @@ impl ClientListener {
 }
 
 struct Admission {
-    acceptor: TlsAcceptor,
+    acceptor: Mutex<TlsAcceptor>,
     cluster_id: Hash,
     authorize: Authorizer,
     limits: ClientLimits,
@@ -115,7 +126,8 @@ impl Admission {
         address: SocketAddr,
     ) -> Result<(), ConnectError> {
         let admit = |key, token| self.create_grant(key, token).map(|grant| (grant.scopes, grant));
-        let (stream, grant) = accept_connection(socket, &self.acceptor, self.cluster_id, admit).await?;
+        let acceptor = self.acceptor.lock().clone();
+        let (stream, grant) = accept_connection(socket, &acceptor, self.cluster_id, admit).await?;
         let limits = ConnectionLimits {
             max_sent_frame_bytes: MAX_REPLY_BYTES,
             max_received_frame_bytes: MAX_REQUEST_BYTES,

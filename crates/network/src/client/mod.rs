@@ -36,7 +36,7 @@ pub async fn connect_client(
     let dialer = Dialer {
         connector: &connector,
         cluster_id,
-        expected_key: node_key,
+        expected_keys: &[node_key],
         detection: FailureDetection::FAST,
     };
     let (stream, scopes): (_, Scopes) =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use bytes::Bytes;
 
 use super::Action;
@@ -90,7 +90,7 @@ impl AssemblyWindow {
     pub fn open_assembly(
         &mut self,
         signed: &SignedManifest,
-        genesis: &Genesis,
+        committee: &Committee,
         now: Instant,
         actions: &mut Vec<Action>,
     ) -> Result<Option<&mut Assembly>, MessageError> {
@@ -102,7 +102,7 @@ impl AssemblyWindow {
             Some(assembly) if assembly.manifest == signed.manifest => {}
             Some(_) => return Err(MessageError::ConflictingManifest { sequence }),
             None => {
-                signed.verify(genesis)?;
+                signed.verify(committee)?;
                 self.insert_assembly(signed.manifest.clone(), now);
                 actions.push(Action::ScheduleRepair);
             }

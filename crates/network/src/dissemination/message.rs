@@ -1,6 +1,6 @@
 //! Dissemination messages: a borsh-encoded `Message`, followed by raw shard or payload bytes.
 
-use attestlog_types::{Domain, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, Signature, SigningKey};
+use attestlog_types::{Committee, Domain, Hash, MAX_BLOCK_BYTES, NodeIndex, Signature, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -92,8 +92,8 @@ pub(super) fn hash_shard(shard: &[u8]) -> Hash {
 }
 
 impl Manifest {
-    pub fn sign(self, genesis: &Genesis, key: &SigningKey) -> SignedManifest {
-        SignedManifest { signature: genesis.sign_value(key, &MANIFEST_DOMAIN, &self), manifest: self }
+    pub fn sign(self, committee: &Committee, key: &SigningKey) -> SignedManifest {
+        SignedManifest { signature: committee.sign_value(key, &MANIFEST_DOMAIN, &self), manifest: self }
     }
 
     /// The manifest must have passed `SignedManifest::verify`.
@@ -116,12 +116,12 @@ impl Manifest {
 }
 
 impl SignedManifest {
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), MessageError> {
+    pub fn verify(&self, committee: &Committee) -> Result<(), MessageError> {
         let origin = self.manifest.origin;
         if !self.manifest.is_well_formed() {
             return Err(MessageError::Malformed);
         }
-        genesis
+        committee
             .verify_value(origin, &MANIFEST_DOMAIN, &self.manifest, &self.signature)
             .map_err(|_| MessageError::InvalidSignature { origin })
     }

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use attestlog_types::{Committee, NodeIndex, SigningKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +106,7 @@ pub struct Transmission {
 
 /// One node's part as origin, relay and receiver.
 pub struct Disseminator {
-    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     node: NodeIndex,
     origin: Origin,
     /// One window for each sequencer whose session is known.
@@ -116,15 +116,23 @@ pub struct Disseminator {
 }
 
 impl Disseminator {
-    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
-        let origin = Origin::new(genesis.clone(), node, key, session);
-        Self { genesis, node, origin, windows: BTreeMap::new(), relay_budgets: BTreeMap::new() }
+    pub fn new(committee: Arc<Committee>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
+        let origin = Origin::new(committee.clone(), node, key, session);
+        Self { committee, node, origin, windows: BTreeMap::new(), relay_budgets: BTreeMap::new() }
+    }
+
+    /// Payloads in transit stay valid, unless their origin leaves or changes its key.
+    pub fn set_members(&mut self, committee: Arc<Committee>, key: SigningKey) {
+        self.windows.retain(|origin, _| committee.is_sequencer(*origin));
+        self.relay_budgets.clear();
+        self.origin.set_members(committee.clone(), key);
+        self.committee = committee;
     }
 
     /// Records the session that `peer` stated in an authenticated handshake.
     pub fn set_session(&mut self, peer: NodeIndex, session: SessionId) {
         let is_known = self.windows.get(&peer).is_some_and(|window| window.get_session() == session);
-        if self.genesis.is_sequencer(peer) && !is_known {
+        if self.committee.is_sequencer(peer) && !is_known {
             self.windows.insert(peer, AssemblyWindow::new(peer, session));
         }
     }
@@ -134,7 +142,7 @@ impl Disseminator {
         self.origin.send_stripes(payload, candidates).unwrap_or_else(|| Transmission {
             actions: Vec::new(),
             recovery_actions: Vec::new(),
-            direct_recipients: self.genesis.get_nodes().filter(|node| *node != self.node).collect(),
+            direct_recipients: self.committee.get_nodes().filter(|node| *node != self.node).collect(),
         })
     }
 
@@ -149,7 +157,7 @@ impl Disseminator {
         match message {
             Message::Shard { signed, index } => {
                 let window = get_window(&mut self.windows, signed.manifest.origin)?;
-                let Some(assembly) = window.open_assembly(&signed, &self.genesis, now, actions)? else {
+                let Some(assembly) = window.open_assembly(&signed, &self.committee, now, actions)? else {
                     return Ok(());
                 };
                 let must_relay = from == signed.manifest.origin && !assembly.is_relayed;
@@ -179,11 +187,12 @@ impl Disseminator {
     }
 
     fn relay_shard(&mut self, origin: NodeIndex, encoded: &Bytes, now: Instant, actions: &mut Vec<Action>) {
-        let budget = self.relay_budgets.entry(origin).or_insert_with(|| RelayBudget::new(&self.genesis, now));
+        let budget =
+            self.relay_budgets.entry(origin).or_insert_with(|| RelayBudget::new(&self.committee, now));
         if !budget.try_charge(encoded.len(), now) {
             return;
         }
-        let groups = RelayGroups::new(&self.genesis);
+        let groups = RelayGroups::new(&self.committee);
         let members = groups.iter_members(groups.get_group(self.node));
         let mut recipients: Vec<_> = members.filter(|&to| to != origin && to != self.node).collect();
         // Each relay starts after its own index, so that they do not all send to the same node first.

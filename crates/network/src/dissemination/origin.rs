@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use attestlog_types::{Committee, NodeIndex, SigningKey};
 use bytes::Bytes;
 
 use super::erasure::encode_shards;
@@ -30,7 +30,7 @@ struct RetainedPayload {
 }
 
 pub(super) struct Origin {
-    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     node: NodeIndex,
     key: SigningKey,
     next_id: PayloadId,
@@ -39,9 +39,13 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
+    pub fn new(committee: Arc<Committee>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
         let next_id = PayloadId { session, sequence: 0 };
-        Self { genesis, node, key, next_id, retained: VecDeque::new(), retained_bytes: 0 }
+        Self { committee, node, key, next_id, retained: VecDeque::new(), retained_bytes: 0 }
+    }
+
+    pub fn set_members(&mut self, committee: Arc<Committee>, key: SigningKey) {
+        (self.committee, self.key) = (committee, key);
     }
 
     pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Option<Transmission> {
@@ -62,7 +66,7 @@ impl Origin {
             data_shard_count: data_count as u8,
             shard_hashes: shards.iter().map(|shard| hash_shard(shard)).collect(),
         };
-        let signed = manifest.sign(&self.genesis, &self.key);
+        let signed = manifest.sign(&self.committee, &self.key);
         let mut actions = Vec::new();
         for (index, shard) in shards.iter().enumerate() {
             let message = Message::Shard { signed: signed.clone(), index: index as u8 }.encode(shard);
@@ -88,13 +92,13 @@ impl Origin {
 
     /// Returns the candidates of each group that has enough of them, and the members of the other groups.
     fn group_candidates(&self, candidates: &[NodeIndex]) -> (Vec<Vec<NodeIndex>>, Vec<NodeIndex>) {
-        let groups = RelayGroups::new(&self.genesis);
+        let groups = RelayGroups::new(&self.committee);
         let mut relay_groups = vec![Vec::new(); groups.get_group_count()];
         candidates.iter().for_each(|&candidate| relay_groups[groups.get_group(candidate)].push(candidate));
         let lacks_relays = |node: &NodeIndex| {
             *node != self.node && relay_groups[groups.get_group(*node)].len() < MIN_CANDIDATE_COUNT
         };
-        let direct_recipients = self.genesis.get_nodes().filter(lacks_relays).collect();
+        let direct_recipients = self.committee.get_nodes().filter(lacks_relays).collect();
         relay_groups.retain(|group| group.len() >= MIN_CANDIDATE_COUNT);
         (relay_groups, direct_recipients)
     }

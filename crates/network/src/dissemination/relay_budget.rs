@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use attestlog_types::{Budget, Genesis};
+use attestlog_types::{Budget, Committee};
 
 use super::RelayGroups;
 use super::origin::MIN_CANDIDATE_COUNT;
@@ -15,8 +15,8 @@ const BURST_US: u64 = 500_000;
 
 /// Returns the most shard bytes that a relay accepts from one origin in a second. An origin spreads its shards
 /// evenly over the verifiers that it is connected to, and a third of a group may be down.
-pub(crate) fn compute_relay_bytes_per_second(genesis: &Genesis) -> u64 {
-    let group_size = genesis.get_verifiers().len() / RelayGroups::new(genesis).get_group_count();
+pub(crate) fn compute_relay_bytes_per_second(committee: &Committee) -> u64 {
+    let group_size = committee.get_verifiers().len() / RelayGroups::new(committee).get_group_count();
     ORIGIN_SHARD_BYTES_PER_SECOND / (group_size * 2 / 3).max(MIN_CANDIDATE_COUNT) as u64
 }
 
@@ -27,8 +27,8 @@ pub(super) struct RelayBudget {
 }
 
 impl RelayBudget {
-    pub fn new(genesis: &Genesis, now: Instant) -> Self {
-        let bytes_per_second = compute_relay_bytes_per_second(genesis);
+    pub fn new(committee: &Committee, now: Instant) -> Self {
+        let bytes_per_second = compute_relay_bytes_per_second(committee);
         let min_shard_bytes = bytes_per_second / MAX_SHARDS_PER_SECOND;
         Self { bytes: Budget::new(bytes_per_second, BURST_US), min_shard_bytes, start: now }
     }

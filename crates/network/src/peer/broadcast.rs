@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{Committee, NodeIndex, SigningKey};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,10 +27,10 @@ use crate::queue::FrameQueue;
 pub(super) struct Broadcaster {
     config: DisseminationConfig,
     pub is_relayed: bool,
-    pub route_policy: RoutePolicy,
+    route_policy: Mutex<RoutePolicy>,
     /// Payloads that wait to be encoded, which would stall the caller's thread for milliseconds.
     payloads: FrameQueue,
-    /// Locked only on the background runtime.
+    /// Locked only on the background runtime, and when the members change.
     disseminator: Mutex<Disseminator>,
     repair_scheduled: Notify,
 }
@@ -40,21 +40,36 @@ impl Broadcaster {
         let is_relayed = match config.dissemination.method {
             // On one machine every copy costs the same cores, so relaying only adds work.
             DisseminationMethod::Automatic => {
-                !config.peer_addresses.iter().all(|address| is_loopback(address))
+                !config.peer_addresses.values().all(|address| is_loopback(address))
             }
             DisseminationMethod::Direct => false,
             DisseminationMethod::Stripes => true,
         };
         let disseminator =
-            Disseminator::new(config.genesis.clone(), config.node, config.key.clone(), session);
+            Disseminator::new(config.roster.nodes.clone(), config.node, config.key.clone(), session);
         Self {
             config: config.dissemination,
             is_relayed,
-            route_policy: RoutePolicy::new(&config.genesis, config.node, &config.dissemination, is_relayed),
+            route_policy: RoutePolicy::new(
+                &config.roster.nodes,
+                config.node,
+                &config.dissemination,
+                is_relayed,
+            )
+            .into(),
             payloads: FrameQueue::new(MAX_PAYLOAD_BYTES, Lane::Bulk.get_max_queued_bytes()),
             disseminator: Mutex::new(disseminator),
             repair_scheduled: Notify::new(),
         }
+    }
+
+    pub fn set_members(&self, committee: &Arc<Committee>, node: NodeIndex, key: SigningKey) {
+        *self.route_policy.lock() = RoutePolicy::new(committee, node, &self.config, self.is_relayed);
+        self.disseminator.lock().set_members(committee.clone(), key);
+    }
+
+    pub fn select_route(&self, payload_bytes: usize) -> Route {
+        self.route_policy.lock().select_route(payload_bytes)
     }
 
     pub fn set_session(&self, peer: NodeIndex, session: SessionId) {
@@ -68,7 +83,7 @@ fn is_loopback(address: &str) -> bool {
 }
 
 pub(super) fn disseminate_payload(mesh: &Mesh, payload: Bytes) {
-    if let Route::Direct(lane) = mesh.broadcaster.route_policy.select_route(payload.len()) {
+    if let Route::Direct(lane) = mesh.broadcaster.select_route(payload.len()) {
         send_directly(mesh, lane, &payload);
     } else if let Err(error) = mesh.broadcaster.payloads.push_frame(Frame::from_payload(payload)) {
         tracing::warn!("cannot disseminate a payload: {error}");
@@ -94,8 +109,12 @@ pub(super) async fn run_encoder(mesh: Arc<Mesh>) {
 
 fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
     let Broadcaster { config, disseminator, .. } = &mesh.broadcaster;
-    let candidates: Vec<NodeIndex> =
-        mesh.genesis.get_verifiers().filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk)).collect();
+    let candidates: Vec<NodeIndex> = mesh
+        .get_roster()
+        .nodes
+        .get_verifiers()
+        .filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk))
+        .collect();
     let Transmission { actions, recovery_actions, direct_recipients } =
         disseminator.lock().send_stripes(payload, &candidates);
     apply_actions(mesh, actions);
@@ -123,7 +142,7 @@ pub(super) fn handle_message(mesh: &Mesh, from: NodeIndex, message: Bytes) {
     }
     #[cfg(feature = "fault-injection")]
     actions.retain_mut(|action| match action {
-        Action::Send { message, .. } if mesh.genesis.is_verifier(mesh.node) => {
+        Action::Send { message, .. } if mesh.get_roster().nodes.is_verifier(mesh.node) => {
             mesh.handler.alter_relayed_shard(message.clone()).map(|altered| *message = altered).is_some()
         }
         _ => true,
@@ -167,7 +186,7 @@ fn apply_actions(mesh: &Mesh, actions: Vec<Action>) {
             Action::Decode { origin, shards } => match shards.decode_payload() {
                 Ok(payload) => drop(deliver_payload(mesh, origin, Lane::Bulk, payload)),
                 Err(error) => {
-                    let peer = &mesh.genesis.get_node(origin).name;
+                    let peer = mesh.get_roster().format_name(origin);
                     tracing::warn!(peer, "cannot decode a disseminated payload: {error}");
                 }
             },

@@ -3,10 +3,10 @@
 //! A lane whose budget is exhausted is not read until it has recovered, so an overrun delays frames and loses none.
 //! `journal/peer-budgets.md` compares the rates with what honest peers use.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use attestlog_types::{Budget, Committee, Genesis, MAX_BLOCK_BYTES, NodeIndex, NodeList};
+use attestlog_types::{Budget, Committee, MAX_BLOCK_BYTES, NodeIndex, NodeTable};
 use parking_lot::Mutex;
 
 use super::lane::Lane;
@@ -36,12 +36,12 @@ pub fn compute_max_message_bytes(committee: &Committee) -> usize {
 }
 
 /// Returns the size above which a frame from `peer` closes the connection before it is read.
-pub(super) fn compute_max_received_bytes(genesis: &Genesis, peer: NodeIndex, lane: Lane) -> usize {
-    let message_bytes = compute_max_message_bytes(genesis);
+pub(super) fn compute_max_received_bytes(committee: &Committee, peer: NodeIndex, lane: Lane) -> usize {
+    let message_bytes = compute_max_message_bytes(committee);
     match lane {
-        Lane::Control if genesis.is_sequencer(peer) => message_bytes.max(MAX_CONTROL_PAYLOAD_BYTES),
+        Lane::Control if committee.is_sequencer(peer) => message_bytes.max(MAX_CONTROL_PAYLOAD_BYTES),
         Lane::Control => message_bytes,
-        Lane::Bulk if genesis.is_sequencer(peer) => message_bytes + MAX_PAYLOAD_BYTES,
+        Lane::Bulk if committee.is_sequencer(peer) => message_bytes + MAX_PAYLOAD_BYTES,
         Lane::Bulk => message_bytes + MAX_BLOCK_BYTES,
         // Blocks, and up to 512 certificates.
         Lane::Sync => (3 * MAX_BLOCK_BYTES + 128 * message_bytes).min(lane.get_max_frame_bytes()),
@@ -80,23 +80,26 @@ struct LaneBudget {
     throttled_us: u64,
 }
 
+/// Allows next to nothing, until `set_rates`.
+impl Default for LaneBudget {
+    fn default() -> Self {
+        Self { budgets: [Budget::new(1, BURST_US); 3], processor_time: Duration::ZERO, throttled_us: 0 }
+    }
+}
+
 impl LaneBudget {
-    fn new(genesis: &Genesis, peer: NodeIndex, lane: Lane) -> Self {
-        let relay_bytes = genesis.get_sequencers().len() as u64 * compute_relay_bytes_per_second(genesis);
-        let (core_percent, bytes_per_second) = match (lane, genesis.is_sequencer(peer)) {
+    fn set_rates(&mut self, committee: &Committee, peer: NodeIndex, lane: Lane) {
+        let relay_bytes = committee.get_sequencers().len() as u64 * compute_relay_bytes_per_second(committee);
+        let (core_percent, bytes_per_second) = match (lane, committee.is_sequencer(peer)) {
             (Lane::Control, true) => (35, SEQUENCER_BYTES_PER_SECOND),
-            (Lane::Control, false) => (5, 50 * compute_max_message_bytes(genesis) as u64),
+            (Lane::Control, false) => (5, 50 * compute_max_message_bytes(committee) as u64),
             (Lane::Bulk, true) => (60, SEQUENCER_BYTES_PER_SECOND),
-            (Lane::Bulk, false) => (20, 4_000_000 + relay_bytes * u64::from(genesis.is_verifier(peer))),
+            (Lane::Bulk, false) => (20, 4_000_000 + relay_bytes * u64::from(committee.is_verifier(peer))),
             // Only requests count here.
             (Lane::Sync, _) => (5, 1_000_000),
         };
         let rates = [core_percent * 10_000_000, bytes_per_second, ANSWER_BYTES_PER_SECOND];
-        Self {
-            budgets: rates.map(|rate| Budget::new(rate, BURST_US)),
-            processor_time: Duration::ZERO,
-            throttled_us: 0,
-        }
+        self.budgets = rates.map(|rate| Budget::new(rate, BURST_US));
     }
 
     fn get_ready_us(&self) -> u64 {
@@ -104,7 +107,9 @@ impl LaneBudget {
     }
 }
 
+#[derive(Default)]
 struct PeerBudget {
+    is_sequencer: AtomicBool,
     lanes: [Mutex<LaneBudget>; Lane::ALL.len()],
     /// The number of unanswered requests, and when the last one was sent.
     expected_replies: Mutex<(u32, u64)>,
@@ -112,23 +117,29 @@ struct PeerBudget {
 
 /// Every time is monotonic.
 pub(super) struct PeerBudgets {
-    peers: Vec<PeerBudget>,
-    sequencers: NodeList,
+    peers: NodeTable<PeerBudget>,
     receives_forwarded_envelopes: bool,
     leader: AtomicU32,
 }
 
 impl PeerBudgets {
-    pub fn new(genesis: &Genesis, node: NodeIndex) -> Self {
-        let create_budget = |peer| PeerBudget {
-            lanes: Lane::ALL.map(|lane| Mutex::new(LaneBudget::new(genesis, peer, lane))),
-            expected_replies: Mutex::default(),
-        };
-        Self {
-            peers: genesis.get_nodes().map(create_budget).collect(),
-            sequencers: genesis.get_sequencers(),
-            receives_forwarded_envelopes: genesis.is_sequencer(node),
+    pub fn new(committee: &Committee, node: NodeIndex) -> Self {
+        let budgets = Self {
+            peers: NodeTable::default(),
+            receives_forwarded_envelopes: committee.is_sequencer(node),
             leader: AtomicU32::new(UNKNOWN_LEADER),
+        };
+        budgets.set_members(committee);
+        budgets
+    }
+
+    /// Also forgives every debt, which is harmless because only a quorum can change the members.
+    pub fn set_members(&self, committee: &Committee) {
+        for peer in committee.get_nodes() {
+            self.peers[peer].is_sequencer.store(committee.is_sequencer(peer), Relaxed);
+            Lane::ALL
+                .into_iter()
+                .for_each(|lane| self.get_lane(peer, lane).lock().set_rates(committee, peer, lane));
         }
     }
 
@@ -137,7 +148,7 @@ impl PeerBudgets {
     }
 
     fn get_time_factor(&self, peer: NodeIndex, lane: Lane) -> u32 {
-        let is_standby = self.sequencers.contains(&peer)
+        let is_standby = self.peers[peer].is_sequencer.load(Relaxed)
             && ![peer.into(), UNKNOWN_LEADER].contains(&self.leader.load(Relaxed));
         let is_leader_lane =
             lane == Lane::Control || (lane == Lane::Bulk && !self.receives_forwarded_envelopes);
@@ -145,7 +156,7 @@ impl PeerBudgets {
     }
 
     fn get_lane(&self, peer: NodeIndex, lane: Lane) -> &Mutex<LaneBudget> {
-        &self.peers[usize::from(peer)].lanes[lane as usize]
+        &self.peers[peer].lanes[lane as usize]
     }
 
     pub fn charge_usage(&self, peer: NodeIndex, lane: Lane, usage: Usage, now_us: u64) {
@@ -183,14 +194,14 @@ impl PeerBudgets {
     }
 
     pub fn expect_reply(&self, peer: NodeIndex, now_us: u64) {
-        let (count, request_us) = &mut *self.peers[usize::from(peer)].expected_replies.lock();
+        let (count, request_us) = &mut *self.peers[peer].expected_replies.lock();
         let unexpired_count = if now_us < *request_us + REPLY_TIMEOUT_US { *count } else { 0 };
         (*count, *request_us) = (MAX_EXPECTED_REPLIES.min(unexpired_count + 1), now_us);
     }
 
     /// Returns whether a request to `peer` is unanswered, and counts it as answered.
     pub fn take_expected_reply(&self, peer: NodeIndex, now_us: u64) -> bool {
-        let (count, request_us) = &mut *self.peers[usize::from(peer)].expected_replies.lock();
+        let (count, request_us) = &mut *self.peers[peer].expected_replies.lock();
         let is_expected = *count > 0 && now_us < *request_us + REPLY_TIMEOUT_US;
         *count -= u32::from(is_expected);
         is_expected
@@ -214,13 +225,13 @@ mod tests {
 
     #[test]
     fn each_resource_limits_a_flooding_verifier_and_no_other_peer_or_lane() {
-        let genesis = TestCluster::new(&[1; 31], 4, 1).genesis;
+        let committee = TestCluster::new(&[1; 31], 4, 1).genesis;
         for (usage, expected_count) in [
             (Usage::from_time(Duration::from_millis(1)), 5_250),
-            (Usage { received_bytes: compute_max_message_bytes(&genesis), ..Usage::default() }, 5_250),
+            (Usage { received_bytes: compute_max_message_bytes(&committee), ..Usage::default() }, 5_250),
             (Usage { answer_bytes: 4_000_000, ..Usage::default() }, 420),
         ] {
-            let budgets = PeerBudgets::new(&genesis, 1);
+            let budgets = PeerBudgets::new(&committee, 1);
             let count = count_accepted(&budgets, 0, Lane::Control, usage);
             assert!(count.abs_diff(expected_count) <= 1, "{count} times {usage:?}");
             assert!(!budgets.get_statistics(0, Lane::Control).throttled_time.is_zero());
@@ -233,9 +244,9 @@ mod tests {
 
     #[test]
     fn standby_gets_a_fifth_of_the_time_of_a_leader_except_for_forwarding() {
-        let genesis = TestCluster::new(&[1], 3, 1).genesis;
+        let committee = TestCluster::new(&[1], 3, 1).genesis;
         let count_seconds = |node, peer, lane| {
-            let budgets = PeerBudgets::new(&genesis, node);
+            let budgets = PeerBudgets::new(&committee, node);
             budgets.set_leader(1);
             count_accepted(&budgets, peer, lane, Usage::from_time(Duration::from_millis(1))) / 1_000
         };
@@ -246,11 +257,11 @@ mod tests {
     #[test]
     fn bytes_of_a_million_operations_a_second_are_within_the_budgets() {
         for verifier_count in [4, 31, 301] {
-            let genesis = TestCluster::new(&vec![1; verifier_count], 4, 1).genesis;
-            let budgets = PeerBudgets::new(&genesis, 1);
+            let committee = TestCluster::new(&vec![1; verifier_count], 4, 1).genesis;
+            let budgets = PeerBudgets::new(&committee, 1);
             // A relay at its own limit for every sequencer, and a leader that also repairs every block.
-            let relay_bytes = 4 * compute_relay_bytes_per_second(&genesis) as usize / 1_000;
-            for (peer, received_bytes) in [(0, relay_bytes), (genesis.get_view_sequencer(0), 130_000)] {
+            let relay_bytes = 4 * compute_relay_bytes_per_second(&committee) as usize / 1_000;
+            for (peer, received_bytes) in [(0, relay_bytes), (committee.get_view_sequencer(0), 130_000)] {
                 let usage = Usage { received_bytes, ..Usage::default() };
                 assert_eq!(count_accepted(&budgets, peer, Lane::Bulk, usage), 100_000);
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, PublicKey};
 use tokio::io::WriteHalf;
 
 use super::lane::{Lane, LaneCounters};
@@ -16,11 +16,13 @@ use crate::error::ReadError;
 use crate::frame::{Frame, write_frames};
 use crate::handshake::SecureStream;
 use crate::queue::FrameQueue;
+use crate::tls::get_remote_key;
 
 /// A future that reads and writes until the connection fails, and returns the cause.
 pub(super) struct Connection<'a> {
     transfer: Pin<Box<dyn Future<Output = ReadError> + Send + 'a>>,
     is_sending: Arc<AtomicBool>,
+    pub remote_key: Option<PublicKey>,
 }
 
 impl<'a> Connection<'a> {
@@ -31,6 +33,7 @@ impl<'a> Connection<'a> {
         peer: NodeIndex,
         lane: Lane,
     ) -> Self {
+        let remote_key = get_remote_key(stream.get_ref().1);
         let (read_half, write_half) = tokio::io::split(stream);
         let is_sending = Arc::new(AtomicBool::new(true));
         let writer = run_writer(write_half, queue, mesh.get_counters(lane), is_sending.clone());
@@ -40,7 +43,7 @@ impl<'a> Connection<'a> {
                 error = writer => error,
             }
         });
-        Self { transfer, is_sending }
+        Self { transfer, is_sending, remote_key }
     }
 
     /// Leaves the queue to a newer connection. The batch that is being written is still completed.

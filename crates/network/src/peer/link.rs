@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, PublicKey};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::budgets::Usage;
 use super::connection::Connection;
 use super::lane::Lane;
-use super::mesh::Mesh;
+use super::mesh::{Mesh, MeshMembership};
 use crate::error::{ConnectError, ReadError};
 use crate::handshake::SecureStream;
 use crate::queue::FrameQueue;
@@ -52,7 +52,7 @@ impl Link {
     }
 }
 
-type Dial = AbortOnDropHandle<Result<SecureStream, ConnectError>>;
+type Dial = AbortOnDropHandle<Result<(SecureStream, PublicKey), ConnectError>>;
 
 struct LinkTask<'a> {
     mesh: &'a Arc<Mesh>,
@@ -65,10 +65,16 @@ struct LinkTask<'a> {
     dial: Option<Dial>,
     redial_delay: Duration,
     last_dial_error: String,
+    membership: watch::Receiver<MeshMembership>,
+    own_key: PublicKey,
+    /// This node's key has changed, so `current` must be replaced before the peer retires the old one.
+    must_redial: bool,
 }
 
 pub(super) async fn run_link(mesh: Arc<Mesh>, peer: NodeIndex, lane: Lane) {
     let Some(link) = mesh.get_link(peer, lane) else { return };
+    let membership = mesh.membership.subscribe();
+    let own_key = membership.borrow().identity.public_key;
     let mut task = LinkTask {
         mesh: &mesh,
         link,
@@ -79,6 +85,9 @@ pub(super) async fn run_link(mesh: Arc<Mesh>, peer: NodeIndex, lane: Lane) {
         dial: None,
         redial_delay: Duration::ZERO,
         last_dial_error: String::new(),
+        membership,
+        own_key,
+        must_redial: false,
     };
     loop {
         task.handle_next_event().await;
@@ -87,10 +96,12 @@ pub(super) async fn run_link(mesh: Arc<Mesh>, peer: NodeIndex, lane: Lane) {
 
 impl LinkTask<'_> {
     async fn handle_next_event(&mut self) {
-        let may_dial = self.current.is_none() && self.dial.is_none();
-        let is_persistent = self.mesh.is_persistent(self.peer, self.lane);
+        let is_member = self.mesh.get_roster().nodes.is_member(self.peer);
+        let may_dial = is_member && (self.current.is_none() || self.must_redial) && self.dial.is_none();
+        let is_persistent = self.must_redial || self.mesh.is_persistent(self.peer, self.lane);
         tokio::select! {
             biased;
+            Ok(()) = self.membership.changed() => self.apply_membership(),
             () = wait_for_offer(self.mesh, self.link, self.peer, self.lane) => {
                 let stream = self.link.offered_stream.lock().take();
                 if let Some(stream) = stream {
@@ -100,7 +111,10 @@ impl LinkTask<'_> {
             result = wait_if_present(&mut self.dial) => {
                 self.dial = None;
                 match result.unwrap_or_else(|error| Err(ConnectError::Io(error.into()))) {
-                    Ok(stream) => self.adopt_stream(stream),
+                    Ok((stream, own_key)) => {
+                        self.must_redial = own_key != self.own_key;
+                        self.adopt_stream(stream);
+                    }
                     Err(error) => self.handle_dial_failure(&error),
                 }
             }
@@ -113,8 +127,31 @@ impl LinkTask<'_> {
         }
     }
 
+    fn apply_membership(&mut self) {
+        let own_key = self.membership.borrow_and_update().identity.public_key;
+        self.must_redial |=
+            std::mem::replace(&mut self.own_key, own_key) != own_key && self.current.is_some();
+        if self.previous.as_ref().is_some_and(|connection| !self.is_admitted(connection)) {
+            self.previous = None;
+        }
+        if self.current.as_ref().is_some_and(|connection| !self.is_admitted(connection)) {
+            self.handle_closure(&ReadError::KeyRetired);
+        }
+        if !self.mesh.get_roster().nodes.is_member(self.peer) {
+            self.link.queue.discard_frames();
+        }
+    }
+
+    fn is_admitted(&self, connection: &Connection) -> bool {
+        connection.remote_key.is_some_and(|key| self.mesh.get_roster().list_keys(self.peer).contains(&key))
+    }
+
     fn adopt_stream(&mut self, stream: SecureStream) {
         let connection = Connection::new(stream, self.mesh, &self.link.queue, self.peer, self.lane);
+        // The key may have been retired since its handshake.
+        if !self.is_admitted(&connection) {
+            return;
+        }
         self.previous = self.current.replace(connection).inspect(Connection::stop_sending);
         self.mesh.charge_usage(self.peer, self.lane, Usage::from_time(HANDSHAKE_COST));
         self.redial_delay = MIN_REDIAL_DELAY;
@@ -128,14 +165,16 @@ impl LinkTask<'_> {
     }
 
     fn handle_closure(&mut self, error: &ReadError) {
-        (self.current, self.previous) = (None, None);
+        (self.current, self.previous, self.must_redial) = (None, None, false);
         self.link.is_connected.store(false, Relaxed);
         let (peer, lane) = (self.get_peer_name(), self.lane.get_name());
         match error {
-            ReadError::Closed | ReadError::Io(_) if self.lane == Lane::Control => {
+            ReadError::Closed | ReadError::Io(_) | ReadError::KeyRetired if self.lane == Lane::Control => {
                 tracing::info!(peer, lane, "disconnected: {error}");
             }
-            ReadError::Closed | ReadError::Io(_) => tracing::debug!(peer, lane, "disconnected: {error}"),
+            ReadError::Closed | ReadError::Io(_) | ReadError::KeyRetired => {
+                tracing::debug!(peer, lane, "disconnected: {error}")
+            }
             _ => tracing::warn!(peer, lane, "disconnected after an invalid frame: {error}"),
         }
         if self.lane == Lane::Control {
@@ -144,12 +183,12 @@ impl LinkTask<'_> {
     }
 
     fn handle_dial_failure(&mut self, error: &ConnectError) {
+        self.redial_delay = (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
         if self.current.is_some() {
             return;
         }
         // A peer that returns gets current frames first, and an unreachable one holds no memory.
         self.mesh.get_counters(self.lane).dropped_frames.add(self.link.queue.discard_frames());
-        self.redial_delay = (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
         let message = format!("cannot connect to {}: {error}", self.mesh.get_peer_address(self.peer));
         if message == self.last_dial_error {
             return;
@@ -165,8 +204,8 @@ impl LinkTask<'_> {
         self.last_dial_error = message;
     }
 
-    fn get_peer_name(&self) -> &str {
-        &self.mesh.genesis.nodes[usize::from(self.peer)].name
+    fn get_peer_name(&self) -> String {
+        self.mesh.get_roster().format_name(self.peer)
     }
 }
 

@@ -1,18 +1,20 @@
 //! The state that all tasks of one node's mesh share, and the peer handshake.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use attestlog_types::{Genesis, NodeIndex, PublicKey};
+use attestlog_types::{Budget, Hash, NodeIndex, NodeTable, PublicKey, Roster, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::broadcast::Broadcaster;
 use super::budgets::{PeerBudgets, Usage};
+use super::epoch_proofs::{PROOF_BUDGET, send_proofs};
 use super::lane::{Lane, LaneCounters};
 use super::link::Link;
 use super::{PeerConfig, PeerHandler, Runtimes};
@@ -25,31 +27,71 @@ use crate::tls::{create_acceptor, create_connector};
 
 /// The dialer's request. The listener replies with its own `SessionId`.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct PeerRequest {
-    lane: Lane,
-    session: SessionId,
+pub(super) enum PeerRequest {
+    Link {
+        lane: Lane,
+        session: SessionId,
+    },
+    /// One frame follows the reply, and the connection ends.
+    EpochProofs {
+        from_epoch: u64,
+    },
 }
 
 struct Peer {
-    public_key: PublicKey,
     address: Mutex<String>,
     links: [Link; Lane::ALL.len()],
+    has_tasks: AtomicBool,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self { address: Mutex::default(), links: Lane::ALL.map(Link::new), has_tasks: AtomicBool::new(false) }
+    }
+}
+
+/// This node's current key, as TLS uses it.
+#[derive(Clone)]
+pub(super) struct Identity {
+    pub public_key: PublicKey,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+#[derive(Clone)]
+pub(super) struct MeshMembership {
+    pub roster: Arc<Roster>,
+    pub identity: Identity,
+}
+
+impl MeshMembership {
+    fn new(roster: Arc<Roster>, node: NodeIndex, key: &SigningKey) -> Result<Self, StartError> {
+        let public_key = key.get_public_key();
+        if roster.find_key_owner(&public_key) != Some(node) {
+            let keys = roster.list_keys(node);
+            return Err(StartError::Config(format!(
+                "node {node} has key {public_key}, expected one of {keys:?}"
+            )));
+        }
+        let identity =
+            Identity { public_key, acceptor: create_acceptor(key)?, connector: create_connector(key)? };
+        Ok(Self { roster, identity })
+    }
 }
 
 pub(super) struct Mesh {
-    pub genesis: Arc<Genesis>,
+    pub membership: watch::Sender<MeshMembership>,
     pub node: NodeIndex,
     pub handler: Arc<dyn PeerHandler>,
     pub runtimes: Runtimes,
     pub broadcaster: Broadcaster,
     pub budgets: PeerBudgets,
+    pub proof_budget: Mutex<Budget>,
+    cluster_id: Hash,
     start: Instant,
     session: SessionId,
-    /// Indexed by `NodeIndex`. This node's own entry is unused.
-    peers: Vec<Peer>,
+    peers: NodeTable<Peer>,
     counters: [LaneCounters; Lane::ALL.len()],
-    acceptor: TlsAcceptor,
-    connector: TlsConnector,
 }
 
 impl Mesh {
@@ -58,38 +100,52 @@ impl Mesh {
         runtimes: Runtimes,
         handler: Arc<dyn PeerHandler>,
     ) -> Result<Self, StartError> {
-        validate_config(&config).map_err(StartError::Config)?;
         let session = SessionId(rand::random());
-        let peers = std::iter::zip(&config.genesis.nodes, &config.peer_addresses)
-            .map(|(node, address)| Peer {
-                public_key: node.public_key,
-                address: Mutex::new(address.clone()),
-                links: Lane::ALL.map(Link::new),
-            })
-            .collect();
-        Ok(Self {
+        let mesh = Self {
+            membership: watch::Sender::new(MeshMembership::new(
+                config.roster.clone(),
+                config.node,
+                &config.key,
+            )?),
             broadcaster: Broadcaster::new(&config, session),
-            budgets: PeerBudgets::new(&config.genesis, config.node),
+            budgets: PeerBudgets::new(&config.roster.nodes, config.node),
+            proof_budget: Mutex::new(PROOF_BUDGET),
+            cluster_id: config.roster.nodes.get_cluster_id(),
             start: Instant::now(),
-            acceptor: create_acceptor(&config.key)?,
-            connector: create_connector(&config.key)?,
-            genesis: config.genesis,
             node: config.node,
             handler,
             runtimes,
             session,
-            peers,
+            peers: NodeTable::default(),
             counters: Default::default(),
-        })
+        };
+        config.peer_addresses.into_iter().for_each(|(peer, address)| mesh.set_peer_address(peer, address));
+        Ok(mesh)
+    }
+
+    pub fn set_roster(&self, roster: Arc<Roster>, key: &SigningKey) -> Result<(), StartError> {
+        let membership = MeshMembership::new(roster, self.node, key)?;
+        self.budgets.set_members(&membership.roster.nodes);
+        self.broadcaster.set_members(&membership.roster.nodes, self.node, key.clone());
+        self.membership.send_replace(membership);
+        Ok(())
+    }
+
+    pub fn get_roster(&self) -> Arc<Roster> {
+        self.membership.borrow().roster.clone()
     }
 
     pub fn list_peers(&self) -> impl Iterator<Item = NodeIndex> {
-        (0..self.peers.len() as NodeIndex).filter(|&peer| peer != self.node)
+        self.membership.borrow().roster.nodes.get_nodes().filter(|&peer| peer != self.node)
+    }
+
+    /// Returns each peer once. The tasks of a peer that leaves stay, and are idle.
+    pub fn take_peers_without_tasks(&self) -> impl Iterator<Item = NodeIndex> {
+        self.list_peers().filter(|peer| !self.peers[*peer].has_tasks.swap(true, Relaxed))
     }
 
     pub fn get_link(&self, peer: NodeIndex, lane: Lane) -> Option<&Link> {
-        let links = &self.peers.get(usize::from(peer))?.links;
-        (peer != self.node).then_some(&links[lane as usize])
+        (peer != self.node).then(|| &self.peers[peer].links[lane as usize])
     }
 
     pub fn get_counters(&self, lane: Lane) -> &LaneCounters {
@@ -112,7 +168,7 @@ impl Mesh {
         while let debt = self.get_debt(peer, lane)
             && !debt.is_zero()
         {
-            let peer = &self.genesis.get_node(peer).name;
+            let peer = self.get_roster().format_name(peer);
             tracing::warn!(peer, lane = lane.get_name(), ?debt, "throttling a peer that exceeded its budget");
             tokio::time::sleep(debt).await;
         }
@@ -129,28 +185,29 @@ impl Mesh {
     /// Whether both ends dial the link even while it has nothing to send. The Bulk links of sequencers and
     /// relays qualify too, so that the first large block waits for no handshake.
     pub fn is_persistent(&self, peer: NodeIndex, lane: Lane) -> bool {
-        let groups = RelayGroups::new(&self.genesis);
+        let roster = self.get_roster();
+        let groups = RelayGroups::new(&roster.nodes);
         let shares_group = groups.get_group(peer) == groups.get_group(self.node);
         self.is_sequencer_link(peer, lane)
             || (lane == Lane::Bulk && self.broadcaster.is_relayed && shares_group)
     }
 
     fn is_sequencer_link(&self, peer: NodeIndex, lane: Lane) -> bool {
-        lane != Lane::Sync && (self.genesis.is_sequencer(self.node) || self.genesis.is_sequencer(peer))
+        let nodes = &self.get_roster().nodes;
+        lane != Lane::Sync && (nodes.is_sequencer(self.node) || nodes.is_sequencer(peer))
     }
 
     pub fn set_peer_address(&self, peer: NodeIndex, address: String) {
-        if let Some(peer) = self.peers.get(usize::from(peer)) {
-            *peer.address.lock() = address;
-        }
+        *self.peers[peer].address.lock() = address;
     }
 
     pub fn get_peer_address(&self, peer: NodeIndex) -> String {
-        self.peers[usize::from(peer)].address.lock().clone()
+        self.peers[peer].address.lock().clone()
     }
 
     pub fn send_frame(&self, peer: NodeIndex, lane: Lane, frame: Frame) -> bool {
-        match self.get_link(peer, lane).map(|link| link.queue.push_frame(frame)) {
+        let is_member = self.membership.borrow().roster.nodes.is_member(peer);
+        match self.get_link(peer, lane).filter(|_| is_member).map(|link| link.queue.push_frame(frame)) {
             Some(Ok(())) => return true,
             Some(Err(error)) => tracing::debug!(peer, ?lane, "dropped a frame: {error}"),
             None => tracing::debug!(peer, ?lane, "dropped a frame: the recipient is not another node"),
@@ -159,40 +216,52 @@ impl Mesh {
         false
     }
 
+    /// Returns the connection, and the key that this node presented.
     pub async fn dial_peer(
         self: Arc<Self>,
         peer: NodeIndex,
         lane: Lane,
-    ) -> Result<SecureStream, ConnectError> {
-        let dialer = Dialer {
-            connector: &self.connector,
-            cluster_id: self.genesis.get_cluster_id(),
-            expected_key: self.peers[usize::from(peer)].public_key,
-            detection: FailureDetection::FAST,
-        };
-        let request = PeerRequest { lane, session: self.session };
+    ) -> Result<(SecureStream, PublicKey), ConnectError> {
+        let MeshMembership { roster, identity } = self.membership.borrow().clone();
+        let expected_keys = &roster.list_keys(peer);
+        if expected_keys.is_empty() {
+            return Err(std::io::Error::other("the node is no longer a member").into());
+        }
+        let (connector, detection) = (&identity.connector, FailureDetection::FAST);
+        let dialer = Dialer { connector, cluster_id: self.cluster_id, expected_keys, detection };
+        let request = PeerRequest::Link { lane, session: self.session };
         let (stream, session) = dialer.dial(&self.get_peer_address(peer), request).await?;
         self.broadcaster.set_session(peer, session);
-        self.prepare_stream(stream, peer, lane)
+        Ok((self.prepare_stream(stream, peer, lane)?, identity.public_key))
     }
 
     pub async fn accept_peer(self: Arc<Self>, socket: TcpStream) -> Result<(), ConnectError> {
-        let admit = |key, request: PeerRequest| {
-            let peer = self.find_peer(key)?;
-            self.broadcaster.set_session(peer, request.session);
-            Ok((self.session, (peer, request.lane)))
+        enum Admitted {
+            Link(NodeIndex, Lane),
+            EpochProofs(Vec<u8>),
+        }
+        let admit = |key: Option<PublicKey>, request| {
+            let key = key.ok_or(Rejection::MalformedHello)?;
+            let admitted = match request {
+                PeerRequest::Link { lane, session } => {
+                    let peer = self.get_roster().find_key_owner(&key).filter(|peer| *peer != self.node);
+                    peer.inspect(|peer| self.broadcaster.set_session(*peer, session))
+                        .map(|it| Admitted::Link(it, lane))
+                }
+                PeerRequest::EpochProofs { from_epoch } => {
+                    self.handler.encode_epoch_proofs(&key, from_epoch).map(Admitted::EpochProofs)
+                }
+            };
+            Ok((self.session, admitted.ok_or(Rejection::UnknownNode(key))?))
         };
-        let (stream, (peer, lane)) =
-            accept_connection(socket, &self.acceptor, self.genesis.get_cluster_id(), admit).await?;
-        let stream = self.prepare_stream(stream, peer, lane)?;
-        self.peers[usize::from(peer)].links[lane as usize].offer_stream(stream);
-        Ok(())
-    }
-
-    fn find_peer(&self, key: Option<PublicKey>) -> Result<NodeIndex, Rejection> {
-        let key = key.ok_or(Rejection::MalformedHello)?;
-        let peer = self.list_peers().find(|&peer| self.peers[usize::from(peer)].public_key == key);
-        peer.ok_or(Rejection::UnknownNode(key))
+        let acceptor = self.membership.borrow().identity.acceptor.clone();
+        match accept_connection(socket, &acceptor, self.cluster_id, admit).await? {
+            (stream, Admitted::Link(peer, lane)) => {
+                self.peers[peer].links[lane as usize].offer_stream(self.prepare_stream(stream, peer, lane)?);
+                Ok(())
+            }
+            (stream, Admitted::EpochProofs(proofs)) => send_proofs(&self, stream, proofs).await,
+        }
     }
 
     /// Applies the settings that depend on the peer and the lane, which a listener learns only
@@ -211,22 +280,6 @@ impl Mesh {
         }
         Ok(stream)
     }
-}
-
-fn validate_config(config: &PeerConfig) -> Result<(), String> {
-    let (node, nodes) = (config.node, &config.genesis.nodes);
-    let (node_count, address_count) = (nodes.len(), config.peer_addresses.len());
-    if address_count != node_count {
-        return Err(format!("the genesis has {node_count} nodes, but peer_addresses has {address_count}"));
-    }
-    let Some(expected) = nodes.get(usize::from(node)).map(|node| node.public_key) else {
-        return Err(format!("node index {node} is outside the genesis, which has {node_count} nodes"));
-    };
-    let actual = config.key.get_public_key();
-    if actual != expected {
-        return Err(format!("the genesis pins key {expected} for node {node}, but its key is {actual}"));
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -251,19 +304,20 @@ mod tests {
         let cluster = TestCluster::new(&[1], 1, 2);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let [mut outsider, member] = [0, 1].map(|node| {
+        let [outsider, member] = [0, 1].map(|node| {
             let config = PeerConfig {
-                genesis: cluster.genesis.clone(),
+                roster: Roster::from_genesis(&cluster.genesis).into(),
                 node,
                 key: cluster.node_keys[usize::from(node)].clone(),
                 listen_address: address.clone(),
-                peer_addresses: vec![address.clone(); 2],
+                peer_addresses: [(1, address.clone())].into(),
                 dissemination: Default::default(),
             };
             let runtimes = Runtimes { control: Handle::current(), background: Handle::current() };
             Mesh::new(config, runtimes, Arc::new(UnusedHandler)).unwrap()
         });
-        outsider.connector = create_connector(&derive_test_key("outsider")).unwrap();
+        let connector = create_connector(&derive_test_key("outsider")).unwrap();
+        outsider.membership.send_modify(|membership| membership.identity.connector = connector);
         let accept = async { Arc::new(member).accept_peer(listener.accept().await.unwrap().0).await };
         let (accepted, dialed) = tokio::join!(accept, Arc::new(outsider).dial_peer(1, Lane::Control));
         assert!(matches!(accepted, Err(ConnectError::Rejected(Rejection::UnknownNode(_)))));

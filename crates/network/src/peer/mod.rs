@@ -3,22 +3,25 @@
 mod broadcast;
 mod budgets;
 mod connection;
+mod epoch_proofs;
 mod lane;
 mod link;
 mod mesh;
 mod reader;
 mod route;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use attestlog_types::{Genesis, NodeIndex, SigningKey};
+use attestlog_types::{NodeIndex, PublicKey, Roster, SigningKey};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 pub use budgets::{BudgetStatistics, Usage, compute_max_message_bytes};
+pub use epoch_proofs::fetch_epoch_proofs;
 pub use lane::{Lane, LaneStatistics};
 pub use route::{Route, RoutePolicy};
 
@@ -31,13 +34,13 @@ use crate::socket::bind_listener;
 use mesh::Mesh;
 
 pub struct PeerConfig {
-    pub genesis: Arc<Genesis>,
+    pub roster: Arc<Roster>,
     pub node: NodeIndex,
     pub key: SigningKey,
     /// `host:port`.
     pub listen_address: String,
-    /// The `host:port` of every node in genesis order, resolved at each dial. This node's is unused.
-    pub peer_addresses: Vec<String>,
+    /// The `host:port` of each node, resolved at each dial. This node's is unused.
+    pub peer_addresses: BTreeMap<NodeIndex, String>,
     pub dissemination: DisseminationConfig,
 }
 
@@ -73,6 +76,11 @@ pub trait PeerHandler: Send + Sync + 'static {
         Some(message)
     }
 
+    /// Answers `fetch_epoch_proofs`. Returns `None` unless a member of some epoch had `key`.
+    fn encode_epoch_proofs(&self, _key: &PublicKey, _from_epoch: u64) -> Option<Vec<u8>> {
+        None
+    }
+
     /// `from` is authenticated. A disseminated payload arrives from its origin, on Control or Bulk.
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes);
 
@@ -94,6 +102,14 @@ pub struct PeerNetwork {
     tasks: Arc<Mutex<JoinSet<()>>>,
 }
 
+fn spawn_links(mesh: &Arc<Mesh>, tasks: &mut JoinSet<()>) {
+    for peer in mesh.take_peers_without_tasks() {
+        for lane in Lane::ALL {
+            tasks.spawn_on(link::run_link(mesh.clone(), peer, lane), mesh.get_runtime(lane));
+        }
+    }
+}
+
 impl PeerNetwork {
     /// Binds the peer port and starts dialing. It needs no runtime context.
     pub fn start(
@@ -102,15 +118,12 @@ impl PeerNetwork {
         handler: Arc<dyn PeerHandler>,
     ) -> Result<Self, StartError> {
         let _context = runtimes.background.enter();
-        let max_handshakes = DescriptorBudget::for_node(config.genesis.nodes.len())?.pending_handshakes;
+        let max_handshakes =
+            DescriptorBudget::for_node(config.roster.nodes.get_nodes().len())?.pending_handshakes;
         let (listener, local_address) = bind_listener(&config.listen_address)?;
         let mesh = Arc::new(Mesh::new(config, runtimes.clone(), handler)?);
         let mut tasks = JoinSet::new();
-        for peer in mesh.list_peers() {
-            for lane in Lane::ALL {
-                tasks.spawn_on(link::run_link(mesh.clone(), peer, lane), mesh.get_runtime(lane));
-            }
-        }
+        spawn_links(&mesh, &mut tasks);
         tasks.spawn(broadcast::run_encoder(mesh.clone()));
         tasks.spawn(broadcast::run_repair_timer(mesh.clone()));
         let acceptor = mesh.clone();
@@ -118,6 +131,14 @@ impl PeerNetwork {
             acceptor.clone().accept_peer(socket)
         }));
         Ok(Self { mesh, local_address, tasks: Arc::new(Mutex::new(tasks)) })
+    }
+
+    /// Dials the nodes that `roster` adds, and closes the connections of the keys that it lacks. If this node's `key`
+    /// has changed, each connection is replaced without a disconnection.
+    pub fn set_roster(&self, roster: Arc<Roster>, key: &SigningKey) -> Result<(), StartError> {
+        self.mesh.set_roster(roster, key)?;
+        spawn_links(&self.mesh, &mut self.tasks.lock());
+        Ok(())
     }
 
     /// Queues `frame` without blocking, and dials `peer` if necessary. Returns false, and counts a
@@ -134,7 +155,7 @@ impl PeerNetwork {
 
     /// Returns how `disseminate` sends a payload of this size.
     pub fn select_route(&self, payload_bytes: usize) -> Route {
-        self.mesh.broadcaster.route_policy.select_route(payload_bytes)
+        self.mesh.broadcaster.select_route(payload_bytes)
     }
 
     /// From the first call on, the other sequencers have the smaller budgets of a standby.

@@ -54,9 +54,10 @@ async fn read_frames(
     peer: NodeIndex,
     lane: Lane,
 ) -> ReadError {
-    let mut decoder = FrameDecoder::new(compute_max_received_bytes(&mesh.genesis, peer, lane));
+    let mut decoder = FrameDecoder::new(0);
     let (counters, mut busy_duration) = (mesh.get_counters(lane), Duration::ZERO);
     loop {
+        decoder.set_limit(compute_max_received_bytes(&mesh.membership.borrow().roster.nodes, peer, lane));
         let frame = match decoder.read_frame(&mut read_half).await {
             Ok(frame) => frame,
             Err(error) => return error,

@@ -1,6 +1,6 @@
 //! Chooses how a payload for every node travels.
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 
 use super::lane::Lane;
 use crate::dissemination::{DisseminationConfig, MAX_PAYLOAD_BYTES};
@@ -25,10 +25,15 @@ pub struct RoutePolicy {
 
 impl RoutePolicy {
     /// `is_relayed` is `config.method` with `Automatic` resolved.
-    pub fn new(genesis: &Genesis, node: NodeIndex, config: &DisseminationConfig, is_relayed: bool) -> Self {
+    pub fn new(
+        committee: &Committee,
+        node: NodeIndex,
+        config: &DisseminationConfig,
+        is_relayed: bool,
+    ) -> Self {
         Self {
-            peer_count: genesis.nodes.len() - 1,
-            can_relay: is_relayed && genesis.is_sequencer(node),
+            peer_count: committee.get_nodes().len() - 1,
+            can_relay: is_relayed && committee.is_sequencer(node),
             max_direct_egress_bytes: config.max_direct_egress_bytes,
         }
     }

@@ -38,7 +38,7 @@ impl Relay {
         Self {
             route_policy: RoutePolicy::new(&replica.genesis, replica.node, config, is_relayed),
             disseminator: Disseminator::new(
-                replica.genesis.clone(),
+                replica.genesis.get_first_committee().clone(),
                 replica.node,
                 replica.key.clone(),
                 session,
