@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{LoggedEntry, Refusal};
-use attestlog_types::{BlockReceipt, Entry, Header, Operation, RangeReceipt, ResultCode};
+use attestlog_types::{BlockReceipt, Entry, Header, Operation, RangeReceipt, ResultCode, TransferId};
 
 /// A verified log entry. Cloning is cheap: the entries of one envelope or lookup share their proof.
 #[derive(Clone)]
@@ -79,7 +79,7 @@ pub enum Outcome {
         reason: ResultCode,
         receipt: Receipt,
     },
-    /// The id belongs to an earlier entry with other content. This operation changed nothing.
+    /// The id, or the idempotency key, belongs to an earlier entry with other content. This operation changed nothing.
     Conflict(Receipt),
     /// An id of this operation's linked group was logged in a group with other members, so this call changed
     /// nothing. The logged group may have paid the operation under another id. Holds this id's own outcome, if known.
@@ -97,7 +97,7 @@ impl Outcome {
     pub(crate) fn from_receipt(operation: &Operation, receipt: Receipt) -> Self {
         let entry = receipt.get_entry();
         match entry.result {
-            _ if entry.operation != *operation => Self::Conflict(receipt),
+            _ if !entry.operation.is_same_request(operation) => Self::Conflict(receipt),
             ResultCode::Committed => Self::Committed(receipt),
             reason => Self::Rejected { reason, receipt },
         }
@@ -113,6 +113,12 @@ impl Outcome {
             Self::Unknown(_) => "unknown",
             Self::Pending(_) => "pending",
         }
+    }
+
+    /// Returns the id under which the log holds the operation that was submitted with `submitted_id`. The two
+    /// differ only in a group with an idempotency key.
+    pub fn resolve_id(&self, submitted_id: TransferId) -> TransferId {
+        self.get_receipt().map_or(submitted_id, |receipt| receipt.get_entry().operation.id)
     }
 
     pub fn is_conflict(&self) -> bool {
@@ -146,6 +152,10 @@ pub enum PendingCause {
     FutureId,
     #[error("a lookup found neither the first outcome nor proof that the id has expired")]
     LookupInconclusive,
+    #[error("the idempotency key has an outcome at position {position}, which no node has served yet")]
+    FirstAttemptUnread { position: u64 },
+    #[error("the ids cannot enter the log; sign the group again with new ids and the same idempotency key")]
+    UnusableIds,
 }
 
 /// What the log says about an id.

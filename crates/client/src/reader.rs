@@ -5,6 +5,7 @@ mod block_stream;
 mod chain;
 mod connection;
 mod denials;
+mod entries;
 mod failover;
 mod fresh;
 mod history;

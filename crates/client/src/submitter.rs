@@ -4,6 +4,7 @@ mod connection;
 mod engine;
 mod event;
 mod groups;
+mod keyed;
 mod partition;
 mod recovery;
 mod router;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, SignerIndex, SigningKey};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
@@ -27,6 +29,9 @@ pub use recovery::{LookupReport, LookupRequest};
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
 use task::{EngineTask, read_clocks};
+
+/// Bounds the queries that a flood of retried idempotency keys has in progress.
+const MAX_FIRST_ATTEMPT_READS: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
@@ -88,6 +93,8 @@ struct Shared {
     statistics: Arc<Mutex<SubmitterStatistics>>,
     is_accepting: watch::Receiver<bool>,
     signers: Arc<SignerCache>,
+    runtime: Handle,
+    first_attempt_reads: Semaphore,
 }
 
 impl Submitter {
@@ -135,14 +142,20 @@ impl Submitter {
             statistics,
             is_accepting,
             signers,
+            runtime: Handle::current(),
+            first_attempt_reads: Semaphore::new(MAX_FIRST_ATTEMPT_READS),
         };
         Ok(Self { shared: Arc::new(shared) })
     }
 
     /// Returns the outcomes of `operations`, in order. Dropping the future does not withdraw them.
+    ///
+    /// A linked group whose first member has an `idempotency_key` takes effect once for that key, whatever its
+    /// ids. A retry returns the first attempt's outcomes, whose receipts have that attempt's ids, or `Conflict` if
+    /// its content differs. The group is never `Expired`: ids that cannot enter the log are replaced.
     pub async fn submit(&self, operations: Vec<Operation>) -> Result<Vec<Outcome>, SubmitError> {
-        check_operations(&operations)?;
-        self.collect_outcomes(Content::Unsigned(operations.into())).await
+        collect_outcomes(operations.len(), |on_outcome| self.submit_with_callback(operations, on_outcome))
+            .await
     }
 
     /// Like [`submit`](Self::submit) for an envelope signed elsewhere, by any signer.
@@ -151,7 +164,11 @@ impl Submitter {
         let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
         signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;
         envelope.check_added_signers(signer.permissions).map_err(|error| SubmitError::Invalid(error.0))?;
-        self.collect_outcomes(Content::Signed(envelope)).await
+        let operation_count = envelope.get_operations().len();
+        collect_outcomes(operation_count, |on_outcome| {
+            self.queue_submission(Content::Signed(envelope), on_outcome)
+        })
+        .await
     }
 
     /// Queues `operations` and returns; any thread may call it. Unless it fails, `on_outcome` is called
@@ -159,10 +176,11 @@ impl Submitter {
     /// it must not block.
     pub fn submit_with_callback(
         &self,
-        operations: Vec<Operation>,
+        mut operations: Vec<Operation>,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
         check_operations(&operations)?;
+        keyed::replace_future_ids(&self.shared.reader, &mut operations);
         self.queue_submission(Content::Unsigned(operations.into()), on_outcome)
     }
 
@@ -184,44 +202,16 @@ impl Submitter {
         self.shared.statistics.lock().clone()
     }
 
-    async fn collect_outcomes(&self, content: Content) -> Result<Vec<Outcome>, SubmitError> {
-        let operation_count = content.get_operations().len();
-        let (sender, receiver) = oneshot::channel();
-        let mut sender = Some(sender);
-        let mut outcomes = Vec::with_capacity(operation_count);
-        self.queue_submission(content, move |index, outcome| {
-            outcomes.push((index, outcome));
-            if let Some(sender) = sender.take_if(|_| outcomes.len() == operation_count) {
-                let _ = sender.send(std::mem::take(&mut outcomes));
-            }
-        })?;
-        // The sender is dropped unused only if there are no operations.
-        let mut outcomes = receiver.await.unwrap_or_default();
-        outcomes.sort_unstable_by_key(|(index, _)| *index);
-        Ok(outcomes.into_iter().map(|(_, outcome)| outcome).collect())
-    }
-
     fn queue_submission(
         &self,
         content: Content,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
-        self.shared.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
-        let SubmitterConfig { max_in_flight_operations: limit, timeout, .. } = self.shared.config;
-        let operation_count = content.get_operations().len();
-        if operation_count > limit as usize {
-            let message = format!("{operation_count} operations exceed max_in_flight_operations of {limit}");
-            return Err(SubmitError::Invalid(message));
+        if content.get_operations().iter().all(|operation| operation.idempotency_key.is_none()) {
+            return self.shared.queue_content(content, Box::new(on_outcome));
         }
-        let permit = self.shared.in_flight.clone().try_acquire_many_owned(operation_count as u32);
-        let permit = permit.map_err(|_| SubmitError::Overloaded { limit })?;
-        if operation_count > 0 {
-            let submission =
-                Submission::new(content, Instant::now() + timeout, Box::new(on_outcome), Some(permit));
-            // If the runtime has shut down, dropping the submission reports it as pending.
-            let _ = self.shared.submissions.send(submission);
-        }
-        Ok(())
+        let on_outcome = keyed::intercept_outcomes(&self.shared, content.clone(), on_outcome);
+        self.shared.queue_content(content, Box::new(on_outcome))
     }
 
     /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since
@@ -233,6 +223,48 @@ impl Submitter {
             .await?
             .ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
     }
+}
+
+type OutcomeCallback = Box<dyn FnMut(usize, Outcome) + Send>;
+
+impl Shared {
+    fn queue_content(&self, content: Content, on_outcome: OutcomeCallback) -> Result<(), SubmitError> {
+        self.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
+        let SubmitterConfig { max_in_flight_operations: limit, timeout, .. } = self.config;
+        let operation_count = content.get_operations().len();
+        if operation_count > limit as usize {
+            let message = format!("{operation_count} operations exceed max_in_flight_operations of {limit}");
+            return Err(SubmitError::Invalid(message));
+        }
+        let permit = self.in_flight.clone().try_acquire_many_owned(operation_count as u32);
+        let permit = permit.map_err(|_| SubmitError::Overloaded { limit })?;
+        if operation_count > 0 {
+            let submission = Submission::new(content, Instant::now() + timeout, on_outcome, Some(permit));
+            // If the runtime has shut down, dropping the submission reports it as pending.
+            let _ = self.submissions.send(submission);
+        }
+        Ok(())
+    }
+}
+
+/// Passes a callback to `queue`, and returns the `operation_count` outcomes that it gets, in order.
+async fn collect_outcomes(
+    operation_count: usize,
+    queue: impl FnOnce(OutcomeCallback) -> Result<(), SubmitError>,
+) -> Result<Vec<Outcome>, SubmitError> {
+    let (sender, receiver) = oneshot::channel();
+    let mut sender = Some(sender);
+    let mut outcomes = Vec::with_capacity(operation_count);
+    queue(Box::new(move |index, outcome| {
+        outcomes.push((index, outcome));
+        if let Some(sender) = sender.take_if(|_| outcomes.len() == operation_count) {
+            let _ = sender.send(std::mem::take(&mut outcomes));
+        }
+    }))?;
+    // The sender is dropped unused only if there are no operations.
+    let mut outcomes = receiver.await.unwrap_or_default();
+    outcomes.sort_unstable_by_key(|(index, _)| *index);
+    Ok(outcomes.into_iter().map(|(_, outcome)| outcome).collect())
 }
 
 /// Refuses what could not be signed, so that it never shares an envelope with another submission.

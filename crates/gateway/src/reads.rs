@@ -10,7 +10,7 @@ use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
     Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryError, QueryReply,
 };
-use attestlog_types::{Currency, CurrencySource, Genesis, TransferId};
+use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, TransferId};
 
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
@@ -88,6 +88,12 @@ impl VerifiedReads {
             }
             Query::AccountDenials(request) => {
                 Answer::AccountDenials(reader.collect_account_denials(request).await?)
+            }
+            Query::Entries { position, count } => {
+                let receipts = reader.read_entries(position, count as usize).await?;
+                Answer::Entries(
+                    receipts.map(|receipts| BlockReceipt::clone(receipts[0].get_block_receipt().0).into()),
+                )
             }
             Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
             Query::AccountHistory { account, from_us, to_us, from_position, limit } => {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
-use attestlog_types::{AbsenceStatement, BlockReceipt, Header, Operation, TransferId};
+use attestlog_types::{
+    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Operation, TransferId,
+};
 
 use crate::Replica;
 
@@ -56,6 +58,31 @@ impl Replica {
         answer.absence = verifier_statement
             .then(|| AbsenceStatement::sign(&self.genesis, self.node, &self.key, absent_ids));
         Ok((head, answer))
+    }
+
+    /// Answers `Query::Entries`.
+    pub(crate) fn read_entries(&self, position: u64, count: u32) -> Result<Option<BlockReceipt>, QueryError> {
+        if !(1..=MAX_ENVELOPE_OPERATIONS).contains(&(count as usize)) {
+            return Err(QueryError::Invalid(format!(
+                "count is {count}, expected 1 to {MAX_ENVELOPE_OPERATIONS}"
+            )));
+        }
+        let read_receipt = || {
+            let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(None) };
+            let receipt_index = self.chain.read_receipt_index(height)?;
+            let header = receipt_index.get_header();
+            let first_index = (position - header.first_position) as u32;
+            let indexes = (first_index..header.entry_count.min(first_index + count)).collect();
+            Ok::<_, StorageError>(Some(
+                receipt_index.create_receipt(indexes, self.chain.read_finality_proof(height)?),
+            ))
+        };
+        match read_receipt() {
+            Ok(None) => Err(QueryError::NotFound(format!("position {position} is not final"))),
+            Ok(receipt) => Ok(receipt),
+            Err(error) if self.chain.get_reader().is_permanent_absence(&error) => Ok(None),
+            Err(error) => Err(QueryError::Unavailable(error.to_string())),
+        }
     }
 
     /// Moves the `ids` whose outcomes share a block with `position` to `found`. The ids of a status check were

@@ -49,6 +49,10 @@ impl Replica {
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
             }
+            Query::Entries { position, count } => {
+                let receipt = self.read_entries(*position, *count)?;
+                (self.chain.get_head(), Answer::Entries(receipt.map(Box::new)))
+            }
             Query::Finality(selector) => {
                 let proof = self.read_finality_proof(self.resolve_selector(*selector)?)?;
                 (self.chain.get_head(), Answer::Finality(Box::new(proof)))

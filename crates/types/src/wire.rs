@@ -180,6 +180,11 @@ pub enum Query {
     CommitHeight,
     /// Signed statements that an account does not exist.
     AccountDenials(DenialRequest),
+    /// A receipt for `count` entries from `position`, or for those up to the end of its block.
+    Entries {
+        position: u64,
+        count: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -241,6 +246,8 @@ pub enum Answer {
     CommitHeight(u64),
     /// A verifier's own if the account does not exist, and from a gateway those of a blocking set.
     AccountDenials(Vec<AccountDenial>),
+    /// `None` if retention has removed the block, or the operator has accepted its loss.
+    Entries(Option<Box<BlockReceipt>>),
 }
 
 /// An id in none of the fields has no outcome yet, as far as this node knows.

@@ -6,7 +6,7 @@ mod outcome;
 mod result;
 mod text;
 
-pub use decimal::{Decimal, MAX_SAFE_INTEGER, Stake};
+pub use decimal::{Decimal, MAX_SAFE_INTEGER, SignedDecimal, Stake};
 pub use entry::LogEntry;
 pub use outcome::SubmitResults;
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};

@@ -40,7 +40,7 @@ impl SubmitResults {
                 results.push(result);
             }
         }
-        let linked_entries = builder.describe_linked_entries(operations.iter().map(|operation| operation.id));
+        let linked_entries = builder.describe_linked_entries(results.iter().map(|result| result.id));
         Self { results, linked_entries }
     }
 
@@ -66,7 +66,8 @@ fn describe_outcome<'a>(
     };
     let describe_status = |status| TransferResult::without_outcome(operation.id, status);
     // The entry's own status and reason remain in `entry`.
-    let mark_conflict = |result| TransferResult { status: TransferStatus::Conflict, reason: None, ..result };
+    let mark_conflict =
+        |result| TransferResult { status: TransferStatus::Conflict, reason: None, amount: None, ..result };
     match outcome {
         Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. } => describe_receipt(receipt),
         Outcome::Conflict(receipt) => mark_conflict(describe_receipt(receipt)),

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use attestlog_types::receipt::UnknownReason;
-use attestlog_types::{BlockReceipt, ReceiptSplitter, ResultCode, TransferId};
+use attestlog_types::{BlockReceipt, Effect, Entry, ReceiptSplitter, ResultCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Hex, LogEntry};
+use super::{Decimal, Hex, LogEntry};
 use crate::IdState;
 
 /// Every status but `pending` is final.
@@ -20,17 +20,27 @@ pub enum TransferStatus {
     Pending,
     Conflict,
     Unknown,
+    /// Only in a lookup: the id was a retry under an idempotency key, whose outcome is at `first_position`.
+    DuplicateKey,
 }
 
 /// The state of one id.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct TransferResult {
+    /// Under an idempotency key, the id of the attempt that has the outcome.
     #[schema(value_type = String, format = "uuid")]
     pub id: TransferId,
     pub status: TransferStatus,
     /// Why the status is `rejected`; for `unknown`, `history_pruned` or `before_genesis`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<&'static str>,
+    /// What a committed `up_to` transfer or capture moved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Decimal, required = false)]
+    pub amount: Option<Decimal>,
+    /// With `duplicate_key`: the log position of the group that has the key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_position: Option<u64>,
     /// Present and true if the request's linked group is not the one in the log.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub group_differs: bool,
@@ -58,6 +68,8 @@ impl TransferResult {
             id,
             status,
             reason: None,
+            amount: None,
+            first_position: None,
             group_differs: false,
             detail: None,
             position: None,
@@ -72,13 +84,22 @@ impl TransferResult {
         Self { reason: Some(reason.get_name()), detail: Some(reason.to_string()), ..result }
     }
 
-    /// Describes the outcome `result` of `id`.
-    pub fn from_outcome(id: TransferId, result: ResultCode, position: u64, height: u64) -> Self {
+    /// Describes `entry`, which is an outcome.
+    pub fn from_outcome(entry: &Entry, position: u64, height: u64) -> Self {
+        let (id, result) = (entry.operation.id, entry.result);
         assert!(result.is_outcome(), "{result:?} of id {id} is not an outcome");
-        let is_committed = result == ResultCode::Committed;
-        let status = if is_committed { TransferStatus::Committed } else { TransferStatus::Rejected };
-        let (position, height) = (Some(position), Some(height));
-        Self { reason: result.get_reason(), position, height, ..Self::without_outcome(id, status) }
+        let status = match result {
+            ResultCode::Committed => TransferStatus::Committed,
+            ResultCode::DuplicateKey => TransferStatus::DuplicateKey,
+            _ => TransferStatus::Rejected,
+        };
+        let (amount, first_position) = match entry.effect {
+            Some(Effect::DuplicateKey { first_position }) => (None, Some(first_position)),
+            Some(_) => (entry.get_movement().map(|movement| Decimal(movement.amount)), None),
+            None => (None, None),
+        };
+        let (reason, position, height) = (result.get_reason(), Some(position), Some(height));
+        Self { reason, amount, first_position, position, height, ..Self::without_outcome(id, status) }
     }
 }
 
@@ -127,8 +148,7 @@ impl<'a> ResultBuilder<'a> {
     ) -> TransferResult {
         let (header, entry) = (&receipt.finality.header, receipt.entries[index]);
         let position = receipt.get_position(index);
-        let mut result =
-            TransferResult::from_outcome(entry.operation.id, entry.result, position, header.height);
+        let mut result = TransferResult::from_outcome(&entry, position, header.height);
         if with_receipt {
             let proven = self.prove_entry(receipt, index);
             (result.entry, result.receipt) =

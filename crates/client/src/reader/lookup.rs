@@ -137,7 +137,7 @@ impl Reader {
 
     /// Returns whether the nodes that may still hold old blocks have answered: every observer, and a quorum. A
     /// lookup that is not conclusive asks all nodes.
-    fn is_exhaustive(&self, answered_nodes: &HashSet<NodeIndex>) -> bool {
+    pub(super) fn is_exhaustive(&self, answered_nodes: &HashSet<NodeIndex>) -> bool {
         let genesis = self.get_genesis();
         let stake = answered_nodes.iter().map(|node| genesis.get_stake(*node)).sum();
         self.pinned_node.is_some()

@@ -89,7 +89,7 @@ fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
 /// Returns whether the log has another operation than `group` before or after the member at `index`.
 fn has_other_neighbor(group: &[Operation], index: usize, receipt: &Receipt) -> bool {
     let differs = |neighbor: Option<Receipt>, expected: &Operation| {
-        neighbor.is_none_or(|neighbor| neighbor.get_entry().operation != *expected)
+        neighbor.is_none_or(|neighbor| !neighbor.get_entry().operation.is_same_request(expected))
     };
     (index > 0 && differs(receipt.get_linked_predecessor(), &group[index - 1]))
         || group.get(index + 1).is_some_and(|next| differs(receipt.get_linked_successor(), next))

@@ -68,7 +68,13 @@ impl Chain {
         let finality = ServerMessage::Finality(self.prove_finality(self.get_height()));
         vec![
             finality,
-            ServerMessage::Receipt { request_id, first_index: 0, results, effects: Vec::new(), proof },
+            ServerMessage::Receipt {
+                request_id,
+                first_index: 0,
+                results,
+                effects: block.get_effects().to_vec(),
+                proof,
+            },
         ]
     }
 
@@ -136,6 +142,12 @@ impl Chain {
             Query::CommitHeight => Answer::CommitHeight(height),
             Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
+            Query::Entries { position, count } => {
+                let RangeReceipt { finality, first_index, .. } = self.prove_entry(position);
+                let indexes = (first_index..finality.header.entry_count.min(first_index + count)).collect();
+                let block = &self.blocks[finality.header.height as usize - 1];
+                Answer::Entries(Some(BlockReceipt::new(block, indexes, finality).into()))
+            }
             Query::Finality(selector) => {
                 Answer::Finality(self.prove_finality(self.select_height(height, selector)?))
             }
