@@ -10,7 +10,6 @@ use attestlog_types::health::describe_clock_offset;
 use clap::Args;
 
 use crate::output::print_line;
-use crate::setup::find_node;
 
 #[derive(Args)]
 pub struct AcceptClockArguments {
@@ -24,13 +23,15 @@ pub struct AcceptClockArguments {
 
 pub fn run_accept_clock(arguments: &AcceptClockArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
-    let genesis = directory.load_genesis()?;
+    let epochs = directory.load_epoch_chain()?;
+    let committee = epochs.get_latest();
     let mut names = arguments.name.clone();
     for name in &names {
-        ensure!(find_node(&genesis, name)?.role == Role::Verifier, "{name} is not a verifier");
+        ensure!(directory.find_member(&epochs, name)?.role == Role::Verifier, "{name} is not a verifier");
     }
     if names.is_empty() {
-        let verifier_names = genesis.get_verifiers().map(|verifier| genesis.get_node(verifier).name.clone());
+        let verifier_names =
+            committee.get_verifiers().map(|verifier| committee.get_node(verifier).name.clone());
         names.extend(verifier_names.filter(|name| directory.get_node_key_path(name).exists()));
         ensure!(!names.is_empty(), "{} has the key of no verifier", arguments.dir.display());
     }
@@ -39,7 +40,7 @@ pub fn run_accept_clock(arguments: &AcceptClockArguments) -> Result<()> {
         let difference =
             format!("this machine's clock is {} the time of {name}", describe_clock_offset(offset_us.into()));
         ensure!(
-            offset_us >= -1_000 * i64::from(genesis.max_clock_skew_ms),
+            offset_us >= -1_000 * i64::from(committee.max_clock_skew_ms),
             "{difference}, and the cluster's time never steps back; see docs/time.md"
         );
         print_line(format_args!("{difference}: accepted"))?;

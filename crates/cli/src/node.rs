@@ -8,23 +8,22 @@ use attestlog_types::Role;
 use clap::Args;
 
 use crate::runtime::{OBSERVER_PURGE_DELAY, set_purge_delay};
-use crate::setup::{check_node_is_initialized, find_node};
+use crate::setup::check_node_is_initialized;
 
 #[derive(Args)]
 pub struct NodeArguments {
     /// The cluster directory.
     #[arg(long)]
     dir: PathBuf,
-    /// The node's name in the genesis, such as verifier-0.
+    /// The node's name, such as verifier-0.
     #[arg(long)]
     name: String,
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
-    let genesis = directory.load_genesis()?;
-    let node = find_node(&genesis, &arguments.name)?;
-    check_node_is_initialized(&directory, node)?;
+    let node = directory.find_member(&directory.load_epoch_chain()?, &arguments.name)?;
+    check_node_is_initialized(&directory, &node)?;
     if node.role == Role::Observer {
         set_purge_delay(OBSERVER_PURGE_DELAY);
     }

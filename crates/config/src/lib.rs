@@ -7,6 +7,7 @@ mod address_watcher;
 mod addresses;
 pub mod csv_input;
 mod directory;
+mod epoch_files;
 pub mod files;
 pub mod genesis_files;
 mod settings;
@@ -15,6 +16,7 @@ mod tokens;
 
 pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
 pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
+pub use epoch_files::load_epoch_chain;
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
 pub use settings::{
     GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,

@@ -1,10 +1,12 @@
 //! The nodes of one epoch, with their stakes, their views and their signing context.
 
+use std::sync::Arc;
+
 use borsh::BorshSerialize;
 
+use crate::epoch::{EpochConfig, Member};
 use crate::{
-    DecompressedKey, Domain, GenesisNode, Hash, Header, NodeIndex, NodeList, Role, Signature, SigningKey,
-    VerifyError,
+    DecompressedKey, Domain, Hash, Header, NodeIndex, NodeList, Role, Signature, SigningKey, VerifyError,
 };
 
 /// Each epoch has its own range of views, so a view, and with it a vote, names its epoch.
@@ -14,22 +16,15 @@ pub fn get_view_epoch(view: u64) -> u64 {
     view / VIEWS_PER_EPOCH
 }
 
-/// The limits of an epoch that consensus applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitteeLimits {
-    pub max_clock_skew_ms: u32,
-    /// A fixed block cadence. Without one, a block is cut as soon as work waits and the pipeline has room.
-    pub block_interval_ms: Option<u32>,
-}
-
 #[derive(Clone, Debug)]
 pub struct Committee {
     pub epoch: u64,
     pub max_clock_skew_ms: u32,
     pub block_interval_ms: Option<u32>,
+    config: Arc<EpochConfig>,
     base_header: Header,
     /// By node id.
-    members: Vec<Option<(GenesisNode, DecompressedKey)>>,
+    members: Vec<Option<Arc<(Member, DecompressedKey)>>>,
     nodes: NodeList,
     verifiers: NodeList,
     sequencers: NodeList,
@@ -38,36 +33,31 @@ pub struct Committee {
 }
 
 impl Committee {
-    /// `base_header` is the previous epoch's boundary, or the genesis header. The caller has validated `members`:
-    /// distinct ids and keys, a verifier, a sequencer, and a total stake that fits.
-    pub fn new(
-        epoch: u64,
-        base_header: Header,
-        members: impl IntoIterator<Item = (NodeIndex, GenesisNode)>,
-        limits: CommitteeLimits,
-    ) -> Self {
-        let mut table = Vec::new();
-        for (node, member) in members {
-            table.resize(table.len().max(usize::from(node) + 1), None);
-            let key = member.public_key.decompress();
-            table[usize::from(node)] = Some((member, key));
+    /// `base_header` is the previous epoch's boundary, or the genesis header. The caller has validated `config`.
+    pub fn new(config: Arc<EpochConfig>, base_header: Header) -> Self {
+        let mut members = vec![None; config.nodes.last().map_or(0, |node| usize::from(node.id) + 1)];
+        for node in &config.nodes {
+            members[usize::from(node.id)] = Some(Arc::new((node.clone(), node.public_key.decompress())));
         }
-        let iter_members =
-            || (0..=NodeIndex::MAX).zip(&table).filter_map(|(node, entry)| Some((node, &entry.as_ref()?.0)));
         let list_role =
-            |role| iter_members().filter(|(_, member)| member.role == role).map(|(node, _)| node).collect();
+            |role| config.nodes.iter().filter(|node| node.role == role).map(|node| node.id).collect();
         Self {
-            epoch,
-            max_clock_skew_ms: limits.max_clock_skew_ms,
-            block_interval_ms: limits.block_interval_ms,
+            epoch: config.epoch,
+            max_clock_skew_ms: config.limits.max_clock_skew_ms,
+            block_interval_ms: config.limits.block_interval_ms,
             base_header,
-            nodes: iter_members().map(|(node, _)| node).collect(),
+            members,
+            nodes: config.nodes.iter().map(|node| node.id).collect(),
             verifiers: list_role(Role::Verifier),
             sequencers: list_role(Role::Sequencer),
             observers: list_role(Role::Observer),
-            total_stake: iter_members().map(|(_, member)| member.stake).sum(),
-            members: table,
+            total_stake: config.nodes.iter().map(|node| node.stake).sum(),
+            config,
         }
+    }
+
+    pub fn get_config(&self) -> &Arc<EpochConfig> {
+        &self.config
     }
 
     pub fn get_cluster_id(&self) -> Hash {
@@ -97,16 +87,16 @@ impl Committee {
         self.members.len()
     }
 
-    pub fn find_member(&self, node: NodeIndex) -> Option<&GenesisNode> {
-        self.members.get(usize::from(node))?.as_ref().map(|(member, _)| member)
+    pub fn find_member(&self, node: NodeIndex) -> Option<&Member> {
+        self.members.get(usize::from(node))?.as_deref().map(|(member, _)| member)
     }
 
-    pub fn iter_members(&self) -> impl Iterator<Item = (NodeIndex, &GenesisNode)> {
+    pub fn iter_members(&self) -> impl Iterator<Item = (NodeIndex, &Member)> {
         self.get_nodes().map(|node| (node, self.get_node(node)))
     }
 
     /// Panics unless `node` is a member. Check an id from a peer first.
-    pub fn get_node(&self, node: NodeIndex) -> &GenesisNode {
+    pub fn get_node(&self, node: NodeIndex) -> &Member {
         &self.get_entry(node).0
     }
 
@@ -115,8 +105,8 @@ impl Committee {
         &self.get_entry(node).1
     }
 
-    fn get_entry(&self, node: NodeIndex) -> &(GenesisNode, DecompressedKey) {
-        let entry = self.members.get(usize::from(node)).and_then(Option::as_ref);
+    fn get_entry(&self, node: NodeIndex) -> &(Member, DecompressedKey) {
+        let entry = self.members.get(usize::from(node)).and_then(Option::as_deref);
         entry.unwrap_or_else(|| panic!("node {node} is not a member of epoch {}", self.epoch))
     }
 

@@ -1,5 +1,6 @@
 //! Errors for untrusted input.
 
+use crate::epoch::Checkpoint;
 use crate::{Hash, NodeIndex};
 
 /// Bytes or text that are not a canonical encoding.
@@ -33,6 +34,22 @@ pub enum VerifyError {
     NoQuorum { stake: u64, total_stake: u64 },
     #[error("the signatures are of epoch {actual}, expected epoch {expected}")]
     WrongEpoch { expected: u64, actual: u64 },
+    #[error("the epoch proofs end at epoch {latest_epoch}, and epoch {epoch} is needed")]
+    UnknownEpoch { epoch: u64, latest_epoch: u64 },
+    #[error("the header at height {height} lies outside the bounds of its epoch {epoch}")]
+    OutsideEpoch { epoch: u64, height: u64 },
+    #[error(
+        "only the retired keys of epoch {epoch} certify height {height}, with no link to the epoch's boundary"
+    )]
+    RetiredEpoch { epoch: u64, height: u64 },
+    #[error("the boundary of epoch {epoch} does not commit to the configuration in its proof")]
+    InvalidEpochProof { epoch: u64 },
+    #[error(
+        "two different boundaries of epoch {epoch} are certified, so its keys have signed a second history"
+    )]
+    ConflictingBoundaries { epoch: u64 },
+    #[error("the epoch proofs do not lead to the checkpoint {0}")]
+    WrongCheckpoint(Checkpoint),
     #[error("a lock certificate does not prove finality")]
     NotFinal,
     #[error("header belongs to cluster {actual}, expected {expected}")]

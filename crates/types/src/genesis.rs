@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::epoch::EpochConfig;
 use crate::{
-    Committee, CommitteeLimits, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signer,
-    SignerIndex, TransferId,
+    Committee, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signer, SignerIndex, TransferId,
 };
 
 /// A node's permanent id. The genesis nodes have their indexes, and an id is never reused.
@@ -17,7 +17,19 @@ pub type NodeIndex = u16;
 
 pub const MAX_NODES: usize = 2048;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Verifier,
@@ -91,7 +103,8 @@ impl std::ops::Deref for Genesis {
 
 impl Genesis {
     pub fn new(document: GenesisDocument) -> Result<Self, GenesisError> {
-        check_document(&document).map_err(GenesisError)?;
+        let config = EpochConfig::from_genesis(&document);
+        check_document(&document).and_then(|()| config.validate(&document)).map_err(GenesisError)?;
         let header = Header {
             version: FORMAT_VERSION,
             cluster_id: Domain::GENESIS.hash_value(&document),
@@ -109,8 +122,6 @@ impl Genesis {
             skip_hash: None,
             tables_hash: None,
         };
-        let GenesisDocument { max_clock_skew_ms, block_interval_ms, .. } = document;
-        let limits = CommitteeLimits { max_clock_skew_ms, block_interval_ms };
         Ok(Self {
             timestamp_us: document.timestamp_us,
             id_window_before_ms: document.id_window_before_ms,
@@ -120,7 +131,7 @@ impl Genesis {
             state_root: document.state_root,
             nodes: document.nodes.clone(),
             signers: document.signers.clone(),
-            committee: Arc::new(Committee::new(0, header, (0..).zip(document.nodes.clone()), limits)),
+            committee: Arc::new(Committee::new(Arc::new(config), header)),
             document,
         })
     }
@@ -176,8 +187,8 @@ impl Genesis {
     }
 }
 
-/// Returns the total stake.
-fn check_document(document: &GenesisDocument) -> Result<u64, String> {
+/// Checks what `EpochConfig::validate` does not.
+fn check_document(document: &GenesisDocument) -> Result<(), String> {
     let GenesisDocument { version, nodes, signers, .. } = document;
     if *version != FORMAT_VERSION {
         return Err(format!("version is {version}, expected {FORMAT_VERSION}"));
@@ -188,36 +199,6 @@ fn check_document(document: &GenesisDocument) -> Result<u64, String> {
     if !nodes.is_sorted_by_key(|node| node.role) {
         return Err("nodes must list verifiers, then sequencers, then observers".into());
     }
-    if ![Role::Verifier, Role::Sequencer].iter().all(|role| nodes.iter().any(|node| node.role == *role)) {
-        return Err("a cluster needs at least one verifier and one sequencer".into());
-    }
-    if document.block_interval_ms.is_some_and(|interval_ms| !(1..=200).contains(&interval_ms)) {
-        return Err("block_interval_ms must be from 1 to 200".into());
-    }
-    // A block's timestamp may lead by the skew while a client's clock lags by as much.
-    let GenesisDocument { id_window_after_ms, max_clock_skew_ms, .. } = *document;
-    if id_window_after_ms / 2 < max_clock_skew_ms {
-        return Err(format!(
-            "id_window_after_ms ({id_window_after_ms}) must be at least twice max_clock_skew_ms \
-             ({max_clock_skew_ms}), or new ids can expire at once"
-        ));
-    }
-    let mut names = BTreeSet::new();
-    for GenesisNode { name, role, stake, .. } in nodes {
-        // Names become directory names.
-        let is_safe_name =
-            !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
-        if !is_safe_name || !names.insert(name) {
-            return Err(format!(
-                "node name {name:?} must be unique and hold only letters, digits and hyphens"
-            ));
-        }
-        if (*stake > 0) != (*role == Role::Verifier) {
-            return Err(format!(
-                "{name} has stake {stake}; every verifier and no other node must hold stake"
-            ));
-        }
-    }
     let mut keys = BTreeSet::new();
     for key in nodes.iter().map(|node| node.public_key).chain(signers.iter().map(|signer| signer.public_key))
     {
@@ -225,6 +206,5 @@ fn check_document(document: &GenesisDocument) -> Result<u64, String> {
             return Err(format!("public key {key} is repeated, has small order or is not a curve point"));
         }
     }
-    let total_stake = nodes.iter().try_fold(0u64, |total, node| total.checked_add(node.stake));
-    total_stake.ok_or_else(|| "the total stake exceeds 2^64 - 1".into())
+    Ok(())
 }

@@ -21,6 +21,7 @@ pub mod entry;
 pub mod entry_currency;
 pub mod entry_tree;
 pub mod envelope;
+pub mod epoch;
 pub mod error;
 pub mod genesis;
 pub mod hash;
@@ -57,7 +58,7 @@ pub use block::{
 pub use block_body::{BlockBody, EnvelopeSpan};
 pub use budget::Budget;
 pub use certificate::{Certificate, FinalityProof, Phase, Vote};
-pub use committee::{Committee, CommitteeLimits, VIEWS_PER_EPOCH, get_view_epoch};
+pub use committee::{Committee, VIEWS_PER_EPOCH, get_view_epoch};
 pub use encoded_block::{EncodedBlock, EnvelopeEntries};
 pub use entry::{Effect, Entry, IndexedEffect, Movement, NO_SIGNER};
 pub use entry_currency::{CurrencySource, MissingAccount};

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, files};
 use attestlog_storage::{RealFileSystem, initialize_store};
-use attestlog_types::{Genesis, GenesisNode, Role};
+use attestlog_types::epoch::Member;
+use attestlog_types::{Genesis, Role};
 
 /// With `is_replacement` only the marker is written, so the node rejoins from an empty disk.
 pub fn initialize_node(
@@ -40,7 +41,7 @@ pub fn initialize_node(
     result.with_context(|| format!("cannot initialize {}", data_directory.display()))
 }
 
-pub fn check_node_is_initialized(directory: &ClusterDirectory, node: &GenesisNode) -> Result<()> {
+pub fn check_node_is_initialized(directory: &ClusterDirectory, node: &Member) -> Result<()> {
     let (name, marker_path) = (&node.name, get_marker_path(directory, &node.name));
     ensure!(
         node.role != Role::Verifier || marker_path.try_exists()?,

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
-use attestlog_types::{Genesis, GenesisNode, PublicKey};
+use attestlog_types::PublicKey;
 use clap::Args;
 use serde_json::json;
 
@@ -84,7 +84,7 @@ pub struct InitNodeArguments {
     /// The cluster directory, with the shared genesis and the node's key.
     #[arg(long)]
     dir: PathBuf,
-    /// The node's name in the genesis.
+    /// The node's name in the genesis, or in a proposal that `epoch approve` has signed here.
     #[arg(long)]
     name: String,
     /// The node has run before, on another machine. It starts with an empty disk.
@@ -161,20 +161,15 @@ pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {
 pub fn run_init_node(arguments: &InitNodeArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
     let _lock = directory.lock()?;
-    let genesis = directory.load_genesis()?;
-    let expected_key = find_node(&genesis, name)?.public_key;
+    let epochs = directory.load_epoch_chain()?;
+    let (genesis, expected_key) = (epochs.get_genesis(), directory.find_member(&epochs, name)?.public_key);
     let public_key = directory.load_node_key(name)?.get_public_key();
     ensure!(
         public_key == expected_key,
-        "{name} has the public key {public_key}, but the genesis lists {expected_key}"
+        "{name} has the public key {public_key}, but the cluster lists {expected_key}"
     );
-    first_disk::initialize_node(&directory, &genesis, name, arguments.replacement)?;
+    first_disk::initialize_node(&directory, genesis, name, arguments.replacement)?;
     print_line(format!("Initialized {name} in cluster {}", genesis.get_cluster_id()))
-}
-
-pub fn find_node<'a>(genesis: &'a Genesis, name: &str) -> Result<&'a GenesisNode> {
-    let index = genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
-    Ok(genesis.get_node(index))
 }
 
 fn parse_genesis_time(text: &str) -> Result<SystemTime> {

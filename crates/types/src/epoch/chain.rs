@@ -1,0 +1,198 @@
+//! Follows the epoch proofs from the genesis, and picks the committee for a header.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::state::compute_next_epoch_hash;
+use super::{Checkpoint, EpochConfig, Member};
+use crate::{Certificate, Committee, FinalityProof, Genesis, Hash, Header, NodeIndex, VerifyError};
+
+/// Proves that the committee of `boundary.epoch` handed over to `next_config`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochProof {
+    pub boundary: Header,
+    /// The finality certificate of `boundary` itself.
+    pub certificate: Certificate,
+    pub next_config: Arc<EpochConfig>,
+}
+
+/// The verified epochs from 0 to the latest that its owner knows. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct EpochChain {
+    genesis: Arc<Genesis>,
+    /// By epoch.
+    committees: Arc<Vec<Arc<Committee>>>,
+    /// By the epoch that each ends.
+    proofs: Arc<Vec<Arc<EpochProof>>>,
+    /// A checkpoint above the latest epoch. Nothing is final until the chain reaches it.
+    pending_checkpoint: Option<Checkpoint>,
+}
+
+impl EpochChain {
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let committees = Arc::new(vec![genesis.get_first_committee().clone()]);
+        Self { genesis, committees, proofs: Arc::default(), pending_checkpoint: None }
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn get_latest(&self) -> &Arc<Committee> {
+        self.committees.last().expect("a chain holds epoch 0")
+    }
+
+    pub fn get_committee(&self, epoch: u64) -> Option<&Arc<Committee>> {
+        self.committees.get(usize::try_from(epoch).ok()?)
+    }
+
+    pub fn get_committees(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
+    /// Returns `node` as of the last epoch that has it.
+    pub fn find_member(&self, node: NodeIndex) -> Option<&Member> {
+        self.committees.iter().rev().find_map(|committee| committee.find_member(node))
+    }
+
+    /// Returns the node `name` as of the last epoch that has it.
+    pub fn find_member_by_name(&self, name: &str) -> Option<&Member> {
+        self.committees.iter().rev().find_map(|committee| committee.get_config().find_member_by_name(name))
+    }
+
+    /// Returns the proofs that end `from_epoch` and each later epoch.
+    pub fn get_proofs(&self, from_epoch: u64) -> &[Arc<EpochProof>] {
+        &self.proofs[from_epoch.min(self.proofs.len() as u64) as usize..]
+    }
+
+    /// Returns the proof that ends `epoch`.
+    pub fn get_proof(&self, epoch: u64) -> Option<&Arc<EpochProof>> {
+        self.get_proofs(epoch).first()
+    }
+
+    /// Returns the epoch of the block at `height`, or the latest known one.
+    pub fn find_epoch(&self, height: u64) -> u64 {
+        self.proofs.partition_point(|proof| proof.boundary.height < height) as u64
+    }
+
+    /// Returns the checkpoint of the latest epoch.
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        Checkpoint::from_committee(self.get_latest())
+    }
+
+    /// Makes this chain refuse every history that does not contain `checkpoint`.
+    pub fn require_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), VerifyError> {
+        if let Some(committee) = self.get_committee(checkpoint.epoch) {
+            return check_checkpoint(checkpoint, committee.get_base_header());
+        }
+        if self.pending_checkpoint.is_none_or(|pending| pending.epoch < checkpoint.epoch) {
+            self.pending_checkpoint = Some(checkpoint);
+        }
+        Ok(())
+    }
+
+    /// Fails while the latest epoch is below that of a required checkpoint.
+    pub fn check_checkpoint_reached(&self) -> Result<(), VerifyError> {
+        self.pending_checkpoint.map_or(Ok(()), |it| Err(self.create_unknown_epoch_error(it.epoch)))
+    }
+
+    /// Verifies `proof`. Returns false if the chain holds it already.
+    pub fn append_proof(&mut self, proof: impl Into<Arc<EpochProof>>) -> Result<bool, VerifyError> {
+        let proof = proof.into();
+        let EpochProof { boundary, certificate, next_config } = &*proof;
+        let (epoch, known_proof) = (boundary.epoch, self.get_proof(boundary.epoch));
+        if known_proof.is_some_and(|known| known.boundary == *boundary) {
+            return Ok(false);
+        }
+        let committee = self.find_committee(epoch)?;
+        certificate.check_finalizes(boundary)?;
+        certificate.verify(committee)?;
+        let base_header = committee.get_base_header();
+        let previous_boundary_hash = if epoch == 0 { Hash::ZERO } else { base_header.compute_hash() };
+        let next_epoch_hash = compute_next_epoch_hash(next_config, &previous_boundary_hash);
+        let is_valid = boundary.next_epoch_hash == Some(next_epoch_hash)
+            && boundary.height > base_header.height
+            && next_config.epoch == epoch + 1
+            && next_config.validate(self.genesis.get_document()).is_ok();
+        if !is_valid {
+            return Err(VerifyError::InvalidEpochProof { epoch });
+        }
+        if known_proof.is_some() {
+            return Err(VerifyError::ConflictingBoundaries { epoch });
+        }
+        if let Some(checkpoint) = self.pending_checkpoint.filter(|it| it.epoch == epoch + 1) {
+            check_checkpoint(checkpoint, boundary)?;
+            self.pending_checkpoint = None;
+        }
+        Arc::make_mut(&mut self.committees).push(Arc::new(Committee::new(next_config.clone(), *boundary)));
+        Arc::make_mut(&mut self.proofs).push(proof);
+        Ok(true)
+    }
+
+    /// Appends `proofs` in order. An error keeps those before the invalid one.
+    pub fn append_proofs(
+        &mut self,
+        proofs: impl IntoIterator<Item = impl Into<Arc<EpochProof>>>,
+    ) -> Result<(), VerifyError> {
+        proofs.into_iter().try_for_each(|proof| self.append_proof(proof).map(drop))
+    }
+
+    /// Verifies `certificate` against the committee of its epoch.
+    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), VerifyError> {
+        certificate.verify(self.find_committee(certificate.vote.get_epoch())?)
+    }
+
+    /// Verifies `proof` against the committee of its epoch, **even if that epoch has ended**. This suffices for
+    /// a caller that follows the hash chain up to the boundary. Others need `verify_anchored_finality`.
+    pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
+        proof.verify(self.select_committee(proof.get_certified_header())?)
+    }
+
+    /// Like `verify_finality`, and trusts no retired key.
+    pub fn verify_anchored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
+        self.check_anchor(proof.get_certified_header())?;
+        self.verify_finality(proof)
+    }
+
+    /// Checks that a certificate for `header` depends on no retired key: `header` is of the latest epoch, is a
+    /// known boundary, or is the genesis header.
+    pub fn check_anchor(&self, header: &Header) -> Result<(), VerifyError> {
+        let (epoch, height) = (header.epoch, header.height);
+        match self.get_proof(epoch) {
+            Some(proof) if proof.boundary != *header && height > 0 => {
+                Err(VerifyError::RetiredEpoch { epoch, height })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the committee that certifies `header`. Fails if `header` lies outside the bounds of its epoch.
+    pub fn select_committee(&self, header: &Header) -> Result<&Arc<Committee>, VerifyError> {
+        self.check_checkpoint_reached()?;
+        let (epoch, height) = (header.epoch, header.height);
+        let committee = self.find_committee(epoch)?;
+        let is_before_boundary =
+            |boundary: &Header| height < boundary.height && header.timestamp_us < boundary.timestamp_us;
+        let boundary = self.get_proof(epoch).map(|proof| &proof.boundary);
+        if (epoch == 0 || height > committee.get_base_header().height)
+            && boundary.is_none_or(|boundary| boundary == header || is_before_boundary(boundary))
+        {
+            return Ok(committee);
+        }
+        Err(VerifyError::OutsideEpoch { epoch, height })
+    }
+
+    fn find_committee(&self, epoch: u64) -> Result<&Arc<Committee>, VerifyError> {
+        self.get_committee(epoch).ok_or_else(|| self.create_unknown_epoch_error(epoch))
+    }
+
+    fn create_unknown_epoch_error(&self, epoch: u64) -> VerifyError {
+        VerifyError::UnknownEpoch { epoch, latest_epoch: self.get_latest().epoch }
+    }
+}
+
+fn check_checkpoint(expected: Checkpoint, base_header: &Header) -> Result<(), VerifyError> {
+    let is_match = Checkpoint::from_base_header(base_header) == expected;
+    is_match.then_some(()).ok_or(VerifyError::WrongCheckpoint(expected))
+}

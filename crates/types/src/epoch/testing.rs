@@ -1,0 +1,89 @@
+//! Signs changes of the epoch with publicly known keys, for tests and the simulator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::state::compute_next_epoch_hash;
+use super::{EpochChain, EpochConfig, EpochProof, EpochProposal, Readiness, SignedProposal};
+use crate::testing::{TestCluster, build_unexecuted_block, derive_test_key};
+use crate::{Certificate, Committee, FinalityProof, Hash, Header, Phase, PublicKey, Role, SigningKey, Vote};
+
+/// The private keys of a `TestCluster` and of the members that a test adds.
+#[derive(Clone, Default)]
+pub struct TestKeys(BTreeMap<PublicKey, SigningKey>);
+
+impl TestKeys {
+    pub fn new(cluster: &TestCluster) -> Self {
+        Self(cluster.node_keys.iter().map(|key| (key.get_public_key(), key.clone())).collect())
+    }
+
+    /// Remembers `derive_test_key(label)`.
+    pub fn add_key(&mut self, label: &str) -> PublicKey {
+        let key = derive_test_key(label);
+        let public_key = key.get_public_key();
+        self.0.insert(public_key, key);
+        public_key
+    }
+
+    pub fn get_key(&self, public_key: &PublicKey) -> &SigningKey {
+        &self.0[public_key]
+    }
+
+    /// Returns the successor of `config`, in which every node has a new key.
+    pub fn replace_keys(&mut self, config: &EpochConfig) -> EpochConfig {
+        let mut next_config = config.create_successor();
+        for node in &mut next_config.nodes {
+            node.public_key = self.add_key(&format!("{}/{}", node.name, next_config.epoch));
+        }
+        next_config
+    }
+
+    /// Signs with every verifier of `current` and with every new key.
+    pub fn sign_proposal(&self, current: &EpochConfig, proposal: EpochProposal) -> SignedProposal {
+        let verifiers = current.nodes.iter().filter(|node| node.role == Role::Verifier);
+        let signers = verifiers.chain(proposal.config.iter_new_keys(current));
+        let signatures = signers.map(|node| proposal.sign(self.get_key(&node.public_key))).collect();
+        SignedProposal { proposal, signatures }
+    }
+
+    /// Returns a statement of every node of `config`.
+    pub fn sign_readiness(&self, config: &EpochConfig, timestamp_us: u64) -> Vec<Readiness> {
+        let (config_hash, nodes) = (config.compute_hash(), config.nodes.iter());
+        nodes
+            .map(|it| Readiness::sign(&config_hash, it.id, self.get_key(&it.public_key), timestamp_us, true))
+            .collect()
+    }
+
+    /// Returns a finality certificate of the first view of `committee`, from all its verifiers.
+    pub fn certify_header(&self, committee: &Committee, header: &Header) -> Certificate {
+        let (view, block_hash) = (committee.get_base_view() + 1, header.compute_hash());
+        let vote = Vote { phase: Phase::Commit, view, height: header.height, block_hash };
+        let sign_vote =
+            |node| (node, vote.sign(committee, self.get_key(&committee.get_node(node).public_key)));
+        Certificate::new(vote, committee.get_verifiers().map(sign_vote))
+    }
+
+    pub fn prove_header(&self, committee: &Committee, header: Header) -> FinalityProof {
+        let certificate = Some(self.certify_header(committee, &header));
+        FinalityProof { header, descendants: Vec::new(), certificate }
+    }
+
+    /// Ends the latest epoch of `chain` with an empty child of `parent`.
+    pub fn prove_boundary(
+        &self,
+        chain: &EpochChain,
+        parent: &Header,
+        next_config: EpochConfig,
+    ) -> EpochProof {
+        let committee = chain.get_latest();
+        let previous_boundary_hash =
+            if committee.epoch == 0 { Hash::ZERO } else { committee.get_base_header().compute_hash() };
+        let boundary = Header {
+            version: crate::header::FORMAT_2,
+            next_epoch_hash: Some(compute_next_epoch_hash(&next_config, &previous_boundary_hash)),
+            ..*build_unexecuted_block(parent, parent.timestamp_us + 1, &[]).get_header()
+        };
+        let certificate = self.certify_header(committee, &boundary);
+        EpochProof { boundary, certificate, next_config: Arc::new(next_config) }
+    }
+}
