@@ -1,17 +1,15 @@
 //! Ed25519 under the ZIP-215 rules, with which batch and single verification always agree.
 
-use std::collections::BTreeMap;
+mod batch;
+mod decompressed_key;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
-use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_zebra::VerificationKey;
-use sha2::{Digest, Sha512};
 
 use crate::codec::impl_hex_text;
-use crate::{Domain, Hash, VerifyError};
+use crate::{Hash, VerifyError};
+pub use batch::SignatureBatch;
+pub use decompressed_key::DecompressedKey;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
@@ -54,17 +52,9 @@ impl std::fmt::Debug for SigningKey {
     }
 }
 
-/// A public key with its curve point, for a key that takes part in many batches.
-#[derive(Clone, Debug)]
-pub struct DecompressedKey {
-    key: PublicKey,
-    /// `None` if `key` is not a curve point.
-    point: Option<EdwardsPoint>,
-}
-
 impl PublicKey {
     pub fn decompress(&self) -> DecompressedKey {
-        DecompressedKey { key: *self, point: CompressedEdwardsY(self.0).decompress() }
+        DecompressedKey::new(*self)
     }
 
     pub fn verify_digest(&self, digest: &Hash, signature: &Signature) -> Result<(), VerifyError> {
@@ -80,90 +70,17 @@ impl PublicKey {
     /// Returns false for bytes that are not a curve point, and for a point of small order, for which
     /// anybody can sign.
     pub fn is_valid(&self) -> bool {
-        self.decompress().point.is_some_and(|point| !point.is_small_order())
-    }
-}
-
-/// Verifies many signatures at about a third of the cost of verifying each.
-#[derive(Default)]
-pub struct SignatureBatch {
-    items: Vec<(PublicKey, Hash, Signature)>,
-    points: BTreeMap<PublicKey, Option<EdwardsPoint>>,
-}
-
-impl SignatureBatch {
-    const COEFFICIENT_DOMAIN: Domain = Domain::new("attestlog/1/batch");
-
-    pub fn add(&mut self, key: PublicKey, digest: Hash, signature: Signature) {
-        self.items.push((key, digest, signature));
-    }
-
-    /// Like `add`, and saves decompressing the key.
-    pub fn add_decompressed(&mut self, key: &DecompressedKey, digest: Hash, signature: Signature) {
-        self.points.insert(key.key, key.point);
-        self.add(key.key, digest, signature);
-    }
-
-    pub fn verify(&self) -> Result<(), VerifyError> {
-        match self.items.as_slice() {
-            [] => Ok(()),
-            [(key, digest, signature)] => key.verify_digest(digest, signature),
-            #[cfg(feature = "fault-injection")]
-            items if crate::mock_signature::is_enabled() => {
-                items.iter().try_for_each(|(key, digest, signature)| key.verify_digest(digest, signature))
-            }
-            _ if self.compute_residue().is_some_and(|residue| residue.is_small_order()) => Ok(()),
-            _ => Err(VerifyError::InvalidSignature),
-        }
-    }
-
-    /// Returns the sum of `z * (R + k * A - s * B)` over the signatures, or `None` if one does not decode.
-    ///
-    /// This is the ZIP-215 batch equation of `ed25519_zebra::batch`, which cannot take decompressed keys.
-    fn compute_residue(&self) -> Option<EdwardsPoint> {
-        // Coefficients derived from every input are unpredictable and need no random source.
-        let mut transcript = Self::COEFFICIENT_DOMAIN.create_hasher();
-        transcript.update(&borsh::to_vec(&self.items).expect("a vector accepts every write"));
-        let mut coefficient_stream = transcript.finalize_xof();
-
-        let (mut scalars, mut points) = (vec![Scalar::ZERO], vec![ED25519_BASEPOINT_POINT]);
-        let mut key_scalars = BTreeMap::new();
-        for (key, digest, signature) in &self.items {
-            let (r_bytes, s_bytes) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
-            let challenge = Sha512::new().chain_update(r_bytes).chain_update(key.0).chain_update(digest.0);
-            let mut coefficient = [0; 16];
-            coefficient_stream.fill(&mut coefficient);
-            let coefficient = Scalar::from(u128::from_le_bytes(coefficient));
-            scalars[0] -= coefficient * Option::<Scalar>::from(Scalar::from_canonical_bytes(s_bytes))?;
-            *key_scalars.entry(key).or_insert(Scalar::ZERO) += coefficient * Scalar::from_hash(challenge);
-            scalars.push(coefficient);
-            points.push(CompressedEdwardsY(r_bytes).decompress()?);
-        }
-        for (key, scalar) in key_scalars {
-            scalars.push(scalar);
-            points.push(self.points.get(key).copied().unwrap_or_else(|| key.decompress().point)?);
-        }
-        Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
-    }
-
-    /// Returns the indexes of the invalid signatures, in order of addition.
-    pub fn find_invalid(&self) -> Vec<usize> {
-        if self.verify().is_ok() {
-            return Vec::new();
-        }
-        let is_invalid = |index: &usize| {
-            let (key, digest, signature) = &self.items[*index];
-            key.verify_digest(digest, signature).is_err()
-        };
-        (0..self.items.len()).filter(is_invalid).collect()
+        self.decompress().get_point().is_some_and(|point| !point.is_small_order())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::Scalar;
     use curve25519_dalek::constants::EIGHT_TORSION;
 
     use super::*;
+    use crate::Domain;
 
     /// Returns the small-order points, non-canonical encodings of two of them, and bytes that are not a point.
     fn list_special_encodings() -> Vec<[u8; 32]> {
@@ -242,6 +159,21 @@ mod tests {
             1 + 10 * 10,
             "ZIP-215 accepts every pair of small-order encodings with s = 0"
         );
+    }
+
+    #[test]
+    fn invalid_signatures_are_found_among_those_of_plain_and_decompressed_keys() {
+        let mut batch = SignatureBatch::default();
+        for index in 0..200u8 {
+            let (key, digest) = (SigningKey::from_seed([index; 32]), Hash([index; 32]));
+            let signature = add_to_scalar(key.sign_digest(&digest), Scalar::from(u8::from(index % 7 == 3)));
+            match index % 3 {
+                0 => batch.add(key.get_public_key(), digest, signature),
+                _ => batch.add_decompressed(&key.get_public_key().decompress(), digest, signature),
+            }
+        }
+        assert_eq!(batch.find_invalid(), (3..200).step_by(7).collect::<Vec<_>>());
+        assert_eq!(batch.verify(), Err(VerifyError::InvalidSignature));
     }
 
     #[test]
