@@ -69,7 +69,7 @@ pub const STATE_CHUNK: Target = Target {
     },
     check_input: |input| {
         let Ok(chunk) = StateChunk::decode(input) else { return false };
-        compute_chunk_root(&chunk.accounts);
+        compute_chunk_root(&chunk.cells);
         assert_eq!(StateChunk::decode(&chunk.encode()), Ok(chunk));
         true
     },

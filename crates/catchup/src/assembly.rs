@@ -60,7 +60,7 @@ impl StateAssembly {
         memory: StateMemory,
         now_us: u64,
     ) -> Result<Self, CatchUpError> {
-        let chunk_count = manifest.chunk_roots.len() as u32;
+        let chunk_indexes = manifest.list_chunk_indexes();
         let writer = resources.snapshots.begin(target.header, manifest.clone())?;
         let mut builder = Box::new(memory.into_builder(resources, manifest)?);
         // The newest snapshot may be that of an interrupted state sync.
@@ -69,7 +69,7 @@ impl StateAssembly {
         }
         let missing_chunks = BTreeSet::from_iter(builder.get_missing_chunks());
         let reused_chunks: Vec<_> =
-            (0..chunk_count).filter(|index| !missing_chunks.contains(index)).collect();
+            chunk_indexes.into_iter().filter(|index| !missing_chunks.contains(index)).collect();
         tracing::info!(
             height = target.header.height,
             source_count = target.sources.len(),
@@ -108,7 +108,7 @@ impl StateAssembly {
             }
             _ => None,
         };
-        match chunk.filter(|chunk| self.builder.add_chunk(chunk.clone()).is_ok()) {
+        match chunk.filter(|chunk| self.builder.add_chunk(chunk).is_ok()) {
             Some(chunk) => {
                 self.writer.add_chunk(&chunk)?;
                 self.missing_chunks.remove(&index);
@@ -161,12 +161,11 @@ impl StateAssembly {
 
 fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder) {
     for index in builder.get_missing_chunks() {
-        let get_root = |manifest: &StateManifest| manifest.chunk_roots.get(index as usize).copied();
-        if get_root(snapshot.get_manifest()) == get_root(builder.get_manifest())
+        if snapshot.get_manifest().get_chunk(index) == builder.get_manifest().get_chunk(index)
             && let Ok(chunk) = snapshot.read_chunk(index)
         {
             // A chunk that fails the check stays missing, and is downloaded.
-            let _ = builder.add_chunk(chunk);
+            let _ = builder.add_chunk(&chunk);
         }
     }
 }

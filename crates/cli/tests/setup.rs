@@ -81,7 +81,7 @@ fn init_succeeds_after_the_accounts_file_is_corrected() {
 
     let directory = workspace.open_directory("cluster");
     let accounts = directory.read_genesis_accounts(&directory.load_genesis().unwrap()).unwrap();
-    let balances: Vec<_> = accounts.map(|account| account.unwrap().balance).collect();
+    let balances: Vec<_> = accounts.map(|account| account.unwrap().account.balance).collect();
     assert_eq!(balances, [1250]);
 }
 

@@ -1,15 +1,15 @@
-//! The accounts file that seeds a genesis: `id,currency,balance,kind[,frozen]`.
+//! The accounts file that seeds a genesis: `id,currency,balance,kind[,frozen][,min_balance][,max_balance]`.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use attestlog_types::{Account, AccountKind, Currency};
+use attestlog_types::{Account, AccountKind, AccountState, Currency};
 use clap::Args;
 
 use crate::csv_input::{Column, ColumnArguments, CsvReader, Row};
 
-/// Every column of `attestlog export balances`. All but the last are required.
-const COLUMN_NAMES: [&str; 5] = ["id", "currency", "balance", "kind", "frozen"];
+/// Every column of `attestlog export balances`. The first four are required.
+const COLUMN_NAMES: [&str; 7] = ["id", "currency", "balance", "kind", "frozen", "min_balance", "max_balance"];
 
 /// The user's consent to currency codes outside ISO 4217. An account's currency is permanent.
 #[derive(Args, Clone, Debug, Default, PartialEq)]
@@ -47,7 +47,7 @@ pub fn is_iso_currency(currency: Currency) -> bool {
 pub struct AccountsFile {
     path: PathBuf,
     reader: CsvReader,
-    columns: [Column; 5],
+    columns: [Column; 7],
     currencies: CurrencyArguments,
     /// Sorted at the end to find repeats. The lines are kept because a pipe cannot be read again.
     ids_and_lines: Vec<(u64, u64)>,
@@ -67,12 +67,13 @@ impl AccountsFile {
         })
     }
 
-    fn read_account(&mut self) -> Result<Option<Account>> {
-        let [id_column, currency_column, balance_column, kind_column, frozen_column] = self.columns;
+    fn read_account(&mut self) -> Result<Option<AccountState>> {
+        let [id_column, currency_column, balance_column, kind_column, frozen_column, min_column, max_column] =
+            self.columns;
         let Some(row) = self.reader.read_row()? else {
             return self.check_ids().map(|()| None);
         };
-        row.check_terminated(&[id_column, balance_column])?;
+        row.check_terminated(&[id_column, balance_column, min_column, max_column])?;
         if row.get_text(frozen_column)?.is_empty() {
             row.check_terminated(&[frozen_column])?;
         }
@@ -80,15 +81,17 @@ impl AccountsFile {
         let currency = self.currencies.parse_currency(&row, currency_column)?;
         let balance = row.parse_i128(balance_column)?;
         let kind = parse_account_kind(&row, kind_column)?;
-        if balance < 0 && kind == AccountKind::Wallet {
-            return Err(row.make_error(balance_column, "is negative, which only an issuer's balance may be"));
+        let (min_balance, max_balance) = parse_limits(&row, min_column, max_column)?;
+        if balance < min_balance.map_or(0, i128::from).min(0) && kind == AccountKind::Wallet {
+            let cause = "is negative, which a wallet's balance may be only down to its min_balance";
+            return Err(row.make_error(balance_column, cause));
         }
         self.ids_and_lines.push((id, row.get_line()));
-        let mut account = Account::new(id, currency, kind, balance);
-        if row.parse_bool(frozen_column)? {
-            account.flags |= Account::FROZEN;
-        }
-        Ok(Some(account))
+        let mut state = AccountState::from(Account::new(id, currency, kind, balance));
+        let (for_debits, for_credits) = parse_frozen(&row, frozen_column)?;
+        state.account.set_frozen(for_debits, for_credits);
+        state.terms.set_limits(&state.account, min_balance, max_balance);
+        Ok(Some(state))
     }
 
     fn check_ids(&mut self) -> Result<()> {
@@ -101,6 +104,36 @@ impl AccountsFile {
         }
         Ok(())
     }
+}
+
+/// Returns whether the account is frozen for debits, and for credits.
+pub fn parse_frozen(row: &Row, column: Column) -> Result<(bool, bool)> {
+    match row.get_text(column)?.to_ascii_lowercase().as_str() {
+        "debit" => Ok((true, false)),
+        "credit" => Ok((false, true)),
+        "both" => Ok((true, true)),
+        _ => match row.parse_bool(column) {
+            Ok(is_frozen) => Ok((is_frozen, is_frozen)),
+            Err(_) => Err(row.make_error(column, "is not true, false, debit, credit or both")),
+        },
+    }
+}
+
+/// Returns the minimum and the maximum balance. An empty cell is `None`, the default of the account's kind.
+pub fn parse_limits(row: &Row, min_column: Column, max_column: Column) -> Result<(Option<i64>, Option<u64>)> {
+    let parse_minimum = || {
+        let minimum = i64::try_from(row.parse_i128(min_column)?).ok().filter(|minimum| *minimum != i64::MIN);
+        minimum
+            .ok_or_else(|| row.make_error(min_column, format!("is not from {} to {}", -i64::MAX, i64::MAX)))
+    };
+    let minimum = (!row.get_text(min_column)?.is_empty()).then(parse_minimum).transpose()?;
+    let maximum = (!row.get_text(max_column)?.is_empty()).then(|| row.parse_u64(max_column)).transpose()?;
+    if let Some((_, maximum)) =
+        minimum.zip(maximum).filter(|(minimum, maximum)| i128::from(*minimum) > i128::from(*maximum))
+    {
+        return Err(row.make_error(min_column, format!("is above max_balance {maximum}")));
+    }
+    Ok((minimum, maximum))
 }
 
 pub fn parse_currency(row: &Row, column: Column) -> Result<Currency> {
@@ -116,7 +149,7 @@ pub fn parse_account_kind(row: &Row, column: Column) -> Result<AccountKind> {
 }
 
 impl Iterator for AccountsFile {
-    type Item = Result<Account>;
+    type Item = Result<AccountState>;
 
     fn next(&mut self) -> Option<Self::Item> {
         if self.is_finished {

@@ -9,7 +9,8 @@ use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_
 use attestlog_config::read_genesis_accounts;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, generate_accounts};
 use attestlog_types::{
-    Account, AccountKind, Currency, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Role, SigningKey,
+    Account, AccountKind, AccountState, Currency, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode,
+    Role, SigningKey,
 };
 
 fn parse_accounts(rows: &str) -> Result<Vec<Account>> {
@@ -17,6 +18,20 @@ fn parse_accounts(rows: &str) -> Result<Vec<Account>> {
 }
 
 fn parse_file(text: &str) -> Result<Vec<Account>> {
+    Ok(parse_states(text)?.into_iter().map(|state| state.account).collect())
+}
+
+/// Every third account from the second on has limits.
+fn generate_states(count: u64) -> impl Iterator<Item = AccountState> {
+    generate_accounts(count).map(AccountState::from).map(|mut state| {
+        if state.account.id % 3 == 2 {
+            state.terms.set_limits(&state.account, Some(-5), Some(state.account.id));
+        }
+        state
+    })
+}
+
+fn parse_states(text: &str) -> Result<Vec<AccountState>> {
     let file = tempfile::NamedTempFile::new()?;
     fs::write(file.path(), text)?;
     let currencies = CurrencyArguments { allowed_currencies: vec![Currency(*b"PTS")] };
@@ -65,6 +80,34 @@ fn keeps_frozen_flags_and_allowed_currencies() {
 }
 
 #[test]
+fn parses_limits_and_the_direction_of_a_freeze() {
+    let parse_rows = |rows: &str| {
+        parse_states(&format!("id,currency,balance,kind,frozen,min_balance,max_balance\n{rows}\n"))
+    };
+    let states =
+        parse_rows("1,XTS,-5,wallet,Debit,-5,\n2,XTS,0,issuer,credit,,7\n3,XTS,9,wallet,,0,8").unwrap();
+    let fields: Vec<_> = states
+        .iter()
+        .map(|state| (state.account.flags, state.get_min_balance(), state.get_max_balance()))
+        .collect();
+    let issuer_flags = Account::ISSUER | Account::FROZEN_FOR_CREDITS;
+    assert_eq!(
+        fields,
+        [(Account::FROZEN_FOR_DEBITS, Some(-5), None), (issuer_flags, None, Some(7)), (0, Some(0), Some(8))]
+    );
+    for (row, expected) in [
+        ("1,XTS,-6,wallet,,-5,", "column balance"),
+        ("1,XTS,0,wallet,,9,8", "is above max_balance 8"),
+        ("1,XTS,0,wallet,,-9223372036854775808,", "column min_balance"),
+        ("1,XTS,0,wallet,,,-1", "column max_balance"),
+        ("1,XTS,0,wallet,inbound,,", "debit, credit or both"),
+    ] {
+        let message = format!("{:#}", parse_rows(row).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn refuses_invalid_accounts() {
     for (rows, expected) in [
         (
@@ -89,10 +132,10 @@ fn genesis_accounts_round_trip() {
     let genesis_path = directory.path().join("genesis.json");
     for count in [1, CHUNK_ACCOUNTS as u64, CHUNK_ACCOUNTS as u64 + 1] {
         let manifest =
-            write_genesis_accounts(&genesis_path, generate_accounts(count).map(Ok), Vec::new()).unwrap();
-        assert_eq!(manifest, compute_generated_manifest(count, Vec::new()).unwrap());
+            write_genesis_accounts(&genesis_path, generate_states(count).map(Ok), Vec::new()).unwrap();
+        assert_eq!(manifest.chunk_roots, compute_generated_manifest(count, Vec::new()).chunk_roots);
         let accounts = read_genesis_accounts(&genesis_path, &create_genesis(&manifest)).unwrap();
-        assert!(accounts.map(Result::unwrap).eq(generate_accounts(count)), "{count} accounts");
+        assert!(accounts.map(Result::unwrap).eq(generate_states(count)), "{count} accounts");
     }
 }
 
@@ -101,7 +144,7 @@ fn detects_every_changed_byte_and_truncation_of_genesis_accounts() {
     let directory = tempfile::tempdir().unwrap();
     let (genesis_path, path) =
         (directory.path().join("genesis.json"), directory.path().join("genesis-accounts.bin"));
-    let manifest = write_genesis_accounts(&genesis_path, generate_accounts(3).map(Ok), Vec::new()).unwrap();
+    let manifest = write_genesis_accounts(&genesis_path, generate_states(3).map(Ok), Vec::new()).unwrap();
     let (genesis, original) = (create_genesis(&manifest), fs::read(&path).unwrap());
     for index in 0..original.len() {
         let mut changed = original.clone();

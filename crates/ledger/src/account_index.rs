@@ -1,4 +1,4 @@
-//! The index from a sparse account id to its slot in the dense record array.
+//! The index from the sparse id of an account or hold to its slot in the dense record array.
 //!
 //! A cell holds the id's 32-bit keyed hash (its tag) and the slot. The id itself is only in the record, so a tag
 //! match is a candidate that the caller confirms. Cells are ordered by tag, which lets the index grow incrementally:
@@ -35,6 +35,10 @@ fn get_slot(cell: u64) -> u32 {
     (cell as u32).wrapping_sub(1)
 }
 
+fn get_initial_capacity(len: usize) -> usize {
+    (len * 100 / INITIAL_LOAD_PERCENT).max(MIN_CAPACITY)
+}
+
 fn allocate_table(capacity: usize) -> io::Result<MappedArray<u64>> {
     let mut table = MappedArray::with_capacity(capacity)?;
     table.resize(capacity);
@@ -52,6 +56,12 @@ pub(crate) struct AccountIndex {
 }
 
 impl AccountIndex {
+    /// Returns an empty index that takes `len` ids without growing.
+    pub fn with_capacity(len: usize, hasher: KeyedHasher) -> io::Result<Self> {
+        let table = allocate_table(get_initial_capacity(len))?;
+        Ok(Self { hasher, table, next_table: None, migrated_tag_count: 0, len: 0 })
+    }
+
     /// Indexes the slots `0..len`. Also returns an id that occurs in two slots, if there is one.
     pub fn build(
         len: usize,
@@ -59,7 +69,7 @@ impl AccountIndex {
         hasher: KeyedHasher,
         pool: Option<&ThreadPool>,
     ) -> io::Result<(Self, Option<u64>)> {
-        let capacity = (len * 100 / INITIAL_LOAD_PERCENT).max(MIN_CAPACITY);
+        let capacity = get_initial_capacity(len);
         let mut table = allocate_table(capacity)?;
         let fill = |first_cell: usize, cells: &mut [u64]| {
             fill_region(cells, first_cell, capacity, len, |slot| hasher.hash_words(get_id(slot), 0))
@@ -122,9 +132,8 @@ impl AccountIndex {
         self.len += 1;
         if self.next_table.is_none() && self.len * 100 > self.table.len() * MAX_LOAD_PERCENT {
             let capacity = self.table.len() * 2;
-            let table = allocate_table(capacity).unwrap_or_else(|error| {
-                panic!("cannot allocate an account index of {capacity} cells: {error}")
-            });
+            let table = allocate_table(capacity)
+                .unwrap_or_else(|error| panic!("cannot allocate an index of {capacity} cells: {error}"));
             self.next_table = Some(table);
         }
         self.migrate_cells();

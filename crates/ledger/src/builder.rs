@@ -2,47 +2,49 @@
 
 use std::sync::Arc;
 
-use attestlog_types::state::{CHUNK_ACCOUNTS, CHUNK_LEVELS, StateChunk, StateManifest, compute_chunk_root};
-use attestlog_types::{Account, Genesis, Header, MAX_SIGNERS, Signer, VerifyError};
+use attestlog_types::chunk::ChunkId;
+use attestlog_types::manifest_builder::ManifestBuilder;
+use attestlog_types::state::{CHUNK_ACCOUNTS, StateChunk, StateManifest};
+use attestlog_types::tables::{AccountState, LINKS_PER_CELL, Links, TableId, Terms};
+use attestlog_types::{Account, Genesis, Header, Signer, VerifyError};
 
-use crate::accounts::Accounts;
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
 use crate::keyed_hash::KeyedHasher;
-use crate::memory::MappedArray;
-use crate::tree::StateTree;
-use crate::{Ledger, LedgerConfig, MAX_ACCOUNTS, SignerTable, StateError};
+use crate::keys::KeyQueueBuilder;
+use crate::registry::Registry;
+use crate::state::State;
+use crate::table::{Table, Tables};
+use crate::{Ledger, LedgerConfig, MAX_ACCOUNTS, StateError};
 
-/// Returns the manifest of a new state, holding one chunk in memory at a time.
+/// Returns the manifest of a new state.
 ///
 /// Each record is checked, but only `Ledger::from_accounts` detects a repeated id.
 pub fn compute_manifest(
-    accounts: impl IntoIterator<Item = Account>,
+    accounts: impl IntoIterator<Item: Into<AccountState>>,
     signers: &[Signer],
 ) -> Result<StateManifest, StateError> {
-    let mut manifest = StateManifest { account_count: 0, chunk_roots: Vec::new(), signers: signers.to_vec() };
-    let (mut accounts, mut chunk) = (accounts.into_iter().fuse(), Vec::new());
-    loop {
-        chunk.clear();
-        chunk.extend(accounts.by_ref().take(CHUNK_ACCOUNTS));
-        if chunk.is_empty() {
-            return check_manifest(&manifest).map(|()| manifest);
-        }
-        chunk.iter().try_for_each(check_account)?;
-        manifest.account_count += chunk.len() as u64;
-        manifest.chunk_roots.push(compute_chunk_root(&chunk));
+    let mut builder = ManifestBuilder::default();
+    for state in accounts.into_iter().map(Into::into) {
+        check_account(&state)?;
+        builder.add_account(&state);
     }
+    let manifest = builder.finish(signers.to_vec());
+    check_manifest(&manifest).map(|()| manifest)
 }
 
-fn check_account(account: &Account) -> Result<(), StateError> {
+fn check_account(state: &AccountState) -> Result<(), StateError> {
+    let AccountState { account, terms } = state;
     let reason = if !account.currency.is_valid() {
         "its currency is not three upper-case letters"
-    } else if account.flags & !(Account::ISSUER | Account::FROZEN) != 0 || account.reserved != [0; 4] {
+    } else if !account.has_valid_flags() {
         "a reserved bit is set"
-    } else if account.balance < 0 && !account.is_issuer() {
+    } else if account.balance < 0 && !account.is_issuer() && *terms == Terms::default() {
         "a wallet's balance is negative"
     } else if !(-Account::MAX_BALANCE..=Account::MAX_BALANCE).contains(&account.balance) {
         "the magnitude of its balance exceeds 2^64 - 1"
+    } else if terms.held != 0 || terms.incoming != 0 {
+        "it has holds"
     } else {
         return Ok(());
     };
@@ -56,13 +58,13 @@ fn check_account_count(account_count: u64) -> Result<usize, StateError> {
 
 fn check_manifest(manifest: &StateManifest) -> Result<(), StateError> {
     let account_count = manifest.account_count;
+    check_account_count(account_count)?;
     let (chunk_count, signer_count) = (manifest.chunk_roots.len(), manifest.signers.len());
-    if chunk_count != check_account_count(account_count)?.div_ceil(CHUNK_ACCOUNTS)
-        || signer_count > MAX_SIGNERS
-    {
-        return Err(StateError::InvalidManifest { account_count, chunk_count, signer_count });
-    }
-    Ok(())
+    manifest.is_well_formed().then_some(()).ok_or(StateError::InvalidManifest {
+        account_count,
+        chunk_count,
+        signer_count,
+    })
 }
 
 /// Assembles the state of a manifest from its chunks, in the memory that the ledger will use.
@@ -70,15 +72,15 @@ pub struct StateBuilder {
     genesis: Arc<Genesis>,
     config: LedgerConfig,
     manifest: StateManifest,
-    records: MappedArray<Account>,
-    tree: StateTree,
-    /// By chunk, whether its records and subtree match `manifest`.
-    is_present: Vec<bool>,
+    tables: Tables,
+    /// By table and chunk, whether its cells and subtree match `manifest`.
+    is_present: [Vec<bool>; TableId::COUNT],
+    keys: KeyQueueBuilder,
 }
 
 /// Fails if the process cannot reserve the address space of a ledger.
 pub fn check_address_space() -> Result<(), StateError> {
-    let _reservations = (MappedArray::<Account>::with_capacity(MAX_ACCOUNTS)?, StateTree::new()?);
+    let _reservations = TableId::ALL.into_iter().map(Table::new).collect::<Result<Vec<_>, _>>()?;
     Ok(())
 }
 
@@ -89,38 +91,46 @@ impl StateBuilder {
         config: LedgerConfig,
         manifest: StateManifest,
     ) -> Result<Self, StateError> {
-        let records = MappedArray::with_capacity(MAX_ACCOUNTS)?;
-        let mut builder = Self::from_records(genesis, config, records, StateTree::new()?);
+        let keys = KeyQueueBuilder::new(&config);
+        let mut builder = Self::from_tables(genesis, config, Tables::new()?, keys);
         builder.retarget(manifest)?;
         Ok(builder)
     }
 
-    /// Hashes every record, and returns a complete builder for whatever they contain, without signers.
-    fn from_records(
+    /// Hashes every cell, and returns a complete builder for whatever `tables` contain, without signers and keys.
+    fn from_tables(
         genesis: Arc<Genesis>,
         config: LedgerConfig,
-        records: MappedArray<Account>,
-        mut tree: StateTree,
+        mut tables: Tables,
+        keys: KeyQueueBuilder,
     ) -> Self {
-        tree.rebuild(&records, &config);
-        let chunk_roots = tree.get_level(CHUNK_LEVELS).to_vec();
-        let is_present = vec![true; chunk_roots.len()];
-        let manifest =
-            StateManifest { account_count: records.len() as u64, chunk_roots, signers: Vec::new() };
-        Self { genesis, config, manifest, records, tree, is_present }
+        let mut manifest = StateManifest::default();
+        for (id, table) in tables.iter_mut() {
+            table.tree.rebuild(&table.cells, &config);
+            manifest.set_table(id, table.cells.len() as u64, table.get_chunk_roots().to_vec());
+        }
+        let is_present = TableId::ALL.map(|id| vec![true; manifest.get_table(id).1.len()]);
+        Self { genesis, config, manifest, tables, is_present, keys }
     }
 
     /// Switches to another manifest, keeping the chunks that it shares with the current one.
     pub fn retarget(&mut self, manifest: StateManifest) -> Result<(), StateError> {
         check_manifest(&manifest)?;
-        let is_reusable = |index: usize| {
-            self.is_present.get(index) == Some(&true)
-                && self.manifest.chunk_roots[index] == manifest.chunk_roots[index]
-                && self.manifest.get_chunk_length(index as u32) == manifest.get_chunk_length(index as u32)
-        };
-        self.is_present = (0..manifest.chunk_roots.len()).map(is_reusable).collect();
-        self.records.resize_and_prefault(manifest.account_count as usize, self.config.get_pool());
-        self.tree.resize(self.records.len(), self.config.get_pool());
+        for (id, is_present) in TableId::ALL.into_iter().zip(&mut self.is_present) {
+            let (cell_count, chunk_roots) = manifest.get_table(id);
+            let is_reusable = |number: usize| {
+                let index = ChunkId::Table(id, number).get_index();
+                is_present.get(number) == Some(&true)
+                    && self.manifest.get_chunk(index) == manifest.get_chunk(index)
+            };
+            *is_present = (0..chunk_roots.len()).map(is_reusable).collect();
+            if cell_count > 0 || self.tables.get_table(id).is_some() {
+                let table = self.tables.open_table(id);
+                table.resize(cell_count as usize, self.config.get_pool());
+                table.tree.resize(cell_count as usize, self.config.get_pool());
+            }
+        }
+        self.keys.retarget(&manifest.tables);
         self.manifest = manifest;
         Ok(())
     }
@@ -129,26 +139,38 @@ impl StateBuilder {
         &self.manifest
     }
 
-    /// Returns the indexes of the chunks that `add_chunk` has yet to receive, in ascending order.
+    fn has_chunk(&self, index: u32) -> bool {
+        match ChunkId::from_index(index, &self.manifest.tables.keys) {
+            Some(ChunkId::Table(id, number)) => self.is_present[id as usize].get(number) == Some(&true),
+            Some(ChunkId::KeyRun(run)) => self.keys.has_run(run),
+            None => false,
+        }
+    }
+
+    /// Returns the indexes of the chunks that `add_chunk` has yet to receive, in the manifest's order.
     pub fn get_missing_chunks(&self) -> Vec<u32> {
-        (0..).zip(&self.is_present).filter(|(_, is_present)| !**is_present).map(|(index, _)| index).collect()
+        self.manifest.list_chunk_indexes().into_iter().filter(|index| !self.has_chunk(*index)).collect()
     }
 
     /// Checks `chunk` against the manifest and stores it. Chunks may arrive in any order and more than once.
-    pub fn add_chunk(&mut self, chunk: StateChunk) -> Result<(), StateError> {
-        let error = StateError::InvalidChunk { index: chunk.index };
-        if chunk.accounts.is_empty() || chunk.accounts.len() != self.manifest.get_chunk_length(chunk.index) {
-            return Err(error);
-        }
-        let index = chunk.index as usize;
-        let records = &mut self.records[index * CHUNK_ACCOUNTS..][..chunk.accounts.len()];
-        if self.is_present[index] {
-            return if *records == chunk.accounts[..] { Ok(()) } else { Err(error) };
-        }
-        records.copy_from_slice(&chunk.accounts);
-        let root = self.tree.rebuild_chunk(&self.records, index, &self.config);
-        self.is_present[index] = root == self.manifest.chunk_roots[index];
-        if self.is_present[index] { Ok(()) } else { Err(error) }
+    pub fn add_chunk(&mut self, chunk: &StateChunk) -> Result<(), StateError> {
+        let StateChunk { index, ref cells } = *chunk;
+        let declared = self.manifest.get_chunk(index).filter(|(_, cell_count)| *cell_count == cells.len());
+        let is_valid = match declared.zip(ChunkId::from_index(index, &self.manifest.tables.keys)) {
+            None => false,
+            Some(((root, _), _)) if self.has_chunk(index) => chunk.compute_root() == root,
+            Some(((root, _), ChunkId::Table(id, number))) => {
+                let table = self.tables.open_table(id);
+                table.cells[number * CHUNK_ACCOUNTS..][..cells.len()].copy_from_slice(cells);
+                let is_valid = table.tree.rebuild_chunk(&table.cells, number, &self.config) == root;
+                self.is_present[id as usize][number] = is_valid;
+                is_valid
+            }
+            Some(((root, _), ChunkId::KeyRun(run))) => {
+                (chunk.compute_root() == root).then(|| self.keys.add_run(run, root, cells)).is_some()
+            }
+        };
+        if is_valid { Ok(()) } else { Err(StateError::InvalidChunk { index }) }
     }
 
     /// Returns the ledger at the final block `header`. Its id window is empty; see `Ledger::restore_ids`.
@@ -156,7 +178,7 @@ impl StateBuilder {
         if let missing_chunks @ [first_index, ..] = &self.get_missing_chunks()[..] {
             return Err(StateError::MissingChunks { count: missing_chunks.len(), first_index: *first_index });
         }
-        let Self { genesis, config, manifest, records, mut tree, .. } = self;
+        let Self { genesis, config, manifest, mut tables, keys, .. } = self;
         let expected = genesis.get_cluster_id();
         if header.cluster_id != expected {
             return Err(VerifyError::WrongCluster { expected, actual: header.cluster_id }.into());
@@ -169,19 +191,24 @@ impl StateBuilder {
                 computed,
             });
         }
-        tree.rebuild_upper_levels(&records, &config);
-        let signers = Arc::new(SignerTable::new(&manifest.signers));
-        let version = Version { header, hash: header.compute_hash(), account_count: records.len(), signers };
-        let hasher = KeyedHasher::new(config.hash_seed);
+        tables.iter_mut().for_each(|(_, table)| table.tree.rebuild_upper_levels(&table.cells, &config));
+        let mut state = State::new(tables, keys.finish(), manifest.tables.keys, &config)?;
+        let version = Version {
+            header,
+            hash: header.compute_hash(),
+            account_count: manifest.account_count as usize,
+            roots: manifest.compute_table_roots(),
+            keys: state.keys.commit_keys(state.key_range).0,
+            registry: Registry::from_manifest(&manifest, &genesis),
+        };
         Ok(Ledger {
-            accounts: Accounts::new(records, hasher, config.get_pool())?,
-            ids: IdWindow::new(hasher),
+            state,
+            ids: IdWindow::new(KeyedHasher::new(config.hash_seed)),
             history: History::new(version),
             scratch: Default::default(),
             is_tree_stale: false,
             genesis,
             config,
-            tree,
         })
     }
 }
@@ -191,20 +218,25 @@ impl Ledger {
     pub fn from_accounts(
         genesis: Arc<Genesis>,
         config: LedgerConfig,
-        accounts: impl IntoIterator<Item = Account>,
+        accounts: impl IntoIterator<Item: Into<AccountState>>,
     ) -> Result<Self, StateError> {
-        let mut records = MappedArray::with_capacity(MAX_ACCOUNTS)?;
-        records.resize_and_prefault(check_account_count(genesis.account_count)?, config.get_pool());
+        let (mut tables, account_count) = (Tables::new()?, check_account_count(genesis.account_count)?);
+        tables.accounts.resize(account_count, config.get_pool());
         let create_count_error = || StateError::WrongAccountCount { expected: genesis.account_count };
-        let mut accounts = accounts.into_iter();
-        for record in records.iter_mut() {
-            *record = accounts.next().ok_or_else(create_count_error)?;
-            check_account(record)?;
+        let mut accounts = accounts.into_iter().map(Into::into);
+        for slot in 0..account_count {
+            let state = accounts.next().ok_or_else(create_count_error)?;
+            check_account(&state)?;
+            tables.accounts.cells[slot] = zerocopy::transmute!(state.account);
+            if state.terms != Terms::default() {
+                append_terms(&mut tables, slot, state.terms);
+            }
         }
         if accounts.next().is_some() {
             return Err(create_count_error());
         }
-        let mut builder = StateBuilder::from_records(genesis.clone(), config, records, StateTree::new()?);
+        let keys = KeyQueueBuilder::new(&config);
+        let mut builder = StateBuilder::from_tables(genesis.clone(), config, tables, keys);
         builder.manifest.signers = genesis.signers.clone();
         builder.finish(*genesis.get_header())
     }
@@ -214,9 +246,22 @@ impl Ledger {
     /// Every record is hashed again, so the builder's missing chunks are those whose records really differ from
     /// `manifest`, whether they are outdated or damaged.
     pub fn into_state_builder(self, manifest: StateManifest) -> Result<StateBuilder, StateError> {
-        let mut builder =
-            StateBuilder::from_records(self.genesis, self.config, self.accounts.records, self.tree);
+        check_manifest(&manifest)?;
+        let keys = KeyQueueBuilder::from_queue(self.state.keys, &manifest.tables, &self.config);
+        let mut builder = StateBuilder::from_tables(self.genesis, self.config, self.state.tables, keys);
         builder.retarget(manifest)?;
         Ok(builder)
     }
+}
+
+/// Gives `terms` to the last account so far, which is at `account_slot`.
+fn append_terms(tables: &mut Tables, account_slot: usize, terms: Terms) {
+    let table = tables.open_table(TableId::Terms);
+    let terms_slot = table.cells.len();
+    table.resize(terms_slot + 1, None);
+    table.cells[terms_slot] = zerocopy::transmute!(terms);
+    let table = tables.open_table(TableId::Links);
+    table.resize(account_slot / LINKS_PER_CELL + 1, None);
+    let links: &mut Links = zerocopy::transmute_mut!(&mut table.cells[account_slot / LINKS_PER_CELL]);
+    links[account_slot % LINKS_PER_CELL] = terms_slot as u32 + 1;
 }

@@ -1,11 +1,14 @@
 //! `delta_hash`: the hash of a block's sorted write set. `docs/ledger.md` specifies the bytes.
 
-use attestlog_types::{Account, Domain, Hash};
+use attestlog_types::manifest::TableRoots;
+use attestlog_types::tables::Cell;
+use attestlog_types::{Domain, Hash};
 use zerocopy::IntoBytes;
 
+use crate::history::Version;
 use crate::{ExecutionPath, SignerTable};
 
-const CHANGE_BYTES: usize = size_of::<u32>() + size_of::<Account>();
+const CHANGE_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
 /// A multiple of 16 BLAKE3 chunks, so that every update fills all vector lanes.
 const TUNED_BUFFER_BYTES: usize = 4096 * CHANGE_BYTES;
 
@@ -25,7 +28,7 @@ impl<'a> DeltaHasher<'a> {
 
     /// Adds a changed record. Slots must be added in ascending order.
     #[inline(always)]
-    pub fn add_account(&mut self, slot: u32, account: &Account) {
+    pub fn add_account(&mut self, slot: u32, account: &Cell) {
         self.buffer.extend_from_slice(&slot.to_le_bytes());
         self.buffer.extend_from_slice(account.as_bytes());
         self.account_change_count += 1;
@@ -35,8 +38,9 @@ impl<'a> DeltaHasher<'a> {
         }
     }
 
-    /// Adds the signers that differ between the two tables, and the two counts.
-    pub fn finish(mut self, old_signers: &SignerTable, new_signers: &SignerTable) -> Hash {
+    /// Adds the signers that differ between the two tables, the two counts, and `tables_hash` if it has changed.
+    pub fn finish(mut self, parent: &Version, new_signers: &SignerTable, roots: &TableRoots) -> Hash {
+        let old_signers = &*parent.registry.signers;
         let mut signer_change_count = 0u32;
         if !std::ptr::eq(old_signers, new_signers) {
             for (signer, index) in new_signers.as_slice().iter().zip(0..=u16::MAX) {
@@ -50,6 +54,9 @@ impl<'a> DeltaHasher<'a> {
         }
         self.buffer.extend_from_slice(&self.account_change_count.to_le_bytes());
         self.buffer.extend_from_slice(&signer_change_count.to_le_bytes());
+        if *roots != parent.roots {
+            self.buffer.extend_from_slice(&roots.compute_hash().0);
+        }
         Hash(self.hasher.update(self.buffer).finalize().into())
     }
 }

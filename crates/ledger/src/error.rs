@@ -23,6 +23,10 @@ pub enum ExecutionError {
         .computed.get_name()
     )]
     ResultMismatch { height: u64, entry_index: usize, declared: ResultCode, computed: ResultCode },
+    #[error("the effect of entry {entry_index} at height {height} differs from that of execution")]
+    EffectMismatch { height: u64, entry_index: u32 },
+    #[error("the {declared_count} expiries at height {height} are not the {computed_count} that are due")]
+    ExpiryMismatch { height: u64, declared_count: usize, computed_count: usize },
     #[error("{field} at height {height} is {declared}, but execution gives {computed}")]
     HashMismatch { height: u64, field: &'static str, declared: Hash, computed: Hash },
     #[error(transparent)]
@@ -32,7 +36,13 @@ pub enum ExecutionError {
 impl ExecutionError {
     /// Returns whether the block is well formed, but this ledger's execution differs from its header.
     pub fn is_divergence(&self) -> bool {
-        matches!(self, Self::ResultMismatch { .. } | Self::HashMismatch { .. })
+        matches!(
+            self,
+            Self::ResultMismatch { .. }
+                | Self::EffectMismatch { .. }
+                | Self::ExpiryMismatch { .. }
+                | Self::HashMismatch { .. }
+        )
     }
 }
 
@@ -47,16 +57,16 @@ pub enum ReadError {
     #[error("the state at height {height} has no chunk {chunk_index}")]
     UnknownChunk { height: u64, chunk_index: u32 },
     /// The node must stop answering and repair its state.
-    #[error("the state in memory at height {height} does not match its hashes, at or after slot {slot}")]
-    DamagedState { height: u64, slot: u64 },
+    #[error("the state at height {height} does not match its hashes, at or after slot {slot} of the {part}")]
+    DamagedState { height: u64, part: &'static str, slot: u64 },
 }
 
 /// Why a state could not be built.
 #[derive(Debug, thiserror::Error)]
 pub enum StateError {
     #[error(
-        "out of memory or address space ({0}). The ledger reserves over 32 GiB of address space, of which it uses \
-         only what the accounts need, so remove `ulimit -v` and `ulimit -d` (LimitAS and LimitDATA in systemd) and \
+        "out of memory or address space ({0}). The ledger reserves over 100 GiB of address space, of which it uses \
+         only what its state needs, so remove `ulimit -v` and `ulimit -d` (LimitAS and LimitDATA in systemd) and \
          leave vm.overcommit_memory at 0 or 1"
     )]
     Memory(#[from] std::io::Error),

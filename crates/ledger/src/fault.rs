@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use attestlog_types::tables::{Cell, TableId};
 use attestlog_types::{Account, Operation};
 
-use crate::rules::AccountStore;
+use crate::store::StateStore;
 use crate::{ExecutionPath, Ledger};
 
 /// Replaces the amount that selected transfers move.
@@ -47,6 +48,15 @@ impl Ledger {
 
     /// Edits the record of account `id` without updating the tree, as a memory error would. Returns whether it exists.
     pub fn corrupt_account(&mut self, id: u64, corrupt: impl FnOnce(&mut Account)) -> bool {
-        self.accounts.find_slot(id).map(|slot| corrupt(&mut self.accounts.records[slot as usize])).is_some()
+        let slot = self.state.find_slot(id);
+        slot.map(|slot| {
+            corrupt(zerocopy::transmute_mut!(&mut self.state.tables.accounts.cells[slot as usize]))
+        })
+        .is_some()
+    }
+
+    /// Like `corrupt_account`, for the cell `index` of any table.
+    pub fn corrupt_cell(&mut self, table: TableId, index: usize, corrupt: impl FnOnce(&mut Cell)) -> bool {
+        self.state.tables.open_table(table).cells.get_mut(index).map(corrupt).is_some()
     }
 }

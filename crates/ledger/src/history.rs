@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use attestlog_types::state::CHUNK_ACCOUNTS;
-use attestlog_types::{Account, Hash, Header};
+use attestlog_types::manifest::TableRoots;
+use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest};
+use attestlog_types::tables::{Cell, TableId};
+use attestlog_types::{Hash, Header};
 use parking_lot::RwLock;
 
-use crate::SignerTable;
+use crate::keys::KeyVersion;
+use crate::registry::Registry;
 use crate::undo::{BlockUndo, OldValues};
 
 /// Proofs and traces are available for retained heights down to at least this many below the final height.
@@ -17,13 +20,26 @@ const MAX_PROVABLE_FINAL_HEIGHTS: u64 = 256;
 const PROVABLE_ENTRY_COUNT: u64 = 65_536;
 const MAX_SPARE_UNDO_COUNT: usize = 8;
 
-/// Everything about the state at one height except its records and tree.
+/// Everything about the state at one height except its cells, keys and trees.
 #[derive(Clone)]
 pub(crate) struct Version {
     pub header: Header,
     pub hash: Hash,
     pub account_count: usize,
-    pub signers: Arc<SignerTable>,
+    /// The hashes in it are outdated while the ledger's trees are.
+    pub roots: TableRoots,
+    pub keys: KeyVersion,
+    pub registry: Registry,
+}
+
+impl Version {
+    pub fn get_cell_count(&self, table: TableId) -> usize {
+        if table == TableId::Accounts {
+            self.account_count
+        } else {
+            self.roots.get_table(table).cell_count as usize
+        }
+    }
 }
 
 /// Keeps the state at one height readable, whatever `release_history` frees, until the last clone is dropped.
@@ -37,33 +53,54 @@ impl HeightPin {
     }
 }
 
-/// A copy-on-write snapshot. It holds at most one old record for each account, however many blocks follow.
+/// A copy-on-write snapshot. It holds at most one old copy of each cell, however many blocks follow.
 pub(crate) struct PinnedState {
     pub version: Version,
-    pub chunk_roots: Vec<Hash>,
-    /// By chunk, the records at the pinned height that released blocks overwrote.
-    pub old_records: Vec<OldValues<Account>>,
-    /// One bit for each slot, set if it is in `old_records`.
-    saved_bits: Vec<u64>,
+    /// By `TableId`.
+    pub tables: [PinnedTable; TableId::COUNT],
     handle: Weak<Header>,
 }
 
-impl PinnedState {
-    fn save_records(&mut self, old_records: &OldValues<Account>) {
-        for (slot, record) in
-            old_records.iter().filter(|(slot, _)| (*slot as usize) < self.version.account_count)
-        {
-            let (word, bit) = (&mut self.saved_bits[slot as usize / 64], 1 << (slot % 64));
-            if *word & bit == 0 {
-                *word |= bit;
-                self.old_records[slot as usize / CHUNK_ACCOUNTS].push(slot, *record);
-            }
+pub(crate) struct PinnedTable {
+    pub chunk_roots: Vec<Hash>,
+    /// By chunk, the cells at the pinned height that released blocks overwrote.
+    pub old_cells: Vec<OldValues<Cell>>,
+    /// One bit for each cell, set if it is in `old_cells`.
+    saved_bits: Vec<u64>,
+}
+
+impl PinnedTable {
+    fn new((cell_count, chunk_roots): (u64, &[Hash])) -> Self {
+        Self {
+            chunk_roots: chunk_roots.to_vec(),
+            old_cells: vec![OldValues::default(); chunk_roots.len()],
+            saved_bits: vec![0; cell_count.div_ceil(64) as usize],
         }
     }
 
     fn get_allocated_bytes(&self) -> usize {
         size_of_val(&self.saved_bits[..])
-            + self.old_records.iter().map(OldValues::get_allocated_bytes).sum::<usize>()
+            + self.old_cells.iter().map(OldValues::get_allocated_bytes).sum::<usize>()
+    }
+}
+
+impl PinnedState {
+    /// `old_cells` is by `TableId`.
+    fn save_cells(&mut self, old_cells: [&OldValues<Cell>; TableId::COUNT]) {
+        for ((id, table), old_cells) in TableId::ALL.into_iter().zip(&mut self.tables).zip(old_cells) {
+            let cell_count = self.version.get_cell_count(id);
+            for (index, cell) in old_cells.iter().filter(|(index, _)| (*index as usize) < cell_count) {
+                let (word, bit) = (&mut table.saved_bits[index as usize / 64], 1 << (index % 64));
+                if *word & bit == 0 {
+                    *word |= bit;
+                    table.old_cells[index as usize / CHUNK_ACCOUNTS].push(index, *cell);
+                }
+            }
+        }
+    }
+
+    fn get_allocated_bytes(&self) -> usize {
+        self.tables.iter().map(PinnedTable::get_allocated_bytes).sum()
     }
 }
 
@@ -154,10 +191,10 @@ impl History {
         self.undos.pop_back().expect("a version above the final height has an undo log")
     }
 
-    /// Replaces the only version, the final tip, with its final child, which overwrote `old_records`.
-    pub fn replace_tip(&mut self, version: Version, old_records: &OldValues<Account>) {
+    /// Replaces the only version, the final tip, with its final child, which overwrote `old_cells`.
+    pub fn replace_tip(&mut self, version: Version, old_cells: [&OldValues<Cell>; TableId::COUNT]) {
         assert!(self.undos.is_empty(), "{} undo logs would lose their base", self.undos.len());
-        self.pins.get_mut().iter_mut().for_each(|pin| pin.save_records(old_records));
+        self.pins.get_mut().iter_mut().for_each(|pin| pin.save_cells(old_cells));
         (self.final_height, self.min_provable_height) = (version.header.height, version.header.height);
         self.versions[0] = version;
     }
@@ -191,7 +228,7 @@ impl History {
             for pin in
                 self.pins.get_mut().iter_mut().filter(|pin| pin.version.header.height <= released_height)
             {
-                pin.save_records(&undo.records);
+                pin.save_cells(undo.list_old_cells());
             }
             if self.is_provable(released_height) {
                 self.min_provable_height = released_height + 1;
@@ -200,8 +237,19 @@ impl History {
         }
     }
 
+    /// Returns the number of the first key that a retained or pinned state has.
+    pub fn get_first_needed_key(&self) -> u64 {
+        let pins = self.pins.read();
+        pins.iter().map(|pin| pin.version.keys.range.first).fold(self.get_oldest().keys.range.first, u64::min)
+    }
+
+    /// Replaces the roots of the tip, which was replayed.
+    pub fn set_tip_roots(&mut self, roots: TableRoots) {
+        self.versions.back_mut().expect("the tip is always retained").roots = roots;
+    }
+
     /// Pins `version`, which is final and either retained or already pinned.
-    pub fn pin_version(&self, version: Version, chunk_roots: Vec<Hash>) -> HeightPin {
+    pub fn pin_version(&self, version: Version, manifest: &StateManifest) -> HeightPin {
         let mut pins = self.pins.write();
         if let Some(pin) = pins.iter_mut().find(|pin| pin.version.hash == version.hash) {
             let handle = pin.handle.upgrade().unwrap_or_else(|| Arc::new(version.header));
@@ -209,13 +257,8 @@ impl History {
             return HeightPin(handle);
         }
         let handle = Arc::new(version.header);
-        pins.push(PinnedState {
-            old_records: vec![OldValues::default(); chunk_roots.len()],
-            saved_bits: vec![0; version.account_count.div_ceil(64)],
-            handle: Arc::downgrade(&handle),
-            chunk_roots,
-            version,
-        });
+        let tables = TableId::ALL.map(|id| PinnedTable::new(manifest.get_table(id)));
+        pins.push(PinnedState { version, tables, handle: Arc::downgrade(&handle) });
         HeightPin(handle)
     }
 

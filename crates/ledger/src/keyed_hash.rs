@@ -15,9 +15,14 @@ impl KeyedHasher {
 
     #[inline(always)]
     pub fn hash_words(&self, low: u64, high: u64) -> u32 {
+        (self.hash_words_wide(low, high) >> 32) as u32
+    }
+
+    #[inline(always)]
+    pub fn hash_words_wide(&self, low: u64, high: u64) -> u64 {
         let [first, second, third, fourth] = self.0;
         let mixed = multiply_folded(low ^ first, high ^ second);
-        (multiply_folded(mixed ^ third, fourth | 1) >> 32) as u32
+        multiply_folded(mixed ^ third, fourth | 1)
     }
 }
 

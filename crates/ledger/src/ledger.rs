@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
+use attestlog_types::manifest::TableRoots;
 use attestlog_types::{
-    Block, BlockBody, BlockContents, Envelope, Genesis, Hash, Header, TransferId, VerifyError,
+    Block, BlockBody, BlockContents, Envelope, FORMAT_2, Genesis, Hash, Header, HeaderOptions, IndexedEffect,
+    MAX_BLOCK_ENTRIES, ResultCode, TransferId, VerifyError,
 };
 
-use crate::accounts::Accounts;
-use crate::executor::Scratch;
+use crate::executor::{AppliedBody, Commitment, Scratch};
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
-use crate::tree::StateTree;
+use crate::registry::Registry;
+use crate::rules::{list_expiries, list_expiring_slots};
+use crate::state::State;
+use crate::store::StateStore;
 use crate::{ExecutionError, ExecutionPath, LedgerConfig, SignerTable, run_concurrently};
 
 /// Hashing the contents of a smaller block takes less time than waking a thread.
@@ -22,12 +26,11 @@ const MIN_CONCURRENT_ENTRY_COUNT: usize = 2048;
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) config: LedgerConfig,
-    pub(crate) accounts: Accounts,
-    pub(crate) tree: StateTree,
+    pub(crate) state: State,
     pub(crate) ids: IdWindow,
     pub(crate) history: History,
     pub(crate) scratch: Scratch,
-    /// Whether `replay_block` has changed records since the tree was last verified.
+    /// Whether `replay_block` has changed records since the trees were last verified.
     pub(crate) is_tree_stale: bool,
 }
 
@@ -49,18 +52,25 @@ impl Ledger {
         let body = BlockBody::from_envelopes(envelopes)?;
         self.verify_state_root()?;
         self.rollback_to(parent_hash)?;
-        let signers = self.apply_body(&body, timestamp_us, path)?;
+        let body = body.with_expiries(list_expiries(&self.state, self.history.get_tip(), timestamp_us))?;
+        let AppliedBody { registry, effects } = self.apply_body(&body, FORMAT_2, timestamp_us, path)?;
         let results = self.scratch.results.clone();
         let pool = self.config.thread_pool.clone().filter(|_| results.len() >= MIN_CONCURRENT_ENTRY_COUNT);
-        let (commitment, contents) = run_concurrently(
+        let (Commitment { delta_hash, state_root, roots, keys, undo }, contents) = run_concurrently(
             pool.as_deref(),
             results.len(),
-            || self.commit_body(&signers, path),
-            || BlockContents::new(body, results),
+            || self.commit_body(&registry, path),
+            || BlockContents::with_effects(body, results, effects),
         );
-        let block = contents.into_block(&parent, timestamp_us, commitment.delta_hash, commitment.state_root);
-        self.history.push_version(self.create_version(&block, signers), commitment.undo);
+        let options = HeaderOptions { tables_hash: roots.compute_header_field(), ..HeaderOptions::default() };
+        let block = contents.into_block_with_options(&parent, timestamp_us, delta_hash, state_root, options);
+        self.history.push_version(self.create_version(&block, registry, keys, roots), undo);
         Ok(block)
+    }
+
+    /// Returns how many entries of a child of the tip with `timestamp_us` are left for envelopes, after its expiries.
+    pub fn count_free_entries(&self, timestamp_us: u64) -> usize {
+        MAX_BLOCK_ENTRIES - list_expiring_slots(&self.state, self.history.get_tip(), timestamp_us).len()
     }
 
     /// Rolls back to the parent of `block`, executes it and, if everything matches its header, makes it the tip.
@@ -68,15 +78,15 @@ impl Ledger {
     /// Signatures are checked separately, by `verify_block_signatures`.
     pub fn execute_block(&mut self, block: &Block, path: ExecutionPath) -> Result<(), ExecutionError> {
         self.verify_state_root()?;
-        let signers = self.apply_block(block, path)?;
-        let commitment = self.commit_body(&signers, path);
+        let registry = self.apply_block(block, path)?;
+        let Commitment { delta_hash, state_root, roots, keys, undo } = self.commit_body(&registry, path);
         let header = block.get_header();
-        let verdict = check_hash(header, "delta_hash", header.delta_hash, commitment.delta_hash)
-            .and_then(|()| check_hash(header, "state_root", header.state_root, commitment.state_root));
+        let verdict = check_hash(header, "delta_hash", header.delta_hash, delta_hash)
+            .and_then(|()| check_roots(header, state_root, &roots));
         if verdict.is_ok() {
-            self.history.push_version(self.create_version(block, signers), commitment.undo);
+            self.history.push_version(self.create_version(block, registry, keys, roots), undo);
         } else {
-            self.apply_undo(commitment.undo);
+            self.apply_undo(undo);
             self.ids.truncate(header.first_position);
         }
         verdict
@@ -84,29 +94,30 @@ impl Ledger {
 
     /// Applies and finalizes a final block, checking only its header fields and results. Releases all history.
     ///
-    /// The tree is not updated, so reads fail until `verify_state_root` succeeds.
+    /// The trees are not updated, so reads fail until `verify_state_root` succeeds.
     pub fn replay_block(&mut self, block: &Block) -> Result<(), ExecutionError> {
-        let signers = self.apply_block(block, ExecutionPath::Tuned)?;
+        let registry = self.apply_block(block, ExecutionPath::Tuned)?;
         let parent_height = self.get_tip().height;
         self.history.finalize(parent_height);
-        self.history.release_below(parent_height);
-        let version = self.create_version(block, signers);
-        self.accounts.drain_writes(|old_records| self.history.replace_tip(version, old_records));
+        self.release_history(parent_height);
+        let (keys, roots) = self.commit_keys(&registry);
+        let version = self.create_version(block, registry, keys, roots);
+        self.history.replace_tip(version, self.state.take_writes().each_ref());
         self.is_tree_stale = true;
         Ok(())
     }
 
-    /// After `replay_block`, rebuilds the tree from every record and compares its root with the tip's header.
+    /// After `replay_block`, rebuilds the trees from every record and compares their roots with the tip's header.
     pub fn verify_state_root(&mut self) -> Result<(), ExecutionError> {
         if self.is_tree_stale {
-            self.tree.rebuild(&self.accounts.records, &self.config);
-            let tip = self.history.get_tip();
-            check_hash(
-                &tip.header,
-                "state_root",
-                tip.header.state_root,
-                self.compute_state_root(&tip.signers),
-            )?;
+            self.state
+                .tables
+                .iter_mut()
+                .for_each(|(_, table)| table.tree.rebuild(&table.cells, &self.config));
+            let registry = self.history.get_tip().registry.clone();
+            let (_, roots) = self.commit_keys(&registry);
+            check_roots(self.get_tip(), self.compute_state_root(&registry, &roots), &roots)?;
+            self.history.set_tip_roots(roots);
             self.is_tree_stale = false;
         }
         Ok(())
@@ -138,6 +149,7 @@ impl Ledger {
     /// Frees the states below `below_height`, except the final one and pinned ones.
     pub fn release_history(&mut self, below_height: u64) {
         self.history.release_below(below_height);
+        self.state.keys.release_below(self.history.get_first_needed_key());
     }
 
     /// Frees ids whose own time is below `before_id_time_ms`, except those that a child of a retained block admits.
@@ -187,17 +199,17 @@ impl Ledger {
 
     /// Returns the number of accounts at the tip.
     pub fn get_account_count(&self) -> u64 {
-        self.accounts.records.len() as u64
+        self.state.get_account_count() as u64
     }
 
     /// Returns the signers at the tip.
     pub fn get_signers(&self) -> Arc<SignerTable> {
-        self.history.get_tip().signers.clone()
+        self.history.get_tip().registry.signers.clone()
     }
 
     /// Returns the signers that a child of the block `parent_hash` is checked against.
     pub fn get_parent_signers(&self, parent_hash: Hash) -> Result<Arc<SignerTable>, ExecutionError> {
-        Ok(self.find_parent(parent_hash)?.signers.clone())
+        Ok(self.find_parent(parent_hash)?.registry.signers.clone())
     }
 
     /// Returns the memory that undo logs and pinned heights hold.
@@ -210,6 +222,11 @@ impl Ledger {
         self.ids.get_allocated_bytes()
     }
 
+    /// Returns the memory that the filter of the idempotency keys holds.
+    pub fn get_key_filter_bytes(&self) -> usize {
+        self.state.keys.get_filter_bytes()
+    }
+
     fn get_min_admitted_id_time_ms(&self) -> u64 {
         *self.genesis.get_admitted_id_times(self.history.get_oldest().header.timestamp_us).start()
     }
@@ -219,30 +236,51 @@ impl Ledger {
         self.history.find_open_version(&hash).ok_or(ExecutionError::UnknownParent { hash, final_height })
     }
 
-    /// Checks the header of `block`, rolls back to its parent, applies its body and checks its results.
-    fn apply_block(
-        &mut self,
-        block: &Block,
-        path: ExecutionPath,
-    ) -> Result<Arc<SignerTable>, ExecutionError> {
-        let header = block.get_header();
+    /// Checks the header of `block`, rolls back to its parent, applies its body and checks its entries.
+    fn apply_block(&mut self, block: &Block, path: ExecutionPath) -> Result<Registry, ExecutionError> {
+        let (header, body) = (block.get_header(), block.get_body());
         let parent = self.find_parent(header.parent_hash)?;
         header.check_parent(&parent.header, &parent.hash)?;
         self.rollback_to(header.parent_hash)?;
-        let signers = self.apply_body(block.get_body(), header.timestamp_us, path)?;
-        let (declared, computed) = (block.get_results(), &self.scratch.results);
-        let Some(entry_index) = declared.iter().zip(computed).position(|(left, right)| left != right) else {
-            return Ok(signers);
-        };
-        let (declared, computed) = (declared[entry_index], computed[entry_index]);
-        self.revert_body();
-        Err(ExecutionError::ResultMismatch { height: header.height, entry_index, declared, computed })
+        let (height, expiries) =
+            (header.height, list_expiries(&self.state, self.history.get_tip(), header.timestamp_us));
+        if expiries != body.get_expiries() {
+            let (declared_count, computed_count) = (body.get_expiries().len(), expiries.len());
+            return Err(ExecutionError::ExpiryMismatch { height, declared_count, computed_count });
+        }
+        let AppliedBody { registry, effects } =
+            self.apply_body(body, header.version, header.timestamp_us, path)?;
+        check_entries(block, &self.scratch.results, &effects).inspect_err(|_| self.revert_body())?;
+        Ok(registry)
     }
+}
 
-    fn create_version(&self, block: &Block, signers: Arc<SignerTable>) -> Version {
-        let account_count = self.accounts.records.len();
-        Version { header: *block.get_header(), hash: block.get_hash(), account_count, signers }
+fn check_entries(
+    block: &Block,
+    results: &[ResultCode],
+    effects: &[IndexedEffect],
+) -> Result<(), ExecutionError> {
+    let height = block.get_height();
+    if let Some(entry_index) = block.get_results().iter().zip(results).position(|(left, right)| left != right)
+    {
+        let (declared, computed) = (block.get_results()[entry_index], results[entry_index]);
+        return Err(ExecutionError::ResultMismatch { height, entry_index, declared, computed });
     }
+    let equal_count =
+        block.get_effects().iter().zip(effects).take_while(|(left, right)| left == right).count();
+    let first_differences =
+        [block.get_effects(), effects].into_iter().filter_map(|effects| effects.get(equal_count));
+    let entry_index = first_differences.map(|(index, _)| *index).min();
+    entry_index.map_or(Ok(()), |entry_index| Err(ExecutionError::EffectMismatch { height, entry_index }))
+}
+
+fn check_roots(header: &Header, state_root: Hash, roots: &TableRoots) -> Result<(), ExecutionError> {
+    check_hash(header, "state_root", header.state_root, state_root)?;
+    // Execution agrees with the header's state, so the block is malformed, and this is no divergence.
+    if header.tables_hash != roots.compute_header_field() {
+        return Err(VerifyError::BrokenChain { height: header.height, field: "tables_hash" }.into());
+    }
+    Ok(())
 }
 
 fn check_hash(

@@ -6,8 +6,8 @@
 #![deny(clippy::disallowed_types, clippy::disallowed_methods, clippy::float_arithmetic)]
 
 mod account_index;
-mod accounts;
 mod builder;
+mod capacity;
 mod concurrency;
 mod config;
 mod delta;
@@ -19,25 +19,36 @@ mod history;
 mod id_bucket;
 mod id_window;
 mod keyed_hash;
+mod keys;
 mod ledger;
 mod memory;
+mod overlay;
+mod prefetch;
 mod reads;
+mod registry;
 mod rules;
+mod side_index;
 mod signatures;
 mod signer_table;
 mod sort;
+mod state;
+mod store;
+mod table;
 mod trace;
 mod tree;
 mod tree_update;
 mod undo;
+mod view;
 
 pub use builder::{StateBuilder, check_address_space, compute_manifest};
+pub use capacity::{Capacity, CapacityUsage};
 pub use concurrency::run_concurrently;
 pub use config::{ExecutionPath, LedgerConfig, Stage, StageObserver};
 pub use error::{ExecutionError, ReadError, StateError};
 #[cfg(feature = "fault-injection")]
 pub use fault::ExecutionFault;
 pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
+pub use keys::{RunBytes, RunStore};
 pub use ledger::Ledger;
 pub use signatures::{find_invalid_signatures, verify_block_signatures};
 pub use signer_table::SignerTable;

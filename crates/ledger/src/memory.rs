@@ -49,6 +49,11 @@ impl<T: Element> MappedArray<T> {
         self.len = len;
     }
 
+    /// Removes the elements from `len` on, which must be zero, without touching their pages.
+    pub fn truncate_zeros(&mut self, len: usize) {
+        self.len = self.len.min(len);
+    }
+
     /// Returns the bytes in groups of `N`, the last one padded with zeros. `N` must divide the page size.
     pub fn as_padded_groups<const N: usize>(&self) -> &[[u8; N]] {
         self.mapping[..(self.len * size_of::<T>()).next_multiple_of(N)].as_chunks().0

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use attestlog_types::state::compute_signers_hash;
-use attestlog_types::{BlockBody, DecompressedKey, Hash, Permissions, PublicKey, Signer, SignerIndex};
+use attestlog_types::{
+    BlockBody, DecompressedKey, Hash, NO_SIGNER, Permissions, PublicKey, Signer, SignerIndex,
+};
 
 use crate::ExecutionError;
+use crate::rules::Authority;
 
 pub(crate) fn is_active_administrator(signer: &Signer) -> bool {
     !signer.revoked && signer.permissions.contains(Permissions::ADMINISTER)
@@ -59,16 +62,22 @@ impl SignerTable {
         self.get_active_signer(signer).ok_or(ExecutionError::InactiveSigner { envelope_index, signer })
     }
 
-    /// Sets `permissions` to those of each operation's signer. Fails if a signer is not active.
-    pub(crate) fn list_permissions(
+    /// Sets `authorities` to that of each operation. Fails if a signer is not active.
+    pub(crate) fn list_authorities(
         &self,
         body: &BlockBody,
-        permissions: &mut Vec<Permissions>,
+        authorities: &mut Vec<Authority>,
     ) -> Result<(), ExecutionError> {
-        permissions.clear();
+        authorities.clear();
+        authorities
+            .resize(body.get_expiries().len(), Authority { signer: NO_SIGNER, permissions: Permissions(0) });
         for (envelope_index, span) in body.get_envelopes().iter().enumerate() {
-            permissions
-                .resize(span.operations.end, self.get_envelope_signer(body, envelope_index)?.permissions);
+            let mut permissions = self.get_envelope_signer(body, envelope_index)?.permissions;
+            // A cluster of format 1 has no signer with the bit.
+            if permissions.contains(Permissions::ADMINISTER) {
+                permissions = permissions | Permissions::LIMITS;
+            }
+            authorities.resize(span.operations.end, Authority { signer: span.signer, permissions });
         }
         Ok(())
     }
@@ -104,10 +113,11 @@ impl SignerTable {
         }
     }
 
-    pub(crate) fn set_revoked(&mut self, index: SignerIndex, revoked: bool) {
+    /// `new` has the public key of the signer that it replaces.
+    pub(crate) fn replace_signer(&mut self, index: SignerIndex, new: Signer) {
         let signer = &mut self.signers[usize::from(index)];
         self.administrator_count -= usize::from(is_active_administrator(signer));
-        signer.revoked = revoked;
+        *signer = new;
         self.administrator_count += usize::from(is_active_administrator(signer));
         self.hash.take();
     }

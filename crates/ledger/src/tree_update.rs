@@ -5,7 +5,8 @@
 
 use attestlog_types::hash::VectorWidth;
 use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES};
-use attestlog_types::{Account, Domain, Hash};
+use attestlog_types::tables::Cell;
+use attestlog_types::{Domain, Hash};
 use zerocopy::IntoBytes;
 
 use crate::concurrency::share_tasks;
@@ -24,7 +25,7 @@ const MAX_TASK_LEAF_COUNT: usize = 1024;
 /// Rehashes the ancestors of the ascending `slots`, and saves the old nodes in `undos`, which has one element for each
 /// level up to the root.
 pub(crate) fn update_levels(
-    records: &MappedArray<Account>,
+    records: &MappedArray<Cell>,
     slots: &[u32],
     levels: &mut [MappedArray<Hash>],
     undos: &mut [OldValues<Hash>],

@@ -1,7 +1,8 @@
 //! Undo logs: the values that a block overwrote.
 
+use attestlog_types::Hash;
 use attestlog_types::state::CHUNK_LEVELS;
-use attestlog_types::{Account, Hash};
+use attestlog_types::tables::{Cell, TableId};
 
 use crate::tree::MAX_LEVEL_COUNT;
 
@@ -51,30 +52,63 @@ impl<T: Copy> OldValues<T> {
     }
 }
 
-/// Takes the state after a block back to the state of its parent. Every list has ascending indexes.
+/// By tree level, from the leaves.
+pub(crate) type OldNodes = [OldValues<Hash>; MAX_LEVEL_COUNT];
+
+/// Takes one table back to its state before a block. Every list has ascending indexes.
+#[derive(Clone, Default)]
+pub(crate) struct TableUndo {
+    pub cells: OldValues<Cell>,
+    pub nodes: OldNodes,
+}
+
+/// Takes the state after a block back to the state of its parent.
 #[derive(Clone, Default)]
 pub(crate) struct BlockUndo {
-    pub records: OldValues<Account>,
-    /// By tree level, from the leaves.
-    pub nodes: [OldValues<Hash>; MAX_LEVEL_COUNT],
+    /// By `TableId`. `None` until the table exists.
+    tables: [Option<Box<TableUndo>>; TableId::COUNT],
 }
 
 impl BlockUndo {
+    pub fn get_table(&self, id: TableId) -> Option<&TableUndo> {
+        self.tables[id as usize].as_deref()
+    }
+
+    pub fn open_table(&mut self, id: TableId) -> &mut TableUndo {
+        self.tables[id as usize].get_or_insert_default()
+    }
+
+    /// Returns the overwritten cells by `TableId`.
+    pub fn list_old_cells(&self) -> [&OldValues<Cell>; TableId::COUNT] {
+        static NO_CELLS: OldValues<Cell> = OldValues { indexes: Vec::new(), values: Vec::new() };
+        TableId::ALL.map(|id| self.get_table(id).map_or(&NO_CELLS, |undo| &undo.cells))
+    }
+
     /// Returns whether the buffers were last grown for a far larger block.
     pub fn is_oversized(&self) -> bool {
-        self.records.values.capacity() > 8 * self.records.values.len() + 256
+        let is_oversized = |length: usize, capacity: usize| capacity > 8 * length + 256;
+        self.tables.iter().flatten().any(|undo| {
+            is_oversized(undo.cells.values.len(), undo.cells.values.capacity())
+                || is_oversized(undo.nodes[0].values.len(), undo.nodes[0].values.capacity())
+        })
     }
 
     /// Returns a copy without spare capacity and without the tree levels below the chunk roots.
     pub fn create_compact_copy(&self) -> Self {
-        let copy_level = |level: usize| {
-            if level < CHUNK_LEVELS { OldValues::default() } else { self.nodes[level].clone() }
+        let copy_table = |undo: &TableUndo| {
+            let copy_level = |level: usize| {
+                if level < CHUNK_LEVELS { OldValues::default() } else { undo.nodes[level].clone() }
+            };
+            Box::new(TableUndo { cells: undo.cells.clone(), nodes: std::array::from_fn(copy_level) })
         };
-        Self { records: self.records.clone(), nodes: std::array::from_fn(copy_level) }
+        Self { tables: TableId::ALL.map(|id| self.get_table(id).map(copy_table)) }
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.records.get_allocated_bytes()
-            + self.nodes.iter().map(OldValues::get_allocated_bytes).sum::<usize>()
+        let get_table_bytes = |undo: &TableUndo| {
+            let node_bytes: usize = undo.nodes.iter().map(OldValues::get_allocated_bytes).sum();
+            size_of::<TableUndo>() + undo.cells.get_allocated_bytes() + node_bytes
+        };
+        self.tables.iter().flatten().map(|undo| get_table_bytes(undo)).sum()
     }
 }

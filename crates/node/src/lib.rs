@@ -29,6 +29,7 @@ mod fresh_reads;
 mod history;
 mod host;
 mod journal;
+mod key_run_file;
 mod liveness;
 mod metrics;
 mod peer_inbox;

@@ -1,5 +1,6 @@
 //! Opens the store, recovers the state and starts every thread.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,7 @@ use crate::fresh_reads::CommitHeightExchange;
 use crate::history::start_history;
 use crate::host::NodeHost;
 use crate::journal::Journal;
+use crate::key_run_file::KeyRunFile;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
@@ -89,7 +91,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let client_runtime = create_runtime("clients", thread_count)?;
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
-    let ledger_config = create_ledger_config(thread_count)?;
+    let ledger_config = create_ledger_config(thread_count, &shared.data_directory)?;
     let probe = StateProbe::new(&shared.replica, &settings, shared.read_clocks().wall_us);
     if probe.is_none() {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
@@ -204,13 +206,16 @@ fn create_storage_config(config: &NodeConfig) -> StorageConfig {
     StorageConfig { retention, ..StorageConfig::default() }
 }
 
-fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
+fn create_ledger_config(thread_count: usize, data_directory: &Path) -> Result<LedgerConfig> {
+    let run_store = KeyRunFile::create(data_directory)
+        .with_context(|| format!("cannot create a temporary file in {}", data_directory.display()))?;
     let builder = rayon::ThreadPoolBuilder::new().thread_name(|_| "compute".into());
     let thread_pool =
         (thread_count > 1).then(|| builder.num_threads(thread_count.min(MAX_COMPUTE_THREADS)).build());
     Ok(LedgerConfig {
         hash_seed: rand::random(),
         thread_pool: thread_pool.transpose()?.map(Arc::new),
+        run_store: Some(Arc::new(run_store)),
         ..LedgerConfig::default()
     })
 }

@@ -79,7 +79,10 @@ impl Executor {
         let mut ledger = self.replica.ledger.write();
         let built =
             ledger.as_mut()?.build_block(request.parent_hash, request.timestamp_us, &envelopes, self.path);
-        built.inspect_err(|error| tracing::error!(%error, "cannot build a block")).ok()
+        built
+            .inspect_err(|error| self.record_damage(error))
+            .inspect_err(|error| tracing::error!(%error, "cannot build a block"))
+            .ok()
     }
 }
 
@@ -94,6 +97,7 @@ fn fill_block(
     let has_backlog = replica.submissions.lock().get_pending_operation_count() >= MIN_BACKLOG_OPERATIONS;
     let mut duplicate_filter = has_backlog.then_some(duplicate_filter);
     let published_end = replica.chain.get_head().get_end_position();
+    let max_operations = request.max_operations.min(ledger.count_free_entries(request.timestamp_us));
     let mut selection = Selection::default();
     let mut required_hashes = BTreeSet::new();
     let required = request
@@ -103,11 +107,8 @@ fn fill_block(
     let required = required.filter(|pooled| required_hashes.insert(pooled.hash)).collect();
     select_envelopes(ledger, required, request, published_end, None, &mut selection);
     for _ in 0..MAX_SELECTION_ROUNDS {
-        let mut candidates = replica.submissions.lock().take_block(
-            &selection.included,
-            request.max_operations,
-            min_id_time_ms,
-        );
+        let mut candidates =
+            replica.submissions.lock().take_block(&selection.included, max_operations, min_id_time_ms);
         let complete_count = selection.included.len() + candidates.len();
         candidates.retain(|pooled| !required_hashes.contains(&pooled.hash));
         select_envelopes(

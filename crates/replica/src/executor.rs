@@ -5,7 +5,9 @@ use std::sync::Arc;
 use attestlog_consensus::{
     ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
 };
-use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, run_concurrently, verify_block_signatures};
+use attestlog_ledger::{
+    ExecutionError, ExecutionPath, Ledger, ReadError, run_concurrently, verify_block_signatures,
+};
 use attestlog_types::Block;
 use attestlog_types::entry_tree::compute_entries_root;
 use rayon::ThreadPool;
@@ -40,7 +42,10 @@ impl Executor {
                 ExecutionResult::Executed(
                     match check_admission.then(|| self.find_admission_fault(&block)).flatten() {
                         Some(reason) => ExecutionOutcome::Invalid { reason },
-                        None => self.execute_block(&block, check_signatures).unwrap_or_else(classify_error),
+                        None => self
+                            .execute_block(&block, check_signatures)
+                            .inspect_err(|error| self.record_damage(error))
+                            .unwrap_or_else(classify_error),
                     },
                 )
             }
@@ -96,6 +101,13 @@ impl Executor {
         ledger.release_history(find_oldest_needed_height(ledger));
         // An id is in the index of a sealed segment once every block that could hold it is sealed.
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
+    }
+
+    /// Starts a repair if execution could not read the state.
+    pub(crate) fn record_damage(&self, error: &ExecutionError) {
+        if let ExecutionError::Unreadable(error @ ReadError::DamagedState { .. }) = error {
+            self.replica.record_damage(error);
+        }
     }
 
     /// Leaves it to the execution to report a missing parent.
@@ -168,10 +180,7 @@ fn trace_block(
     path: ExecutionPath,
 ) -> Result<ExecutionTrace, ExecutionError> {
     let trace = ledger.trace_block(block, path)?;
-    let entries = block
-        .iter_entries()
-        .zip(trace.results)
-        .map(|(entry, result)| attestlog_types::Entry { result, ..entry });
+    let entries = block.get_body().iter_entries(&trace.results, &trace.effects, 0..trace.results.len());
     let roots = ExecutionRoots {
         entries_root: compute_entries_root(entries),
         delta_hash: trace.delta_hash,

@@ -7,7 +7,7 @@ use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
-use attestlog_types::{AccountMultiproof, Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
+use attestlog_types::{Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
 
 use crate::Replica;
 
@@ -112,8 +112,7 @@ impl Replica {
         read(ledger.ok_or(QueryError::NotReady)?, &head).map(|output| (head, output)).map_err(|error| {
             match error {
                 ReadError::DamagedState { .. } => {
-                    tracing::error!(%error, "the state is damaged");
-                    self.is_state_damaged.store(true, Ordering::Relaxed);
+                    self.record_damage(&error);
                     QueryError::NotReady
                 }
                 // Clients believe `NotFound` from a blocking set, and every ledger lags the published head.
@@ -130,15 +129,17 @@ impl Replica {
         })
     }
 
+    pub(crate) fn record_damage(&self, error: &ReadError) {
+        tracing::error!(%error, "the state is damaged");
+        self.is_state_damaged.store(true, Ordering::Relaxed);
+    }
+
     fn read_account(&self, id: u64, with_proof: bool) -> Result<(Header, Answer), QueryError> {
-        if !with_proof {
-            return self.read_ledger(|ledger, head| {
-                Ok(Answer::Account { account: ledger.read_account(id, head.height)?, proof: None })
-            });
-        }
-        let (head, path) = self.read_ledger(|ledger, head| ledger.prove_account(id, head.height))?;
-        let Some(path) = path else { return Ok((head, Answer::Account { account: None, proof: None })) };
-        let account = Some(*path.get_account());
+        let (head, (account, path)) = self.read_ledger(|ledger, head| {
+            let path = if with_proof { ledger.prove_account(id, head.height)? } else { None };
+            Ok((ledger.read_account(id, head.height)?, path))
+        })?;
+        let Some(path) = path else { return Ok((head, Answer::Account { account, proof: None })) };
         let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
     }
@@ -166,13 +167,11 @@ impl Replica {
                 Ok(height) => height,
                 Err(error) => return Ok(Err(error)),
             };
-            let proofs = ids.iter().filter_map(|id| ledger.prove_account(*id, height).transpose());
-            Ok(Ok((height, proofs.collect::<Result<_, _>>()?)))
+            Ok(Ok((height, ledger.prove_accounts(ids, height)?)))
         })?;
-        let (height, proofs) = proven?;
+        let (height, proof) = proven?;
         let is_known = final_vote.is_some_and(|vote| vote.height == height);
         let finality = if is_known { None } else { Some(Box::new(self.read_finality_proof(height)?)) };
-        let proof = AccountMultiproof::merge_proofs(proofs);
         Ok(QueryReply { height, answer: Answer::Accounts { proof, finality } })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use attestlog_ledger::{ExecutionError, Ledger, LedgerConfig, StateBuilder, StateError};
 use attestlog_storage::{LogReader, Snapshot, SnapshotStore, StorageError};
-use attestlog_types::{Account, Block, Genesis};
+use attestlog_types::{AccountState, Block, Genesis};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
@@ -26,7 +26,7 @@ pub enum RecoveryError {
 }
 
 /// Returns the ledger at the log's final height. It tries each snapshot, newest first, and then the genesis.
-pub fn recover_ledger<I: IntoIterator<Item = Account>>(
+pub fn recover_ledger<I: IntoIterator<Item: Into<AccountState>>>(
     genesis: &Arc<Genesis>,
     config: &LedgerConfig,
     reader: &LogReader,
@@ -58,12 +58,14 @@ fn load_snapshot(
     snapshot: &Snapshot,
 ) -> Result<Ledger, RecoveryError> {
     let mut builder = StateBuilder::new(genesis.clone(), config.clone(), snapshot.get_manifest().clone())?;
-    if let Some(last_index) = snapshot.get_chunk_count().checked_sub(1) {
-        let read_chunk = |index| snapshot.read_chunk(index as u32);
-        read_in_order(0..=last_index.into(), config.thread_pool.as_deref(), read_chunk, |chunk| {
-            Ok(builder.add_chunk(chunk)?)
-        })?;
-    }
+    let indexes = snapshot.get_manifest().list_chunk_indexes().into_iter().map(u64::from);
+    let read_chunk = |index| snapshot.read_chunk(index as u32);
+    read_in_order(
+        indexes,
+        config.thread_pool.as_deref(),
+        read_chunk,
+        |chunk| Ok(builder.add_chunk(&chunk)?),
+    )?;
     Ok(builder.finish(*snapshot.get_header())?)
 }
 

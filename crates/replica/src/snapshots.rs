@@ -5,7 +5,6 @@ use std::sync::Arc;
 use attestlog_ledger::HeightPin;
 use attestlog_storage::{SnapshotStore, SnapshotWriter, StorageError};
 use attestlog_types::Header;
-use attestlog_types::state::CHUNK_ACCOUNTS;
 
 use crate::Replica;
 
@@ -25,8 +24,7 @@ pub enum SnapshotStep {
 struct PartialSnapshot {
     pin: HeightPin,
     writer: SnapshotWriter,
-    next_chunk: u32,
-    chunk_count: u32,
+    remaining_chunks: std::vec::IntoIter<u32>,
 }
 
 pub struct Snapshotter {
@@ -88,26 +86,24 @@ impl Snapshotter {
             Ok((ledger.pin_height(height)?, ledger.read_manifest(height)?))
         });
         let Ok((_, (pin, manifest))) = pinned else { return Ok(None) };
-        let chunk_count = manifest.chunk_roots.len() as u32;
+        let remaining_chunks = manifest.list_chunk_indexes().into_iter();
         let writer = self.store.begin(*pin.get_header(), manifest)?;
-        Ok(Some(PartialSnapshot { pin, writer, next_chunk: 0, chunk_count }))
+        Ok(Some(PartialSnapshot { pin, writer, remaining_chunks }))
     }
 
     fn continue_snapshot(&mut self, mut partial: PartialSnapshot) -> Result<SnapshotStep, StorageError> {
         let header = *partial.pin.get_header();
-        if partial.next_chunk == partial.chunk_count {
+        let Some(index) = partial.remaining_chunks.next() else {
             partial.writer.commit()?;
             self.base = header;
             return Ok(SnapshotStep::Committed { height: header.height });
-        }
+        };
         // The read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.
-        let Ok((_, chunk)) =
-            self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, partial.next_chunk))
+        let Ok((_, chunk)) = self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, index))
         else {
             return Ok(SnapshotStep::Idle);
         };
         partial.writer.add_chunk(&chunk)?;
-        partial.next_chunk += 1;
         self.partial = Some(partial);
         Ok(SnapshotStep::InProgress)
     }
@@ -115,9 +111,6 @@ impl Snapshotter {
     fn scrub_chunk(&mut self) {
         self.scrub_step_count += 1;
         // `read_ledger` records damage, and no other failure matters here.
-        let _ = self.replica.read_ledger(|ledger, _| {
-            let chunk_count = ledger.get_account_count().div_ceil(CHUNK_ACCOUNTS as u64).max(1);
-            ledger.verify_chunk((self.scrub_step_count % chunk_count) as u32)
-        });
+        let _ = self.replica.read_ledger(|ledger, _| ledger.verify_chunk(self.scrub_step_count));
     }
 }

@@ -1,9 +1,12 @@
 //! Snapshots of the ledger's state: one file each, with one section for each chunk.
 
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
 use std::sync::Arc;
 
+use attestlog_types::manifest::TablesManifest;
 use attestlog_types::state::{StateChunk, StateManifest};
-use attestlog_types::{Hash, Header};
+use attestlog_types::{DecodeError, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,12 +19,37 @@ use crate::log::Log;
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 
-#[derive(BorshSerialize, BorshDeserialize)]
 struct SnapshotFooter {
     header: Header,
     manifest: StateManifest,
     /// By chunk index.
-    chunks: Vec<Section>,
+    chunks: BTreeMap<u32, Section>,
+}
+
+/// The sections are in the manifest's order. Its tables come last, because a footer of format 1 ends before them.
+impl BorshSerialize for SnapshotFooter {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let StateManifest { account_count, chunk_roots, signers, tables } = &self.manifest;
+        let sections: Vec<&Section> =
+            self.manifest.list_chunk_indexes().iter().map(|index| &self.chunks[index]).collect();
+        (self.header, account_count, chunk_roots, signers, sections).serialize(writer)?;
+        if **tables == TablesManifest::default() { Ok(()) } else { tables.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for SnapshotFooter {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (header, account_count, chunk_roots, signers, sections) =
+            <(_, _, _, _, Vec<Section>)>::deserialize_reader(reader)?;
+        let mut remainder = Vec::new();
+        reader.read_to_end(&mut remainder)?;
+        let tables = if remainder.is_empty() { Box::default() } else { borsh::from_slice(&remainder)? };
+        let manifest = StateManifest { account_count, chunk_roots, signers, tables };
+        let indexes = manifest.is_well_formed().then(|| manifest.list_chunk_indexes());
+        let indexes = indexes.filter(|indexes| indexes.len() == sections.len());
+        let indexes = indexes.ok_or_else(|| DecodeError::new("the sections do not match the manifest"))?;
+        Ok(Self { header, manifest, chunks: indexes.into_iter().zip(sections).collect() })
+    }
 }
 
 impl Footer for SnapshotFooter {
@@ -64,7 +92,7 @@ impl SnapshotStore {
         let mut begun_count = self.begun_count.lock();
         *begun_count += 1;
         let file = ContainerWriter::create(&self.directory, &begun_count.to_string(), self.get_cluster_id())?;
-        let chunks = vec![None; manifest.chunk_roots.len()];
+        let chunks = BTreeMap::new();
         Ok(SnapshotWriter { store: self.clone(), file: Some(file), header, manifest, chunks })
     }
 
@@ -89,7 +117,7 @@ impl SnapshotStore {
             Err(error) if error.is_file_missing() => return Ok(None),
             result => result?,
         };
-        if footer.header.height != height || footer.chunks.len() != footer.manifest.chunk_roots.len() {
+        if footer.header.height != height {
             return Err(reader.create_damage_error("the content does not match the file name"));
         }
         Ok(Some(Snapshot { reader, footer }))
@@ -137,7 +165,7 @@ pub struct SnapshotWriter {
     file: Option<ContainerWriter>,
     header: Header,
     manifest: StateManifest,
-    chunks: Vec<Option<Section>>,
+    chunks: BTreeMap<u32, Section>,
 }
 
 impl SnapshotWriter {
@@ -148,9 +176,9 @@ impl SnapshotWriter {
                 format!("chunk {} does not match the state of height {}", chunk.index, self.header.height);
             return Err(StorageError::InvalidArgument(message));
         }
-        if self.chunks[chunk.index as usize].is_none() {
+        if !self.chunks.contains_key(&chunk.index) {
             let mut file = self.take_file()?;
-            self.chunks[chunk.index as usize] = Some(file.append_section(&chunk.encode())?);
+            self.chunks.insert(chunk.index, file.append_section(&chunk.encode())?);
             self.file = Some(file);
         }
         Ok(())
@@ -160,11 +188,13 @@ impl SnapshotWriter {
     pub fn commit(mut self) -> Result<()> {
         let file = self.take_file()?;
         let Self { store, header, manifest, chunks, .. } = self;
-        if let Some(index) = chunks.iter().position(Option::is_none) {
+        if let Some(index) =
+            manifest.list_chunk_indexes().into_iter().find(|index| !chunks.contains_key(index))
+        {
             let message = format!("the snapshot of height {} lacks chunk {index}", header.height);
             return Err(StorageError::InvalidArgument(message));
         }
-        let footer = SnapshotFooter { header, manifest, chunks: chunks.into_iter().flatten().collect() };
+        let footer = SnapshotFooter { header, manifest, chunks };
         file.commit(&format_file_name(header.height), &footer)?;
         store.remove_old_snapshots()
     }
@@ -191,16 +221,12 @@ impl Snapshot {
         &self.footer.manifest
     }
 
-    pub fn get_chunk_count(&self) -> u32 {
-        self.footer.chunks.len() as u32
-    }
-
     /// Returns `StateChunk::encode` of the chunk, verified by its checksum.
     pub fn read_chunk_bytes(&self, index: u32) -> Result<Bytes> {
-        let section = self.footer.chunks.get(index as usize).ok_or_else(|| {
+        let section = self.footer.chunks.get(&index).ok_or_else(|| {
             StorageError::InvalidArgument(format!(
-                "chunk index {index} is not below {}",
-                self.get_chunk_count()
+                "the snapshot of height {} has no chunk {index}",
+                self.footer.header.height
             ))
         })?;
         Ok(self.reader.read_section(*section)?.into())
@@ -213,7 +239,7 @@ impl Snapshot {
 
     pub(crate) fn copy_to(mut self, directory: &Directory) -> Result<()> {
         let mut file = ContainerWriter::create(directory, "copy", self.footer.header.cluster_id)?;
-        for section in &mut self.footer.chunks {
+        for section in self.footer.chunks.values_mut() {
             *section = file.append_section(&self.reader.read_section(*section)?)?;
         }
         file.commit(&format_file_name(self.footer.header.height), &self.footer)
@@ -225,7 +251,7 @@ pub(crate) fn verify_snapshots(log: &Arc<Log>) -> Result<()> {
     for height in store.list_heights()? {
         let verify = || {
             let Some(snapshot) = store.open(height)? else { return Ok(()) };
-            (0..snapshot.get_chunk_count()).try_for_each(|index| snapshot.read_chunk_bytes(index).map(drop))
+            snapshot.footer.chunks.keys().try_for_each(|index| snapshot.read_chunk_bytes(*index).map(drop))
         };
         verify().map_err(|error| error.with_heights(height, height))?;
     }

@@ -51,7 +51,7 @@ impl TestLog {
             ledger.finalize(height);
             log.states.push((
                 ledger.read_manifest(height).unwrap(),
-                ledger.read_chunk(height, 0).unwrap().accounts,
+                ledger.read_chunk(height, 0).unwrap().get_accounts().to_vec(),
             ));
         }
         log
@@ -143,7 +143,7 @@ impl LogAccess for TestLog {
         Ok(Some(OfferedState {
             finality: self.read_finality(BlockSelector::Height(height))?,
             manifest: manifest.clone(),
-            read_chunk: Box::new(|index| Ok(StateChunk { index, accounts: accounts.clone() })),
+            read_chunk: Box::new(|index| Ok(StateChunk::from_accounts(index, accounts))),
         }))
     }
 }

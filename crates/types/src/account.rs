@@ -58,7 +58,7 @@ crate::codec::impl_serde_as_text!(Currency);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccountKind {
-    /// Never below zero.
+    /// Not below zero, unless its limits allow an overdraft.
     Wallet = 0,
     /// May be negative.
     Issuer = 1,
@@ -95,13 +95,17 @@ pub struct Account {
     pub id: u64,
     pub currency: Currency,
     pub flags: u8,
-    /// Zero in format version 1.
+    /// Zero.
     pub reserved: [u8; 4],
 }
 
 impl Account {
     pub const ISSUER: u8 = 1;
+    /// Frozen for debits and credits. At most one of the three freeze flags is set.
     pub const FROZEN: u8 = 2;
+    pub const FROZEN_FOR_DEBITS: u8 = 4;
+    pub const FROZEN_FOR_CREDITS: u8 = 8;
+    const FREEZE_FLAGS: u8 = Self::FROZEN | Self::FROZEN_FOR_DEBITS | Self::FROZEN_FOR_CREDITS;
     pub const MAX_BALANCE: i128 = u64::MAX as i128;
 
     pub fn new(id: u64, currency: Currency, kind: AccountKind, balance: i128) -> Self {
@@ -114,9 +118,37 @@ impl Account {
         self.flags & Self::ISSUER != 0
     }
 
+    /// Returns whether the account is frozen in either direction.
     #[inline]
     pub fn is_frozen(&self) -> bool {
-        self.flags & Self::FROZEN != 0
+        self.flags & Self::FREEZE_FLAGS != 0
+    }
+
+    #[inline]
+    pub fn is_frozen_for_debits(&self) -> bool {
+        self.flags & (Self::FROZEN | Self::FROZEN_FOR_DEBITS) != 0
+    }
+
+    #[inline]
+    pub fn is_frozen_for_credits(&self) -> bool {
+        self.flags & (Self::FROZEN | Self::FROZEN_FOR_CREDITS) != 0
+    }
+
+    pub fn set_frozen(&mut self, for_debits: bool, for_credits: bool) {
+        self.flags &= !Self::FREEZE_FLAGS;
+        self.flags |= match (for_debits, for_credits) {
+            (true, true) => Self::FROZEN,
+            (true, false) => Self::FROZEN_FOR_DEBITS,
+            (false, true) => Self::FROZEN_FOR_CREDITS,
+            (false, false) => 0,
+        };
+    }
+
+    /// Returns whether `flags` and `reserved` hold only what a ledger can write.
+    pub fn has_valid_flags(&self) -> bool {
+        self.flags & !(Self::ISSUER | Self::FREEZE_FLAGS) == 0
+            && (self.flags & Self::FREEZE_FLAGS).count_ones() <= 1
+            && self.reserved == [0; 4]
     }
 
     pub fn get_kind(&self) -> AccountKind {

@@ -8,6 +8,8 @@ use crate::state::{
     AccountProof, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, compute_state_root, get_tree_depth,
     hash_nodes,
 };
+use crate::tables::{AccountState, Terms};
+use crate::terms_proof::TermsProof;
 use crate::{Account, Domain, Hash, Header, VerifyError};
 
 const ARITY: u64 = NODE_ARITY as u64;
@@ -23,6 +25,8 @@ pub struct AccountMultiproof {
     pub siblings: Vec<Hash>,
     pub account_count: u64,
     pub signers_hash: Hash,
+    /// `None` if the state has only accounts and signers.
+    pub terms: Option<Box<TermsProof>>,
 }
 
 /// A multiproof that matches a state root.
@@ -33,17 +37,21 @@ pub struct ProvenAccounts {
     leaf_indexes: Vec<u64>,
     /// From the parents of the leaves up to the root.
     levels: Vec<Level>,
+    /// For each of `proof.slots`.
+    terms: Vec<Terms>,
+    tables_hash: Hash,
 }
 
 /// The nodes of one level that are on a path, in ascending order.
 #[derive(Debug)]
-struct Level {
+pub(crate) struct Level {
     indexes: Vec<u64>,
     children: Vec<[Hash; NODE_ARITY]>,
 }
 
 impl AccountMultiproof {
-    /// Returns `None` without `proofs`. They must be valid proofs of one state.
+    /// Returns `None` without `proofs`. They must be valid proofs of one state. If that has a `tables_hash`, the
+    /// caller must set `terms`.
     pub fn merge_proofs(mut proofs: Vec<AccountProof>) -> Option<Self> {
         proofs.sort_unstable_by_key(|proof| proof.slot);
         proofs.dedup_by_key(|proof| proof.slot);
@@ -72,23 +80,19 @@ impl AccountMultiproof {
             siblings,
             account_count: first.account_count,
             signers_hash: first.signers_hash,
+            terms: None,
         })
     }
 
     /// Checks the accounts against `header`, but not the header's finality.
     pub fn check_inclusion(self, header: &Header) -> Result<ProvenAccounts, VerifyError> {
-        let mut leaf_indexes: Vec<_> = self.slots.iter().copied().map(get_leaf_index).collect();
-        leaf_indexes.dedup();
-        match self.compute_levels(&leaf_indexes) {
-            Some((levels, state_root)) if state_root == header.state_root => {
-                Ok(ProvenAccounts { proof: self, leaf_indexes, levels })
-            }
-            _ => Err(VerifyError::InvalidProof { height: header.height, root: "state_root" }),
-        }
+        self.verify_paths(&header.state_root)
+            .ok_or(VerifyError::InvalidProof { height: header.height, root: "state_root" })
     }
 
-    /// Also returns the state root. Returns `None` if the proof is malformed.
-    fn compute_levels(&self, leaf_indexes: &[u64]) -> Option<(Vec<Level>, Hash)> {
+    fn verify_paths(self, state_root: &Hash) -> Option<ProvenAccounts> {
+        let mut leaf_indexes: Vec<_> = self.slots.iter().copied().map(get_leaf_index).collect();
+        leaf_indexes.dedup();
         let is_ascending = self.slots.is_sorted_by(|left, right| left < right);
         if !is_ascending
             || *self.slots.last()? >= self.account_count
@@ -96,17 +100,36 @@ impl AccountMultiproof {
         {
             return None;
         }
-        let mut hashes = hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, self.leaves.as_bytes());
-        let (mut levels, mut siblings) = (Vec::<Level>::new(), self.siblings.iter().copied());
-        for _ in 0..get_tree_depth(self.account_count) {
-            let child_indexes = levels.last().map_or(leaf_indexes, |level| &level.indexes);
-            let level = Level::assemble_parents(child_indexes, &hashes, &mut siblings)?;
-            hashes = hash_nodes::<NODE_BYTES>(&Domain::STATE_NODE, level.children.as_bytes());
-            levels.push(level);
-        }
-        let ([accounts_root], None) = (hashes.as_slice(), siblings.next()) else { return None };
-        Some((levels, compute_state_root(self.account_count, accounts_root, &self.signers_hash)))
+        let (levels, accounts_root) =
+            hash_paths(&leaf_indexes, self.leaves.as_bytes(), &self.siblings, self.account_count)?;
+        let (terms, tables_hash) = match &self.terms {
+            Some(proof) => (proof.verify_terms(&self.slots)?, proof.roots.compute_hash()),
+            None => (vec![Terms::default(); self.slots.len()], Hash::ZERO),
+        };
+        (compute_state_root(self.account_count, &accounts_root, &self.signers_hash, &tables_hash)
+            == *state_root)
+            .then_some(ProvenAccounts { proof: self, leaf_indexes, levels, terms, tables_hash })
     }
+}
+
+/// Hashes the leaves at the ascending `leaf_indexes` up to the root of a tree over `cell_count` cells. Returns `None`
+/// unless that uses exactly `siblings`.
+pub(crate) fn hash_paths(
+    leaf_indexes: &[u64],
+    leaf_bytes: &[u8],
+    siblings: &[Hash],
+    cell_count: u64,
+) -> Option<(Vec<Level>, Hash)> {
+    let mut hashes = hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, leaf_bytes);
+    let (mut levels, mut siblings) = (Vec::<Level>::new(), siblings.iter().copied());
+    for _ in 0..get_tree_depth(cell_count) {
+        let child_indexes = levels.last().map_or(leaf_indexes, |level| &level.indexes);
+        let level = Level::assemble_parents(child_indexes, &hashes, &mut siblings)?;
+        hashes = hash_nodes::<NODE_BYTES>(&Domain::STATE_NODE, level.children.as_bytes());
+        levels.push(level);
+    }
+    let (&[root], None) = (hashes.as_slice(), siblings.next()) else { return None };
+    Some((levels, root))
 }
 
 impl Level {
@@ -137,6 +160,12 @@ impl ProvenAccounts {
         self.proof.slots.iter().map(|slot| &self.get_leaf(*slot)[(slot % LEAF_ACCOUNTS as u64) as usize])
     }
 
+    pub fn iter_states(&self) -> impl Iterator<Item = AccountState> {
+        self.iter_accounts()
+            .zip(&self.terms)
+            .map(|(account, terms)| AccountState { account: *account, terms: *terms })
+    }
+
     /// Returns the separate proof of account `id`, or `None` if `iter_accounts` does not yield it.
     pub fn extract_proof(&self, id: u64) -> Option<AccountProof> {
         let slot = self.proof.slots[self.iter_accounts().position(|account| account.id == id)?];
@@ -154,6 +183,7 @@ impl ProvenAccounts {
             siblings: siblings.collect(),
             account_count,
             signers_hash,
+            tables_hash: self.tables_hash,
         })
     }
 

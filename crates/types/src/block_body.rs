@@ -143,7 +143,7 @@ impl BlockBody {
     }
 
     /// Pairs the operations at the indexes `range` with their signers, results and effects.
-    pub(crate) fn iter_entries<'a>(
+    pub fn iter_entries<'a>(
         &'a self,
         results: &'a [ResultCode],
         effects: &'a [IndexedEffect],

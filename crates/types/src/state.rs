@@ -5,14 +5,16 @@
 //! hash remains.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use zerocopy::IntoBytes;
+use zerocopy::{Immutable, IntoBytes};
 
-use crate::codec::{get_trimmed_length, put_trimmed, take_array, take_trimmed};
+pub use crate::chunk::StateChunk;
 use crate::hash::VectorWidth;
-use crate::{
-    Account, AccountKind, Currency, DecodeError, Domain, FinalityProof, Genesis, Hash, Signer, VerifyError,
-};
+pub use crate::manifest::StateManifest;
+use crate::{Account, AccountKind, Currency, Domain, FinalityProof, Genesis, Hash, Signer, VerifyError};
+
+const TABLES_STATE_ROOT_DOMAIN: Domain = Domain::new("attestlog/2/state-root");
+/// Set in the encoded `account_count` of a proof that has a `tables_hash`, so that format-1 proofs keep their bytes.
+const HAS_TABLES_HASH: u64 = 1 << 63;
 
 pub const LEAF_ACCOUNTS: usize = 8;
 pub const LEAF_BYTES: usize = LEAF_ACCOUNTS * size_of::<Account>();
@@ -41,17 +43,25 @@ pub fn compute_signers_hash(signers: &[Signer]) -> Hash {
     Domain::SIGNERS.hash_value(signers)
 }
 
-/// `accounts_root` is zero without accounts.
-pub fn compute_state_root(account_count: u64, accounts_root: &Hash, signers_hash: &Hash) -> Hash {
-    Domain::STATE_ROOT.hash_value(&(account_count, accounts_root, signers_hash))
+/// `accounts_root` is zero without accounts, and `tables_hash` while the state has only accounts and signers.
+pub fn compute_state_root(
+    account_count: u64,
+    accounts_root: &Hash,
+    signers_hash: &Hash,
+    tables_hash: &Hash,
+) -> Hash {
+    if *tables_hash == Hash::ZERO {
+        return Domain::STATE_ROOT.hash_value(&(account_count, accounts_root, signers_hash));
+    }
+    TABLES_STATE_ROOT_DOMAIN.hash_value(&(account_count, accounts_root, signers_hash, tables_hash))
 }
 
-/// Returns the root of a chunk of 1 to `CHUNK_ACCOUNTS` accounts.
-pub fn compute_chunk_root(accounts: &[Account]) -> Hash {
-    hash_levels(hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, accounts.as_bytes()), CHUNK_LEVELS)
+/// Returns the root of a chunk of 1 to `CHUNK_ACCOUNTS` accounts or other cells.
+pub fn compute_chunk_root(cells: &[impl IntoBytes + Immutable]) -> Hash {
+    hash_levels(hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, cells.as_bytes()), CHUNK_LEVELS)
 }
 
-fn hash_levels(mut level: Vec<Hash>, level_count: usize) -> Hash {
+pub(crate) fn hash_levels(mut level: Vec<Hash>, level_count: usize) -> Hash {
     for _ in 0..level_count {
         level = hash_nodes::<NODE_BYTES>(&Domain::STATE_NODE, level.as_bytes());
     }
@@ -59,119 +69,14 @@ fn hash_levels(mut level: Vec<Hash>, level_count: usize) -> Hash {
 }
 
 /// Returns the hash of each `N` bytes, the last of them padded with zeros.
-pub(crate) fn hash_nodes<const N: usize>(domain: &Domain, bytes: &[u8]) -> Vec<Hash> {
+pub fn hash_nodes<const N: usize>(domain: &Domain, bytes: &[u8]) -> Vec<Hash> {
     let mut hashes = vec![Hash::ZERO; bytes.len().div_ceil(N)];
     VectorWidth::detect().hash_contiguous::<N>(domain, bytes, &mut hashes);
     hashes
 }
 
-/// Everything in a state but the account records, with the hashes that check each chunk of them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StateManifest {
-    pub account_count: u64,
-    pub chunk_roots: Vec<Hash>,
-    pub signers: Vec<Signer>,
-}
-
-impl StateManifest {
-    pub fn compute_state_root(&self) -> Hash {
-        let accounts_root =
-            hash_levels(self.chunk_roots.clone(), get_tree_depth(self.account_count) - CHUNK_LEVELS);
-        compute_state_root(self.account_count, &accounts_root, &compute_signers_hash(&self.signers))
-    }
-
-    pub fn matches_state_root(&self, state_root: &Hash) -> bool {
-        self.chunk_roots.len() as u64 == self.account_count.div_ceil(CHUNK_ACCOUNTS as u64)
-            && self.compute_state_root() == *state_root
-    }
-
-    /// Returns how many accounts the chunk `index` holds: zero past the end.
-    pub fn get_chunk_length(&self, index: u32) -> usize {
-        let first_slot = u64::from(index) * CHUNK_ACCOUNTS as u64;
-        self.account_count.saturating_sub(first_slot).min(CHUNK_ACCOUNTS as u64) as usize
-    }
-
-    pub fn matches_chunk(&self, chunk: &StateChunk) -> bool {
-        chunk.accounts.len() == self.get_chunk_length(chunk.index)
-            && self.chunk_roots.get(chunk.index as usize) == Some(&compute_chunk_root(&chunk.accounts))
-    }
-}
-
-/// The accounts in the slots from `index * CHUNK_ACCOUNTS`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StateChunk {
-    pub index: u32,
-    pub accounts: Vec<Account>,
-}
-
-const NEGATIVE: u8 = 0x40;
-const HAS_CURRENCY: u8 = 0x80;
-
-impl StateChunk {
-    pub const MAX_ENCODED_BYTES: usize = 8 + CHUNK_ACCOUNTS * 21;
-
-    /// Returns the compact encoding, about 10 bytes an account. Chunk roots do not depend on it.
-    pub fn encode(&self) -> Bytes {
-        let mut output = Vec::with_capacity(8 + self.accounts.len() * 12);
-        output.extend_from_slice(&self.index.to_le_bytes());
-        output.extend_from_slice(&(self.accounts.len() as u32).to_le_bytes());
-        let mut currency = Currency::default();
-        for account in &self.accounts {
-            let magnitude = account.balance.unsigned_abs() as u64;
-            let has_currency = account.currency != currency;
-            let tag = account.flags
-                | (u8::from(account.balance < 0) * NEGATIVE)
-                | (u8::from(has_currency) * HAS_CURRENCY);
-            output.extend_from_slice(&[
-                tag,
-                get_trimmed_length(account.id) | get_trimmed_length(magnitude) << 4,
-            ]);
-            put_trimmed(&mut output, account.id);
-            put_trimmed(&mut output, magnitude);
-            if has_currency {
-                currency = account.currency;
-                output.extend_from_slice(&currency.0);
-            }
-        }
-        output.into()
-    }
-
-    pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
-        let input = &mut input;
-        let index = u32::from_le_bytes(take_array(input)?);
-        let account_count = u32::from_le_bytes(take_array(input)?) as usize;
-        if account_count > CHUNK_ACCOUNTS {
-            return Err(DecodeError::new(format!(
-                "chunk {index} has {account_count} accounts, over {CHUNK_ACCOUNTS}"
-            )));
-        }
-        let mut accounts = Vec::with_capacity(account_count);
-        let mut currency = Currency::default();
-        for _ in 0..account_count {
-            let [tag, lengths] = take_array(input)?;
-            let id = take_trimmed(input, lengths & 0x0f)?;
-            let magnitude = i128::from(take_trimmed(input, lengths >> 4)?);
-            if tag & HAS_CURRENCY != 0 {
-                currency = Currency(take_array(input)?);
-            }
-            let balance = if tag & NEGATIVE == 0 { magnitude } else { -magnitude };
-            accounts.push(Account {
-                balance,
-                id,
-                currency,
-                flags: tag & !(NEGATIVE | HAS_CURRENCY),
-                reserved: [0; 4],
-            });
-        }
-        if !input.is_empty() {
-            return Err(DecodeError::new(format!("{} bytes follow chunk {index}", input.len())));
-        }
-        Ok(Self { index, accounts })
-    }
-}
-
 /// A Merkle path from one account to a state root. It discloses the other accounts of the leaf.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccountProof {
     pub slot: u64,
     pub leaf: [Account; LEAF_ACCOUNTS],
@@ -179,6 +84,36 @@ pub struct AccountProof {
     pub siblings: Vec<[Hash; NODE_ARITY - 1]>,
     pub account_count: u64,
     pub signers_hash: Hash,
+    pub tables_hash: Hash,
+}
+
+impl BorshSerialize for AccountProof {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let has_tables_hash = self.tables_hash != Hash::ZERO;
+        let flagged_count = self.account_count | if has_tables_hash { HAS_TABLES_HASH } else { 0 };
+        (self.slot, &self.leaf, &self.siblings, flagged_count, self.signers_hash).serialize(writer)?;
+        if has_tables_hash { self.tables_hash.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for AccountProof {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (slot, leaf, siblings, flagged_count, signers_hash) =
+            <(_, _, _, u64, _)>::deserialize_reader(reader)?;
+        let has_tables_hash = flagged_count & HAS_TABLES_HASH != 0;
+        let tables_hash = if has_tables_hash { Hash::deserialize_reader(reader)? } else { Hash::ZERO };
+        if has_tables_hash && tables_hash == Hash::ZERO {
+            return Err(crate::DecodeError::new("a zero tables_hash must be omitted").into());
+        }
+        Ok(Self {
+            slot,
+            leaf,
+            siblings,
+            account_count: flagged_count & !HAS_TABLES_HASH,
+            signers_hash,
+            tables_hash,
+        })
+    }
 }
 
 impl AccountProof {
@@ -199,7 +134,7 @@ impl AccountProof {
             hash = Domain::STATE_NODE.hash_bytes(children.as_bytes());
             index /= NODE_ARITY as u64;
         }
-        compute_state_root(self.account_count, &hash, &self.signers_hash) == *state_root
+        compute_state_root(self.account_count, &hash, &self.signers_hash, &self.tables_hash) == *state_root
     }
 }
 

@@ -64,8 +64,7 @@ impl TestCluster {
             block_interval_ms: None,
             account_count,
             generated_accounts: true,
-            state_root: StateManifest { account_count, chunk_roots, signers: signers.clone() }
-                .compute_state_root(),
+            state_root: StateManifest::new(account_count, chunk_roots, signers.clone()).compute_state_root(),
             nodes: verifiers.chain(sequencers).collect(),
             signers,
         };

@@ -38,6 +38,7 @@ fn create_account_proof(genesis: &Genesis, accounts: &[Account]) -> AccountProof
         siblings,
         account_count: 16,
         signers_hash,
+        tables_hash: Hash::ZERO,
     }
 }
 
@@ -85,7 +86,7 @@ fn create_vectors() -> Value {
         "receipt": hex::encode(encode_frame(&receipt)),
         "balance_proof": hex::encode(encode_frame(&balance_proof)),
         "absence_statement": hex::encode(encode_frame(&absence)),
-        "state_chunk": hex::encode(StateChunk { index: 0, accounts }.encode()),
+        "state_chunk": hex::encode(StateChunk::from_accounts(0, &accounts).encode()),
     })
 }
 

@@ -301,7 +301,7 @@ proptest! {
             flags: bits & 3,
             reserved: [0; 4],
         });
-        let chunk = StateChunk { index: 7, accounts: accounts.collect() };
+        let chunk = StateChunk::from_accounts(7, &accounts.collect::<Vec<_>>());
         prop_assert_eq!(StateChunk::decode(&chunk.encode()), Ok(chunk));
     }
 }

@@ -35,7 +35,7 @@ impl Population {
         if genesis.generated_accounts {
             return Self::new(None, genesis.account_count, GENERATED_BALANCE as u64, random);
         }
-        Self::from_accounts(directory.read_genesis_accounts(genesis)?, random)
+        Self::from_accounts(directory.read_genesis_accounts(genesis)?.map(|state| Ok(state?.account)), random)
     }
 
     /// Uses the currency with the most funded wallets.

@@ -163,7 +163,7 @@ fn invalid_replies_suspend_only_their_sender() {
 
 fn raise_first_balance(bytes: &[u8]) -> Bytes {
     let mut chunk = StateChunk::decode(bytes).unwrap();
-    chunk.accounts[0].balance += 1;
+    chunk.cells[0].0[0] ^= 1;
     chunk.encode()
 }
 

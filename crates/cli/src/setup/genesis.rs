@@ -21,7 +21,7 @@ pub struct GenesisArguments {
     #[arg(long, value_name = "COUNT", conflicts_with = "accounts_file")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_GENERATED_ACCOUNTS))]
     pub accounts: Option<u64>,
-    /// A CSV file with the columns id, currency, balance and kind, and optionally frozen.
+    /// A CSV file with the columns id, currency, balance and kind, and optionally frozen, min_balance and max_balance.
     #[arg(long, value_name = "FILE")]
     pub accounts_file: Option<PathBuf>,
     #[command(flatten)]
@@ -91,7 +91,7 @@ impl GenesisArguments {
                 let accounts = AccountsFile::open(path, &self.columns, &self.currencies)?;
                 write_genesis_accounts(genesis_path, accounts, signers)?
             }
-            None => compute_generated_manifest(self.accounts.unwrap_or(DEFAULT_ACCOUNT_COUNT), signers)?,
+            None => compute_generated_manifest(self.accounts.unwrap_or(DEFAULT_ACCOUNT_COUNT), signers),
         };
         let (account_count, state_root) = (manifest.account_count, manifest.compute_state_root());
         Ok(Genesis::new(GenesisDocument { account_count, state_root, ..document })?)

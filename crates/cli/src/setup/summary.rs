@@ -38,7 +38,7 @@ impl GenesisSummary {
         let genesis = directory.load_genesis()?;
         let mut totals = BTreeMap::<Currency, CurrencyTotals>::new();
         for account in read_genesis_accounts(&directory.get_genesis_path(), &genesis)? {
-            let account = account?;
+            let account = account?.account;
             let total = totals.entry(account.currency).or_default();
             total.account_count += 1;
             total.frozen_count += u64::from(account.is_frozen());

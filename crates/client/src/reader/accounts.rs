@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
-use attestlog_types::{Account, FinalityProof, NodeIndex, ProvenAccounts};
+use attestlog_types::{Account, AccountState, FinalityProof, NodeIndex, ProvenAccounts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -28,7 +28,7 @@ const FRESH_BATCH_SIZE: usize = 64;
 #[derive(Clone, Debug)]
 pub struct AccountRead {
     pub height: u64,
-    account: Option<Account>,
+    state: Option<AccountState>,
     /// The reply that this read shared with others. Few callers need the kilobytes of a proof of their own.
     reply: Option<Arc<VerifiedReply>>,
 }
@@ -41,21 +41,26 @@ struct VerifiedReply {
 }
 
 impl VerifiedReply {
-    fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
-        self.accounts.iter().flat_map(ProvenAccounts::iter_accounts)
+    fn iter_states(&self) -> impl Iterator<Item = AccountState> {
+        self.accounts.iter().flat_map(ProvenAccounts::iter_states)
     }
 }
 
 impl AccountRead {
     /// Returns `None` if the account did not exist at `height`.
     pub fn get_account(&self) -> Option<&Account> {
-        self.account.as_ref()
+        self.state.as_ref().map(|state| &state.account)
+    }
+
+    /// Like `get_account`, with the sums of the account's holds and its limits.
+    pub fn get_state(&self) -> Option<&AccountState> {
+        self.state.as_ref()
     }
 
     /// Returns a portable proof, or `None` if the account did not exist at `height`.
     pub fn build_proof(&self) -> Option<BalanceProof> {
         let reply = self.reply.as_ref()?;
-        let account = reply.accounts.as_ref()?.extract_proof(self.account?.id)?;
+        let account = reply.accounts.as_ref()?.extract_proof(self.state?.account.id)?;
         Some(BalanceProof { finality: FinalityProof::clone(&reply.finality), account })
     }
 }
@@ -178,9 +183,9 @@ impl Reader {
         let judge = |node, reply| {
             let reply = Arc::new(self.check_accounts(batch, known.as_ref(), min_height, reply)?);
             let height = reply.finality.header.height;
-            for account in reply.iter_accounts() {
-                let read = AccountRead { height, account: Some(*account), reply: Some(reply.clone()) };
-                send_to_all(batch.remove(&account.id).unwrap_or_default(), Ok(read));
+            for state in reply.iter_states() {
+                let read = AccountRead { height, state: Some(state), reply: Some(reply.clone()) };
+                send_to_all(batch.remove(&state.account.id).unwrap_or_default(), Ok(read));
             }
             if reply.accounts.is_some() {
                 return Ok(Verdict::Accept(()));
@@ -190,7 +195,7 @@ impl Reader {
             if !self.is_confirmed(absent_stake) {
                 return Ok(Verdict::AskVerifiers);
             }
-            let read = AccountRead { height: absent_height, account: None, reply: None };
+            let read = AccountRead { height: absent_height, state: None, reply: None };
             send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
             Ok(Verdict::Accept(()))
         };
@@ -226,7 +231,7 @@ impl Reader {
         check_match(proof.as_ref().is_none_or(|proof| proof.slots.len() <= batch.len()))?;
         let accounts = proof.map(|proof| proof.check_inclusion(&finality.header)).transpose()?;
         let reply = VerifiedReply { accounts, finality };
-        check_match(reply.iter_accounts().all(|account| batch.contains_key(&account.id)))?;
+        check_match(reply.iter_states().all(|state| batch.contains_key(&state.account.id)))?;
         Ok(reply)
     }
 }

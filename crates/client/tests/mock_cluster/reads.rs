@@ -193,7 +193,7 @@ async fn state_chunks_are_checked_against_the_state_root() {
         Answer::StateManifest { manifest, .. } if node == MINORITY[0] => manifest.signers.clear(),
         Answer::StateChunk(bytes) => {
             let mut chunk = StateChunk::decode(bytes).unwrap();
-            chunk.accounts[0].balance += 1;
+            chunk.cells[0].0[0] ^= 1;
             *bytes = chunk.encode();
         }
         _ => {}
@@ -202,7 +202,7 @@ async fn state_chunks_are_checked_against_the_state_root() {
     for _ in 0..ROTATION_LENGTH {
         let state = reader.read_manifest(Some(2)).await.unwrap();
         assert_eq!(state.manifest.signers.len(), 1);
-        assert_eq!(reader.read_chunk(&state, 0).await.unwrap().accounts[0].balance, 999_995);
+        assert_eq!(reader.read_chunk(&state, 0).await.unwrap().get_accounts()[0].balance, 999_995);
     }
 }
 

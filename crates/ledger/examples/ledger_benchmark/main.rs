@@ -188,7 +188,7 @@ impl Benchmark {
         let mut add_duration = Duration::ZERO;
         for index in builder.get_missing_chunks() {
             let (chunk, start) = (self.ledger.read_chunk(0, index)?, Instant::now());
-            builder.add_chunk(chunk)?;
+            builder.add_chunk(&chunk)?;
             add_duration += start.elapsed();
         }
         println!("add_chunk, all chunks: {add_duration:.2?}");

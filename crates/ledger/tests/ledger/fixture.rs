@@ -6,8 +6,8 @@ use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig, StateBuilder, comput
 use attestlog_types::state::{StateChunk, generate_accounts};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{
-    Account, Block, Envelope, Genesis, Operation, Permissions, ResultCode, Signer, SignerIndex, SigningKey,
-    TransferId,
+    Account, AccountState, Block, Envelope, Genesis, KeyHash, Operation, Permissions, ResultCode, Signer,
+    SignerIndex, SigningKey, TransferId,
 };
 use rayon::ThreadPool;
 
@@ -21,7 +21,7 @@ pub const SUBMITTER: SignerIndex = 1;
 pub static KEYS: LazyLock<Vec<SigningKey>> =
     LazyLock::new(|| (0..12).map(|index| derive_test_key(&format!("signer-{index}"))).collect());
 
-pub fn create_genesis(accounts: &[Account]) -> Arc<Genesis> {
+pub fn create_genesis(accounts: &[impl Copy + Into<AccountState>]) -> Arc<Genesis> {
     let cluster = TestCluster::with_changes(&[1], 1, 0, |document| {
         let public_key = KEYS[usize::from(SUBMITTER)].get_public_key();
         document.signers.push(Signer { public_key, permissions: Permissions::TRANSFER, revoked: false });
@@ -40,16 +40,22 @@ pub fn link(operation: Operation) -> Operation {
     Operation { linked: true, ..operation }
 }
 
+pub fn create_key(number: u64) -> KeyHash {
+    KeyHash((u128::from(number) + 1).to_le_bytes())
+}
+
 pub fn read_all_accounts(ledger: &Ledger, height: u64) -> Vec<Account> {
     let chunk_count = ledger.read_manifest(height).unwrap().chunk_roots.len() as u32;
-    (0..chunk_count).flat_map(|index| ledger.read_chunk(height, index).unwrap().accounts).collect()
+    (0..chunk_count)
+        .flat_map(|index| ledger.read_chunk(height, index).unwrap().get_accounts().to_vec())
+        .collect()
 }
 
 /// Fills the missing chunks of `builder` from `source` at `height`, last chunk first.
 pub fn finish_builder(mut builder: StateBuilder, source: &Ledger, height: u64) -> Ledger {
     for index in builder.get_missing_chunks().into_iter().rev() {
         let bytes = source.read_chunk(height, index).unwrap().encode();
-        builder.add_chunk(StateChunk::decode(&bytes).unwrap()).unwrap();
+        builder.add_chunk(&StateChunk::decode(&bytes).unwrap()).unwrap();
     }
     builder.finish(source.get_header(height).unwrap()).unwrap()
 }

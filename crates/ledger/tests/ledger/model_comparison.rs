@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use attestlog_ledger::{ExecutionPath, HeightPin, Ledger, LedgerConfig, PROVABLE_FINAL_HEIGHTS};
-use attestlog_types::{Block, Header, ResultCode};
+use attestlog_types::{AccountState, Block, Header, Hold, ProvenAccounts, ResultCode};
 
-use crate::fixture::{PATHS, create_genesis, read_all_accounts};
+use crate::fixture::{PATHS, copy_ledger, create_genesis, finish_builder, read_all_accounts};
 use crate::model::Model;
 use crate::workload::Workload;
 
@@ -14,6 +14,8 @@ struct Scenario {
     workload: Workload,
     /// One builds each block and the other executes it, on different paths.
     ledgers: [Ledger; 2],
+    /// Those of the genesis.
+    accounts: Vec<AccountState>,
     /// By height.
     states: Vec<(Header, Model)>,
     /// `blocks[i]` has height `i + 1`.
@@ -23,15 +25,18 @@ struct Scenario {
 
 impl Scenario {
     fn new(seed: u64) -> Self {
-        let mut workload = Workload::new(seed, [0, 5, 30, 130][seed as usize % 4]);
-        let accounts = workload.generate_accounts();
+        let mut workload = Workload::new(seed, [0, 5, 30, 130][seed as usize % 4]).with_format_2();
+        let mut accounts: Vec<_> = workload.generate_accounts().into_iter().map(AccountState::from).collect();
+        for state in accounts.iter_mut().skip(seed as usize % 200).step_by(9) {
+            state.terms.set_limits(&state.account, Some(-7), Some(290));
+        }
         let genesis = create_genesis(&accounts);
         let ledgers = [seed, !seed].map(|hash_seed| {
             let config = LedgerConfig { hash_seed: [hash_seed; 4], ..LedgerConfig::default() };
             Ledger::from_accounts(genesis.clone(), config, accounts.clone()).unwrap()
         });
-        let states = vec![(*genesis.get_header(), Model::new(accounts, genesis.signers.clone()))];
-        Self { seed, workload, ledgers, states, blocks: Vec::new(), pins: Vec::new() }
+        let states = vec![(*genesis.get_header(), Model::new(&genesis, &accounts))];
+        Self { seed, workload, ledgers, accounts, states, blocks: Vec::new(), pins: Vec::new() }
     }
 
     fn sample_height(&mut self, min_height: u64) -> u64 {
@@ -46,8 +51,20 @@ impl Scenario {
         }
         let (parent, parent_model) = self.states.last().unwrap();
         let genesis = self.ledgers[0].get_genesis().clone();
-        let timestamp_us = parent.timestamp_us
-            + self.workload.choose_value(&[1, 999, 20_000, 200_000, 5_000_000, 25_000_000]);
+        // The shortest steps release one hold each, and the rare long one frees keys.
+        let timestamp_us = match self.workload.sample_below(12) {
+            0 => parent.timestamp_us + 43_200_000_000,
+            1..4 => parent_model
+                .iter_holds()
+                .map(|hold| hold.deadline_ms)
+                .min()
+                .map_or(0, |time_ms| time_ms * 1000 - 1)
+                .max(parent.timestamp_us + 1),
+            _ => {
+                parent.timestamp_us
+                    + self.workload.choose_value(&[1, 8, 999, 20_000, 200_000, 5_000_000, 25_000_000])
+            }
+        };
         let envelope_count = self.workload.sample_below(6);
         let envelopes = self.workload.generate_envelopes(
             &genesis,
@@ -57,7 +74,7 @@ impl Scenario {
             60,
         );
         let mut model = parent_model.clone();
-        let expected_results = model.execute_block(&genesis, timestamp_us, &envelopes);
+        let expected_entries = model.execute_block(&genesis, parent, timestamp_us, &envelopes);
 
         let (builder, path) = (self.workload.choose_value(&[0, 1]), self.workload.choose_value(&[0, 1]));
         let block = self.ledgers[builder]
@@ -65,7 +82,13 @@ impl Scenario {
             .unwrap();
         let header = *block.get_header();
         let context = format!("seed {}, height {}", self.seed, header.height);
-        assert_eq!(block.get_results(), expected_results, "{context}");
+        let entries: Vec<_> =
+            block.iter_entries().map(|entry| (entry.operation, entry.result, entry.effect)).collect();
+        assert_eq!(entries.len(), expected_entries.len(), "{context}");
+        entries
+            .iter()
+            .zip(&expected_entries)
+            .for_each(|(entry, expected)| assert_eq!(entry, expected, "{context}"));
         assert_eq!(header.delta_hash, model.compute_delta_hash(parent_model), "{context}");
         assert_eq!(header.state_root, model.compute_manifest().compute_state_root(), "{context}");
         assert_eq!(self.ledgers[1 - builder].execute_block(&block, PATHS[1 - path]), Ok(()), "{context}");
@@ -81,10 +104,27 @@ impl Scenario {
             1 => drop(self.pins.pop()),
             _ => {}
         }
+        if self.workload.sample_below(8) == 0 && self.pins.is_empty() {
+            self.rebuild_first_ledger(final_height);
+        }
         // The other ledger releases nothing, so equal results show that release has no effect on them.
         let below_height = self.sample_height(0);
         self.ledgers[0].release_history(below_height);
         self.ledgers[0].release_ids(u64::MAX);
+    }
+
+    /// Repairs the first ledger to the final state of the second, and executes the later blocks again.
+    fn rebuild_first_ledger(&mut self, final_height: u64) {
+        let placeholder = copy_ledger(&self.ledgers[1], final_height);
+        let outdated = std::mem::replace(&mut self.ledgers[0], placeholder);
+        let builder =
+            outdated.into_state_builder(self.ledgers[1].read_manifest(final_height).unwrap()).unwrap();
+        self.ledgers[0] = finish_builder(builder, &self.ledgers[1], final_height);
+        let (final_blocks, later_blocks) = self.blocks.split_at(final_height as usize);
+        final_blocks.iter().for_each(|block| self.ledgers[0].restore_ids(block));
+        later_blocks
+            .iter()
+            .for_each(|block| self.ledgers[0].execute_block(block, ExecutionPath::Tuned).unwrap());
     }
 
     fn check_reads(&mut self, ledger_index: usize, height: u64) {
@@ -96,6 +136,29 @@ impl Scenario {
         let id = self.workload.sample_account_id();
         let expected = model.accounts.iter().find(|account| account.id == id);
         assert_eq!(ledger.read_account(id, height), Ok(expected.copied()), "{context}");
+        assert_eq!(ledger.read_account_state(id, height), Ok(model.get_account_state(id)), "{context}");
+        let batch_count = model.batch_records.len() as u64;
+        assert_eq!(
+            ledger.read_batch_records(0, 99, height),
+            Ok((batch_count, model.batch_records.clone())),
+            "{context}"
+        );
+        if self.workload.sample_below(8) == 0 {
+            assert_eq!(
+                copy_ledger(ledger, height).read_manifest(height),
+                ledger.read_manifest(height),
+                "{context}"
+            );
+        }
+        if height >= ledger.get_oldest_height() {
+            for id in model.iter_holds().map(Hold::get_id).chain([self.workload.sample_hold_id()]) {
+                assert_eq!(
+                    ledger.read_hold(id, height),
+                    Ok(model.find_hold(id).map(|(_, hold)| hold)),
+                    "{context}"
+                );
+            }
+        }
         if height < ledger.get_oldest_height() || height + PROVABLE_FINAL_HEIGHTS < ledger.get_final_height()
         {
             return;
@@ -103,6 +166,14 @@ impl Scenario {
         let proof = ledger.prove_account(id, height).unwrap();
         assert_eq!(proof.as_ref().map(|proof| proof.get_account()), expected, "{context}");
         assert!(proof.is_none_or(|proof| proof.matches_state_root(&header.state_root)), "{context}");
+        let ids = [id, self.workload.sample_account_id(), self.workload.sample_account_id()];
+        let proven =
+            ledger.prove_accounts(&ids, height).unwrap().map(|proof| proof.check_inclusion(header).unwrap());
+        for id in ids {
+            let state =
+                proven.iter().flat_map(ProvenAccounts::iter_states).find(|state| state.account.id == id);
+            assert_eq!(state, model.get_account_state(id), "{context}");
+        }
         if let Some(child) = self.blocks.get(height as usize) {
             assert!(
                 ledger.trace_block(child, ExecutionPath::Plain).unwrap().matches_block(child),
@@ -130,8 +201,7 @@ impl Scenario {
         }
         let genesis = self.ledgers[0].get_genesis().clone();
         let mut replica =
-            Ledger::from_accounts(genesis, LedgerConfig::default(), self.states[0].1.accounts.clone())
-                .unwrap();
+            Ledger::from_accounts(genesis, LedgerConfig::default(), self.accounts.clone()).unwrap();
         let initial_totals = replica.compute_currency_totals();
         self.blocks.iter().for_each(|block| replica.replay_block(block).unwrap());
         replica.verify_state_root().unwrap();
@@ -155,6 +225,6 @@ fn both_paths_match_the_model() {
             .extend(scenario.blocks.iter().flat_map(Block::get_results).map(|result| *result as u8));
     }
     let expected =
-        (0..=ResultCode::NotFrozen as u8).filter(|result| *result != ResultCode::CapacityExceeded as u8);
+        (0..=ResultCode::BatchConflict as u8).filter(|result| *result != ResultCode::CapacityExceeded as u8);
     assert_eq!(observed_results, expected.collect(), "the workload must reach every result");
 }

@@ -50,13 +50,13 @@ fn builder_refuses_wrong_chunks_manifests_and_headers() {
         source.read_chunk(0, 2).unwrap(),
         StateChunk { index: 1, ..chunk.clone() },
         StateChunk { index: 4, ..chunk.clone() },
-        StateChunk { index: u32::MAX, accounts: Vec::new() },
+        StateChunk { index: u32::MAX, cells: Vec::new() },
     ];
     for _ in 0..2 {
         for wrong_chunk in &wrong_chunks {
-            assert!(matches!(builder.add_chunk(wrong_chunk.clone()), Err(StateError::InvalidChunk { .. })));
+            assert!(matches!(builder.add_chunk(wrong_chunk), Err(StateError::InvalidChunk { .. })));
         }
-        builder.add_chunk(chunk.clone()).unwrap();
+        builder.add_chunk(&chunk).unwrap();
     }
     assert_eq!(builder.get_missing_chunks(), [0, 1, 3, 4]);
     let manifest = builder.get_manifest().clone();
@@ -77,7 +77,7 @@ fn builder_refuses_wrong_chunks_manifests_and_headers() {
 fn retargeting_keeps_matching_chunks() {
     let source = create_growing_fixture().ledger;
     let mut builder = create_builder(&source, 0);
-    (1..4).for_each(|index| builder.add_chunk(source.read_chunk(0, index).unwrap()).unwrap());
+    (1..4).for_each(|index| builder.add_chunk(&source.read_chunk(0, index).unwrap()).unwrap());
     builder.retarget(source.read_manifest(2).unwrap()).unwrap();
     assert_eq!(builder.get_missing_chunks(), [0, 2, 4]);
     let ledger = finish_builder(builder, &source, 2);

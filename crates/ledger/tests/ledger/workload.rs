@@ -1,18 +1,27 @@
 //! Seeded operations of every kind, biased towards the boundaries of the rules.
 
 use attestlog_types::{
-    Account, AccountKind, Currency, Envelope, Genesis, Operation, Permissions, Signer, TransferId,
+    Account, AccountKind, Action, Currency, Envelope, FreezeDirection, Genesis, Operation, Permissions,
+    Signer, TransferId,
 };
 
-use crate::fixture::KEYS;
+use crate::fixture::{KEYS, create_key};
 
 const CURRENCIES: [Currency; 4] = [Currency::TEST, Currency::TEST, Currency::TEST, Currency(*b"KES")];
+
+#[derive(Default)]
+struct Format2History {
+    hold_ids: Vec<TransferId>,
+    key_count: u64,
+}
 
 pub struct Workload {
     /// A SplitMix64 state. Pinned roots must not depend on a library's choice of generator.
     state: u64,
     account_count: u64,
     used_ids: Vec<TransferId>,
+    /// `None` for a workload that format 1 can hold.
+    format_2: Option<Format2History>,
 }
 
 /// Includes the ids 0 and `u64::MAX`.
@@ -22,7 +31,12 @@ fn get_account_id(number: u64) -> u64 {
 
 impl Workload {
     pub fn new(seed: u64, account_count: u64) -> Self {
-        Self { state: seed, account_count, used_ids: Vec::new() }
+        Self { state: seed, account_count, used_ids: Vec::new(), format_2: None }
+    }
+
+    /// Adds the kinds and fields of format 2.
+    pub fn with_format_2(self) -> Self {
+        Self { format_2: Some(Format2History::default()), ..self }
     }
 
     pub fn sample_below(&mut self, bound: u64) -> u64 {
@@ -77,9 +91,82 @@ impl Workload {
             let mut operations: Vec<_> =
                 (0..=self.sample_below(max_size)).map(|_| self.generate_operation(time_ms)).collect();
             operations.last_mut().unwrap().linked = false;
+            if self.format_2.is_some() {
+                operations
+                    .split_inclusive_mut(|operation| !operation.linked)
+                    .for_each(|group| self.decorate_group(group));
+            }
             Envelope::sign(genesis, index, key, operations).unwrap()
         };
         (0..envelope_count).map(generate_envelope).collect()
+    }
+
+    /// Gives some groups a key, new or used, and a mask.
+    fn decorate_group(&mut self, group: &mut [Operation]) {
+        let key_count = self.format_2.as_ref().unwrap().key_count;
+        let key_number = match self.sample_below(8) {
+            0 => Some(self.sample_below(key_count + 1)),
+            1 | 2 => Some(key_count),
+            _ => None,
+        };
+        group[0].idempotency_key = key_number.map(create_key);
+        self.format_2.as_mut().unwrap().key_count += u64::from(key_number == Some(key_count));
+        if self.sample_below(6) == 0 {
+            let mask = Permissions(self.choose_value(&[1, 3, 15, 16, 29]));
+            group.iter_mut().for_each(|operation| (operation.mask, operation.origin) = (mask, 7));
+        }
+    }
+
+    /// Prefers the latest holds, which are likely to be open.
+    pub fn sample_hold_id(&mut self) -> TransferId {
+        let hold_count = self.format_2.as_ref().map_or(0, |history| history.hold_ids.len()) as u64;
+        let max_age = self.choose_value(&[3, 30, hold_count + 1]);
+        let index = hold_count.checked_sub(1 + self.sample_below(max_age));
+        index.map_or(TransferId::new(1, 1), |index| self.format_2.as_ref().unwrap().hold_ids[index as usize])
+    }
+
+    fn generate_format_2_action(&mut self, id: TransferId, account: u64) -> Action {
+        let amount = self.choose_value(&[0, 1, 1, 1, 2, 2, 10, 10, 50, 51, 200, u64::MAX / 2 + 1, u64::MAX]);
+        let direction = self.choose_value(&[FreezeDirection::Debit, FreezeDirection::Credit]);
+        match self.sample_below(100) {
+            0..40 => {
+                self.format_2.as_mut().unwrap().hold_ids.push(id);
+                let timeout_seconds = self.choose_value(&[1, 1, 5, 25, 3600, 31 * 86_400]);
+                Action::Hold { debit: account, credit: self.sample_account_id(), amount, timeout_seconds }
+            }
+            40..60 => Action::Capture {
+                hold_id: self.sample_hold_id(),
+                amount: self.choose_value(&[None, Some(amount)]),
+            },
+            60..66 => Action::Void { hold_id: self.sample_hold_id() },
+            66..80 => {
+                Action::Transfer { debit: account, credit: self.sample_account_id(), amount, up_to: true }
+            }
+            80..90 => Action::SetLimits {
+                account,
+                min_balance: self.choose_value(&[None, None, Some(0), Some(-60), Some(20), Some(-i64::MAX)]),
+                max_balance: self.choose_value(&[
+                    None,
+                    None,
+                    Some(20),
+                    Some(250),
+                    Some(u64::MAX - 1),
+                    Some(u64::MAX),
+                ]),
+            },
+            90..92 => Action::Freeze { account, direction },
+            92..95 => Action::Unfreeze { account, direction },
+            95..98 => Action::RecordBatch {
+                index: self.sample_below(6),
+                name: [1; 16],
+                content: [amount as u8; 16],
+                code: 3,
+            },
+            _ => Action::SetPermissions {
+                signer: self.sample_below(4) as u16,
+                permissions: Permissions(self.choose_value(&[3, 15, 15, 17, 31, 31])),
+            },
+        }
     }
 
     fn generate_id(&mut self, time_ms: u64) -> TransferId {
@@ -100,6 +187,7 @@ impl Workload {
     fn generate_operation(&mut self, time_ms: u64) -> Operation {
         let (id, account) = (self.generate_id(time_ms), self.sample_account_id());
         let operation = match self.sample_below(100) {
+            50.. if self.format_2.is_some() => Operation::new(id, self.generate_format_2_action(id, account)),
             0..12 => {
                 let kind =
                     self.choose_value(&[AccountKind::Wallet, AccountKind::Wallet, AccountKind::Issuer]);

@@ -39,7 +39,7 @@ fn falsify_reply(context: &mut Context, mut reply: SyncReply) -> Option<SyncRepl
         SyncReply::Manifest(manifest) => manifest.signers[0].public_key = context.get_key().get_public_key(),
         SyncReply::Chunk(bytes) => {
             let mut chunk = StateChunk::decode(bytes).ok()?;
-            chunk.accounts[0].balance += 1;
+            chunk.cells[0].0[0] ^= 1;
             *bytes = chunk.encode();
         }
         SyncReply::Blocks { certificates, .. } if is_subtle => {

@@ -94,7 +94,7 @@ impl Checker {
 
     fn check_account(&self, id: u64, height: u64, account: Option<Account>) -> Result<(), String> {
         let state = self.chain.get_final_state(height).ok_or("the height is not final")?;
-        let expected = state.accounts.iter().find(|account| account.id == id).copied();
+        let expected = state.get_account_state(id).map(|state| state.account);
         require(account == expected, || format!("the account is {account:?}, expected {expected:?}"))
     }
 

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use attestlog_types::state::generate_accounts;
-use attestlog_types::{Block, BlockBody, Envelope, Genesis, Hash, Header};
+use attestlog_types::{
+    Block, BlockBody, BlockContents, Envelope, Genesis, Hash, Header, HeaderOptions, OperationKind,
+};
 
 use super::model::Model;
 
@@ -40,7 +42,8 @@ pub(crate) struct ReferenceChain {
 impl ReferenceChain {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let header = *genesis.get_header();
-        let model = Model::new(generate_accounts(genesis.account_count).collect(), genesis.signers.clone());
+        let model =
+            Model::new(&genesis, &Vec::from_iter(generate_accounts(genesis.account_count).map(Into::into)));
         let first = KnownBlock { header, block: None, state: Ok(Rc::new(model)).into() };
         let hash = header.compute_hash();
         Self { genesis, blocks: BTreeMap::from([(hash, first)]), final_hashes: vec![hash] }
@@ -132,7 +135,11 @@ impl ReferenceChain {
         if timestamp_us <= parent.timestamp_us || *expected.get_header() != known.header {
             return Err(format!("the header is {:?}, expected {:?}", known.header, expected.get_header()));
         }
-        Ok(if envelopes.is_empty() { parent_state } else { Rc::new(state) })
+        Ok(if known.header.entry_count == 0 && known.header.state_root == parent.state_root {
+            parent_state
+        } else {
+            Rc::new(state)
+        })
     }
 
     /// Executes `envelopes` on `parent_state` without checking their signatures.
@@ -144,10 +151,32 @@ impl ReferenceChain {
         envelopes: &[Envelope],
     ) -> (Block, Model) {
         let mut state = parent_state.clone();
-        let results = state.execute_block(&self.genesis, timestamp_us, envelopes);
-        let body = BlockBody::from_envelopes(envelopes).expect("the envelopes fit in one block");
-        let delta_hash = state.compute_delta_hash(parent_state);
-        let state_root = state.compute_manifest().compute_state_root();
-        (Block::assemble(parent, timestamp_us, body, results, delta_hash, state_root), state)
+        let entries = state.execute_block(&self.genesis, parent, timestamp_us, envelopes);
+        let expiries = entries
+            .iter()
+            .map(|entry| entry.0)
+            .filter(|operation| operation.kind == OperationKind::ExpireHold);
+        let body =
+            BlockBody::from_envelopes(envelopes).and_then(|body| body.with_expiries(expiries.collect()));
+        let contents = BlockContents::with_effects(
+            body.expect("the envelopes fit in one block"),
+            entries.iter().map(|(_, result, _)| *result).collect(),
+            (0..).zip(&entries).filter_map(|(index, (_, _, effect))| Some((index, (*effect)?))).collect(),
+        );
+        let (delta_hash, manifest) = (state.compute_delta_hash(parent_state), state.compute_manifest());
+        let options = HeaderOptions {
+            tables_hash: manifest.compute_table_roots().compute_header_field(),
+            ..HeaderOptions::default()
+        };
+        (
+            contents.into_block_with_options(
+                parent,
+                timestamp_us,
+                delta_hash,
+                manifest.compute_state_root(),
+                options,
+            ),
+            state,
+        )
     }
 }

@@ -11,8 +11,8 @@ use crate::snapshot::Snapshot;
 pub(super) struct SnapshotScrubber {
     /// The snapshot that the current pass has reached.
     height: Option<u64>,
-    /// That snapshot and its next chunk index, until its last chunk is verified.
-    open_snapshot: Option<(Snapshot, u32)>,
+    /// That snapshot and its remaining chunk indexes, until its last chunk is verified.
+    open_snapshot: Option<(Snapshot, std::vec::IntoIter<u32>)>,
 }
 
 impl SnapshotScrubber {
@@ -37,16 +37,16 @@ impl SnapshotScrubber {
     /// Returns the number of bytes read.
     fn verify_chunk(&mut self, context: &Context, height: u64) -> Result<u64> {
         let open_snapshot = match self.open_snapshot.take() {
-            None => context.snapshots.open(height)?.map(|snapshot| (snapshot, 0)),
+            None => context.snapshots.open(height)?.map(|snapshot| {
+                let indexes = snapshot.get_manifest().list_chunk_indexes().into_iter();
+                (snapshot, indexes)
+            }),
             open_snapshot => open_snapshot,
         };
-        match open_snapshot {
-            Some((snapshot, index)) if index < snapshot.get_chunk_count() => {
-                let byte_count = snapshot.read_chunk_bytes(index)?.len();
-                self.open_snapshot = Some((snapshot, index + 1));
-                Ok(byte_count as u64)
-            }
-            _ => Ok(0),
-        }
+        let Some((snapshot, mut indexes)) = open_snapshot else { return Ok(0) };
+        let Some(index) = indexes.next() else { return Ok(0) };
+        let byte_count = snapshot.read_chunk_bytes(index)?.len();
+        self.open_snapshot = Some((snapshot, indexes));
+        Ok(byte_count as u64)
     }
 }

@@ -146,8 +146,8 @@ pub fn create_state(account_count: u64) -> (StateManifest, Vec<StateChunk>) {
     let accounts: Vec<_> = generate_accounts(account_count).collect();
     let chunks = accounts.chunks(CHUNK_ACCOUNTS);
     let chunk_roots = chunks.clone().map(compute_chunk_root).collect();
-    let chunks = chunks.zip(0..).map(|(accounts, index)| StateChunk { index, accounts: accounts.to_vec() });
-    (StateManifest { account_count, chunk_roots, signers: CLUSTER.genesis.signers.clone() }, chunks.collect())
+    let chunks = chunks.zip(0..).map(|(accounts, index)| StateChunk::from_accounts(index, accounts));
+    (StateManifest::new(account_count, chunk_roots, CLUSTER.genesis.signers.clone()), chunks.collect())
 }
 
 pub fn write_snapshot(store: &Store, height: u64) -> Result<()> {

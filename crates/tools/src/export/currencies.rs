@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use attestlog_types::{Account, Currency, CurrencySource, Header, OperationKind, ResultCode};
+use attestlog_types::{Currency, CurrencySource, Header, OperationKind, ResultCode};
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
@@ -100,12 +100,12 @@ impl AccountTable {
         };
         let start = match offer {
             Some(offer) => source.read_state(&offer, |chunk| {
-                chunk.accounts.iter().for_each(|account| add_account(account.id, account.currency));
+                chunk.get_accounts().iter().for_each(|account| add_account(account.id, account.currency));
                 Ok(())
             })?,
             None => {
                 for account in source.read_genesis_accounts()? {
-                    account.map(|Account { id, currency, .. }| add_account(id, currency))?;
+                    account.map(|state| add_account(state.account.id, state.account.currency))?;
                 }
                 *source.genesis.get_header()
             }

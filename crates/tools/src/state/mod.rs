@@ -9,8 +9,9 @@ mod chunk_file;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use attestlog_types::manifest_builder::ManifestBuilder;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root};
-use attestlog_types::{Account, Header, Signer};
+use attestlog_types::{Account, Hash, Header, Signer};
 use rayon::prelude::*;
 
 pub use changes::Movement;
@@ -46,7 +47,7 @@ impl StateFile {
 
     fn download(source: &Source, offer: OfferedState, accounts: ChunkFile<Account>) -> Result<Self> {
         let header = source.read_state(&offer, |chunk| {
-            accounts.write_records(get_first_slot(chunk.index), &chunk.accounts)
+            accounts.write_records(get_first_slot(chunk.index), chunk.get_accounts())
         })?;
         let manifest = offer.manifest;
         Ok(Self { header, accounts, account_count: manifest.account_count, signers: manifest.signers })
@@ -55,7 +56,7 @@ impl StateFile {
     fn load_genesis(source: &Source, accounts: ChunkFile<Account>) -> Result<Self> {
         let (header, signers) = (*source.genesis.get_header(), source.genesis.signers.clone());
         let mut state = Self { header, accounts, account_count: 0, signers };
-        let mut input = source.read_genesis_accounts()?.peekable();
+        let mut input = source.read_genesis_accounts()?.map(|state| Ok(state?.account)).peekable();
         while input.peek().is_some() {
             state.append_accounts(&input.by_ref().take(CHUNK_ACCOUNTS).collect::<Result<Vec<_>>>()?)?;
         }
@@ -108,7 +109,7 @@ impl StateFile {
             })
         })?;
         flush_changes(&mut changes)?;
-        self.verify_state_root()
+        self.verify_state_root(source)
     }
 
     fn apply_changes(
@@ -173,16 +174,26 @@ impl StateFile {
         })
     }
 
-    fn verify_state_root(&self) -> Result<()> {
+    /// The header gives the hash of the other tables, so they need not be rebuilt.
+    fn verify_state_root(&self, source: &Source) -> Result<()> {
         let chunk_roots = (0..self.get_chunk_count())
             .into_par_iter()
             .map(|index| Ok(compute_chunk_root(&self.read_chunk(index)?)))
             .collect::<Result<_>>()?;
-        StateManifest { account_count: self.account_count, chunk_roots, signers: self.signers.clone() }
-            .matches_state_root(&self.header.state_root)
-            .then_some(())
-            .with_context(|| {
-                format!("the balances do not match the state root of height {}", self.header.height)
-            })
+        let manifest = StateManifest::new(self.account_count, chunk_roots, self.signers.clone());
+        let matches_root =
+            |tables_hash| manifest.compute_state_root_with(&tables_hash) == self.header.state_root;
+        let is_match = matches_root(self.header.tables_hash.unwrap_or_default())
+            || (self.header.height == 0 && matches_root(compute_genesis_tables_hash(source)?));
+        is_match.then_some(()).with_context(|| {
+            format!("the balances do not match the state root of height {}", self.header.height)
+        })
     }
+}
+
+/// The genesis header has format 1, and so no `tables_hash`, even if its accounts have limits.
+fn compute_genesis_tables_hash(source: &Source) -> Result<Hash> {
+    let mut builder = ManifestBuilder::default();
+    source.read_genesis_accounts()?.try_for_each(|state| state.map(|state| builder.add_account(&state)))?;
+    Ok(builder.finish(Vec::new()).compute_table_roots().compute_hash())
 }

@@ -1,0 +1,116 @@
+//! Assembles the key queue of a manifest from its runs, in any order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use attestlog_types::Hash;
+use attestlog_types::manifest::{KeyRange, RUN_KEYS, TablesManifest};
+use attestlog_types::state::compute_chunk_root;
+use attestlog_types::tables::{Cell, KeyRecord};
+
+use super::{KeyFilter, KeyQueue, PAGE_KEYS, RUN_PAGES, Run, RunStore, Tail};
+use crate::LedgerConfig;
+use crate::keyed_hash::KeyedHasher;
+
+/// Insertions whose cache misses overlap.
+const INSERT_BATCH_SIZE: usize = 64;
+
+pub(crate) struct KeyQueueBuilder {
+    range: KeyRange,
+    full_runs: BTreeMap<u64, Run>,
+    /// The number, root and cells of the last run, if it is not full.
+    partial_run: Option<(u64, Hash, Vec<Cell>)>,
+    filter: KeyFilter,
+    store: Option<Arc<dyn RunStore>>,
+}
+
+impl KeyQueueBuilder {
+    pub fn new(config: &LedgerConfig) -> Self {
+        Self {
+            range: KeyRange::default(),
+            full_runs: BTreeMap::new(),
+            partial_run: None,
+            filter: KeyFilter::new(KeyedHasher::new(config.hash_seed)),
+            store: config.run_store.clone(),
+        }
+    }
+
+    /// Keeps the runs of `queue` that are intact and that `manifest` has, and builds their filter again.
+    pub fn from_queue(queue: KeyQueue, manifest: &TablesManifest, config: &LedgerConfig) -> Self {
+        let tail_run = queue.get_tail_run();
+        let KeyQueue { first_run, runs, tail, filter, .. } = queue;
+        drop(filter);
+        let mut builder = Self::new(config);
+        builder.retarget(manifest);
+        for (number, run) in
+            (first_run..).zip(runs).filter(|(number, run)| has_run(manifest, *number, &run.root))
+        {
+            if let Some(cells) = run.read_cells().filter(|cells| compute_chunk_root(cells) == run.root) {
+                builder.insert_keys(number, &cells);
+                builder.full_runs.insert(number, run);
+            }
+        }
+        let tail_root = compute_chunk_root(tail.get_cells());
+        if has_run(manifest, tail_run, &tail_root) {
+            builder.add_run(tail_run, tail_root, tail.get_cells());
+        }
+        builder
+    }
+
+    /// Keeps the runs that `manifest` has too.
+    pub fn retarget(&mut self, manifest: &TablesManifest) {
+        self.range = manifest.keys;
+        self.full_runs.retain(|number, run| has_run(manifest, *number, &run.root));
+        self.partial_run.take_if(|(number, root, _)| !has_run(manifest, *number, root));
+        self.filter.expect_keys(self.range.end - self.range.first);
+    }
+
+    pub fn has_run(&self, number: u64) -> bool {
+        self.full_runs.contains_key(&number) || self.partial_run.as_ref().is_some_and(|run| run.0 == number)
+    }
+
+    /// Adds a run of the manifest. The caller has checked that `cells` has `root`.
+    pub fn add_run(&mut self, number: u64, root: Hash, cells: &[Cell]) {
+        self.insert_keys(number, cells);
+        if cells.len() as u64 == RUN_KEYS {
+            self.full_runs.insert(number, Run::new(cells, root, self.store.as_deref()));
+        } else {
+            self.partial_run = Some((number, root, cells.to_vec()));
+        }
+    }
+
+    fn insert_keys(&mut self, run: u64, cells: &[Cell]) {
+        let Range { start, end } = self.range.get_runs();
+        let (keys, live_pages): (&[KeyRecord], _) =
+            (zerocopy::transmute_ref!(cells), start * RUN_PAGES..end * RUN_PAGES);
+        for (batch, first_number) in
+            keys.chunks(INSERT_BATCH_SIZE).zip((run * RUN_KEYS..).step_by(INSERT_BATCH_SIZE))
+        {
+            self.filter.prefetch_keys(batch.iter().map(|key| key.fingerprint));
+            batch.iter().for_each(|key| {
+                self.filter.insert_key(&key.fingerprint, first_number / PAGE_KEYS, &live_pages)
+            });
+        }
+    }
+
+    /// Every run must have been added.
+    pub fn finish(mut self) -> KeyQueue {
+        self.filter.expect_keys(0);
+        KeyQueue {
+            first_run: self.range.get_runs().start,
+            runs: self.full_runs.into_values().collect(),
+            tail: Tail::new(self.partial_run.map(|(_, _, cells)| cells).unwrap_or_default()),
+            filter: self.filter,
+            store: self.store,
+            full_runs_hash: None,
+            front_page: Default::default(),
+            is_damaged: Default::default(),
+        }
+    }
+}
+
+fn has_run(manifest: &TablesManifest, number: u64, root: &Hash) -> bool {
+    let index = number.checked_sub(manifest.keys.get_runs().start);
+    index.and_then(|index| manifest.key_run_roots.get(index as usize)) == Some(root)
+}

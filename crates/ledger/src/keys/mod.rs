@@ -1,0 +1,228 @@
+//! The queue of idempotency keys: full runs that never change, a tail in memory, and one filter over both.
+//!
+//! The queue only grows at its end, so the state at any height is a range of it and needs no undo log.
+//! `journal/idempotency-keys.md` compares the designs.
+
+mod builder;
+mod filter;
+mod run;
+mod tail;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use attestlog_types::Hash;
+use attestlog_types::manifest::{KeyRange, RUN_KEYS, hash_key_runs};
+use attestlog_types::state::compute_chunk_root;
+use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord};
+use parking_lot::Mutex;
+
+pub(crate) use builder::KeyQueueBuilder;
+use filter::KeyFilter;
+use run::{PAGE_KEYS, RUN_PAGES, Run};
+pub use run::{RunBytes, RunStore};
+use tail::Tail;
+
+/// The queue at one height.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KeyVersion {
+    pub range: KeyRange,
+    /// Zero if the last run is full.
+    pub partial_run_root: Hash,
+}
+
+pub(crate) struct KeyQueue {
+    /// The number of `runs[0]`, or of the tail's run.
+    first_run: u64,
+    runs: VecDeque<Run>,
+    tail: Tail,
+    filter: KeyFilter,
+    store: Option<Arc<dyn RunStore>>,
+    /// The numbers of the full runs that were hashed last, and their hash.
+    full_runs_hash: Option<(Range<u64>, Hash)>,
+    /// The number and the cells of the full run's page that `list_due_keys` read last, because every block looks at it.
+    front_page: Mutex<Option<(u64, Vec<Cell>)>>,
+    /// Set for good once a run could not be read. Results since then are void.
+    is_damaged: AtomicBool,
+}
+
+impl KeyQueue {
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    fn get_tail_run(&self) -> u64 {
+        self.first_run + self.runs.len() as u64
+    }
+
+    fn get_end(&self) -> u64 {
+        self.get_tail_run() * RUN_KEYS + self.tail.get_cells().len() as u64
+    }
+
+    fn get_run(&self, run: u64) -> Option<&Run> {
+        self.runs.get((run - self.first_run) as usize)
+    }
+
+    /// Returns the cells of consecutive `pages` of one run. Zero cells stand in for unreadable ones.
+    fn read_pages(&self, pages: Range<u64>) -> Vec<Cell> {
+        let cell_count = ((pages.end - pages.start) * PAGE_KEYS) as usize;
+        let Some(run) = self.get_run(pages.start / RUN_PAGES) else {
+            let cells =
+                &self.tail.get_cells()[(pages.start * PAGE_KEYS - self.get_tail_run() * RUN_KEYS) as usize..];
+            return cells[..cell_count.min(cells.len())].to_vec();
+        };
+        let first_page = (pages.start % RUN_PAGES) as usize;
+        run.read_pages(first_page..first_page + (pages.end - pages.start) as usize).unwrap_or_else(|| {
+            self.is_damaged.store(true, Ordering::Relaxed);
+            vec![Cell::ZERO; cell_count]
+        })
+    }
+
+    /// Returns the cells that the run `run` has in the state with `range`, without checking them.
+    pub fn read_run(&self, run: u64, range: &KeyRange) -> Vec<Cell> {
+        let mut cells = self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES);
+        cells.truncate((range.end - run * RUN_KEYS) as usize);
+        cells
+    }
+
+    /// Starts the loads from memory and from disk that `find_key` needs for `fingerprints`.
+    pub fn prefetch_keys(
+        &self,
+        fingerprints: impl Iterator<Item = KeyFingerprint> + Clone,
+        range: &KeyRange,
+    ) {
+        self.filter.prefetch_keys(fingerprints.clone());
+        for page in
+            fingerprints.flat_map(|fingerprint| self.filter.find_pages(&fingerprint, &get_pages(range)))
+        {
+            if let Some(run) = self.get_run(page / RUN_PAGES) {
+                run.prefetch_page((page % RUN_PAGES) as usize);
+            }
+        }
+    }
+
+    /// Returns the key in `range` with `fingerprint` whose deadline is after `time_ms`.
+    pub fn find_key(
+        &self,
+        fingerprint: &KeyFingerprint,
+        range: &KeyRange,
+        time_ms: u64,
+    ) -> Option<KeyRecord> {
+        self.filter.find_pages(fingerprint, &get_pages(range)).into_iter().find_map(|page| {
+            let cells = self.read_pages(page..page + 1);
+            iter_keys(page, &cells, range)
+                .find(|key| key.fingerprint == *fingerprint && key.deadline_ms > time_ms)
+        })
+    }
+
+    /// Returns the keys at the front of `range` whose deadline is at most `time_ms`, up to `max_count`.
+    pub fn list_due_keys(&self, range: &KeyRange, time_ms: u64, max_count: usize) -> Vec<KeyRecord> {
+        let (mut due_keys, mut front_page) = (Vec::new(), self.front_page.lock());
+        for page in get_pages(range) {
+            let (_, cells) = match &mut *front_page {
+                Some(cached) if cached.0 == page && page / RUN_PAGES < self.get_tail_run() => cached,
+                front_page => front_page.insert((page, self.read_pages(page..page + 1))),
+            };
+            for key in iter_keys(page, cells, range) {
+                if key.deadline_ms > time_ms || due_keys.len() == max_count {
+                    return due_keys;
+                }
+                due_keys.push(key);
+            }
+        }
+        due_keys
+    }
+
+    pub fn push_key(&mut self, key: KeyRecord) {
+        let page = self.get_end() / PAGE_KEYS;
+        self.filter.insert_key(&key.fingerprint, page, &(self.first_run * RUN_PAGES..page + 1));
+        self.tail.push_cell(zerocopy::transmute!(key));
+    }
+
+    /// Ends a block after which the queue has `range`. Returns its version and `keys_hash`.
+    pub fn commit_keys(&mut self, range: KeyRange) -> (KeyVersion, Hash) {
+        if range.end == 0 {
+            return Default::default();
+        }
+        while let Some((cells, root)) = self.tail.take_full_run() {
+            self.runs.push_back(Run::new(&cells, root, self.store.as_deref()));
+            *self.front_page.get_mut() = None;
+        }
+        let version = KeyVersion { range, partial_run_root: self.tail.compute_root() };
+        let full_runs = get_full_runs(&range);
+        let full_runs_hash = match &self.full_runs_hash {
+            Some((runs, hash)) if *runs == full_runs => *hash,
+            _ => hash_key_runs(&self.list_roots(full_runs.clone())),
+        };
+        self.full_runs_hash = Some((full_runs, full_runs_hash));
+        (version, range.compute_hash(&full_runs_hash, &version.partial_run_root))
+    }
+
+    /// Returns what `commit_keys` would for `range`, if `added_keys` were its last keys instead of the queue's.
+    pub fn compute_overlay_hash(&self, range: &KeyRange, added_keys: &[KeyRecord]) -> Hash {
+        let parent = KeyRange { first: range.first, end: range.end - added_keys.len() as u64 };
+        let mut roots = self.list_roots(get_full_runs(&parent));
+        let mut cells = self.read_run(parent.end / RUN_KEYS, &parent);
+        cells.extend(added_keys.iter().map(|key| -> Cell { zerocopy::transmute!(*key) }));
+        let (full_runs, partial_run) = cells.as_chunks::<{ RUN_KEYS as usize }>();
+        roots.extend(full_runs.iter().map(|cells| compute_chunk_root(cells)));
+        range.compute_hash(&hash_key_runs(&roots), &compute_chunk_root(partial_run))
+    }
+
+    fn list_roots(&self, full_runs: Range<u64>) -> Vec<Hash> {
+        full_runs.map(|run| self.runs[(run - self.first_run) as usize].root).collect()
+    }
+
+    /// Returns the root of each run of `version`.
+    pub fn list_run_roots(&self, version: &KeyVersion) -> Vec<Hash> {
+        version.range.get_runs().map(|run| self.get_run_root(run, version)).collect()
+    }
+
+    pub fn get_run_root(&self, run: u64, version: &KeyVersion) -> Hash {
+        let full_run = self.get_run(run).filter(|_| get_full_runs(&version.range).contains(&run));
+        full_run.map_or(version.partial_run_root, |run| run.root)
+    }
+
+    /// Removes the keys from the number `end` on.
+    pub fn truncate(&mut self, end: u64) {
+        let run = end / RUN_KEYS;
+        if run < self.get_tail_run() {
+            self.tail = Tail::new(self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES));
+            self.runs.truncate((run - self.first_run) as usize);
+            self.full_runs_hash = None;
+        }
+        self.tail.truncate((end % RUN_KEYS) as usize);
+        *self.front_page.get_mut() = None;
+    }
+
+    /// Frees the runs whose keys all have a number below `first`.
+    pub fn release_below(&mut self, first: u64) {
+        while self.first_run < first / RUN_KEYS && self.runs.pop_front().is_some() {
+            self.first_run += 1;
+        }
+    }
+
+    pub fn get_filter_bytes(&self) -> usize {
+        self.filter.get_allocated_bytes()
+    }
+}
+
+fn get_pages(range: &KeyRange) -> Range<u64> {
+    range.first / PAGE_KEYS..range.end.div_ceil(PAGE_KEYS)
+}
+
+fn get_full_runs(range: &KeyRange) -> Range<u64> {
+    range.first / RUN_KEYS..range.end / RUN_KEYS
+}
+
+/// Returns the keys in `range` among `cells`, which begin at `page`.
+fn iter_keys<'a>(
+    page: u64,
+    cells: &'a [Cell],
+    range: &KeyRange,
+) -> impl Iterator<Item = KeyRecord> + use<'a> {
+    let get_offset = |number: u64| (number.saturating_sub(page * PAGE_KEYS) as usize).min(cells.len());
+    cells[get_offset(range.first)..get_offset(range.end)].iter().map(|cell| zerocopy::transmute!(*cell))
+}

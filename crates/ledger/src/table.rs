@@ -1,0 +1,221 @@
+//! One authenticated array of cells: its tree, and the log of what the current block overwrote.
+
+use std::io;
+
+use attestlog_types::Hash;
+use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS};
+use attestlog_types::tables::{Cell, TableId};
+use rayon::ThreadPool;
+
+use crate::memory::{MappedArray, prefetch};
+use crate::sort::sort_by_slot;
+use crate::tree::StateTree;
+use crate::undo::{OldValues, TableUndo};
+use crate::{ExecutionPath, LedgerConfig};
+
+const WORD_BITS: usize = u64::BITS as usize;
+/// How many writes ahead `drain_sorted_writes` prefetches.
+const PREFETCH_DISTANCE: usize = 16;
+
+pub(crate) struct Table {
+    pub cells: MappedArray<Cell>,
+    pub tree: StateTree,
+    /// One bit for each cell, set while the cell is in `writes`.
+    written_bits: MappedArray<u64>,
+    /// The content that each written cell had before the block, in order of first write.
+    writes: OldValues<Cell>,
+    sort_keys: Vec<u64>,
+    sort_scratch: Vec<u64>,
+}
+
+impl Table {
+    /// Reserves address space for the largest table `id`.
+    pub fn new(id: TableId) -> io::Result<Self> {
+        let capacity = id.get_max_cell_count();
+        Ok(Self {
+            cells: MappedArray::with_capacity(capacity)?,
+            tree: StateTree::new(capacity)?,
+            written_bits: MappedArray::with_capacity(capacity.div_ceil(WORD_BITS))?,
+            writes: OldValues::default(),
+            sort_keys: Vec::new(),
+            sort_scratch: Vec::new(),
+        })
+    }
+
+    /// Sets the number of cells. New cells are zero. The tree is not changed.
+    pub fn resize(&mut self, cell_count: usize, pool: Option<&ThreadPool>) {
+        self.cells.resize_and_prefault(cell_count, pool);
+        let word_count = self.written_bits.len().max(cell_count.div_ceil(WORD_BITS));
+        self.written_bits.resize_and_prefault(word_count, pool);
+    }
+
+    pub fn get_chunk_roots(&self) -> &[Hash] {
+        self.tree.get_level(CHUNK_LEVELS)
+    }
+
+    /// Starts loading what `edit_cell` needs. `index` may be out of bounds.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, index: usize) {
+        prefetch(&self.cells, index, 1);
+        prefetch(&self.written_bits, index / WORD_BITS, 1);
+    }
+
+    /// Returns an existing cell for writing, after saving what the block needs to undo the write.
+    #[inline(always)]
+    pub fn edit_cell(&mut self, index: u32) -> &mut Cell {
+        let cell = &mut self.cells[index as usize];
+        let (word, bit) =
+            (&mut self.written_bits[index as usize / WORD_BITS], 1 << (index as usize % WORD_BITS));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.writes.push(index, *cell);
+        }
+        cell
+    }
+
+    /// Writes a cell, which may lie past the end, and returns its previous content.
+    #[inline(always)]
+    pub fn replace_cell(&mut self, index: u32, cell: Cell) -> Cell {
+        if index as usize >= self.cells.len() {
+            self.resize(index as usize + 1, None);
+        }
+        std::mem::replace(self.edit_cell(index), cell)
+    }
+
+    /// Removes the zero cells at the end that the current block added to the `parent_count` cells before it.
+    pub fn trim_zero_cells(&mut self, parent_count: usize) {
+        if self.cells.len() > parent_count {
+            let written = self.writes.indexes.iter().map(|index| *index as usize);
+            let last_used =
+                written.filter(|index| self.cells.get(*index).is_some_and(|cell| *cell != Cell::ZERO)).max();
+            self.cells.truncate_zeros(last_used.map_or(0, |index| index + 1).max(parent_count));
+        }
+    }
+
+    /// Ends the block. Calls `visit(index, old, new)` for each cell that differs, in ascending order.
+    pub fn drain_sorted_writes(&mut self, path: ExecutionPath, mut visit: impl FnMut(u32, &Cell, &Cell)) {
+        let keys = &mut self.sort_keys;
+        keys.clear();
+        keys.extend(
+            self.writes.indexes.iter().zip(0..).map(|(&index, write)| u64::from(index) << 32 | write),
+        );
+        match path {
+            ExecutionPath::Tuned => {
+                sort_by_slot(keys, &mut self.sort_scratch, self.written_bits.len() * WORD_BITS)
+            }
+            ExecutionPath::Plain => keys.sort_unstable(),
+        }
+        let (cells, written_bits) = (&self.cells[..], &mut self.written_bits[..]);
+        let split_key = |key: u64| ((key >> 32) as usize, key as u32 as usize);
+        for (key_index, &key) in keys.iter().enumerate() {
+            if let Some(&key) =
+                keys.get(key_index + PREFETCH_DISTANCE).filter(|_| path == ExecutionPath::Tuned)
+            {
+                let (index, write) = split_key(key);
+                prefetch(cells, index, 1);
+                prefetch(&self.writes.values, write, 1);
+            }
+            let (index, write) = split_key(key);
+            written_bits[index / WORD_BITS] = 0;
+            let old = &self.writes.values[write];
+            // A cell is out of bounds if a failed group added it.
+            if let Some(new) = cells.get(index).filter(|new| *new != old) {
+                visit(index as u32, old, new);
+            }
+        }
+        self.writes.clear();
+    }
+
+    /// Ends the block without sorting, and returns the old content of every written cell.
+    pub fn take_writes(&mut self) -> OldValues<Cell> {
+        let written_bits = &mut self.written_bits[..];
+        self.writes.indexes.iter().for_each(|&index| written_bits[index as usize / WORD_BITS] = 0);
+        std::mem::take(&mut self.writes)
+    }
+
+    /// Rehashes the cells of `undo.cells` and those after the first `parent_count`, and saves the old nodes in `undo`.
+    pub fn update_tree(
+        &mut self,
+        undo: &mut TableUndo,
+        parent_count: usize,
+        config: &LedgerConfig,
+        path: ExecutionPath,
+    ) {
+        let TableUndo { cells: OldValues { indexes: changed, .. }, nodes } = undo;
+        let (old_changed, new_changed) =
+            changed.split_at(changed.partition_point(|index| (*index as usize) < parent_count));
+        if parent_count + new_changed.len() == self.cells.len() {
+            return self.tree.update(&self.cells, changed, nodes, config, path);
+        }
+        let indexes: Vec<u32> =
+            old_changed.iter().copied().chain(list_added_leaves(parent_count, self.cells.len())).collect();
+        self.tree.update(&self.cells, &indexes, nodes, config, path);
+    }
+}
+
+/// Returns one cell index in each leaf that a table gains when it grows from `parent_count` to `cell_count` cells.
+/// Such a leaf needs a hash even if it is all zero.
+pub(crate) fn list_added_leaves(parent_count: usize, cell_count: usize) -> impl Iterator<Item = u32> {
+    let indexes = parent_count as u32..cell_count as u32;
+    indexes.clone().step_by(LEAF_ACCOUNTS).chain(indexes.last())
+}
+
+/// The tables of a state. A side table reserves its address space when it is first written, so that a process can
+/// hold many small ledgers.
+pub(crate) struct Tables {
+    pub accounts: Table,
+    side_tables: [Option<Table>; TableId::SIDE.len()],
+}
+
+impl Tables {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { accounts: Table::new(TableId::Accounts)?, side_tables: Default::default() })
+    }
+
+    #[inline(always)]
+    pub fn get_table(&self, id: TableId) -> Option<&Table> {
+        (id as usize).checked_sub(1).map_or(Some(&self.accounts), |index| self.side_tables[index].as_ref())
+    }
+
+    #[inline(always)]
+    pub fn get_cells(&self, id: TableId) -> &[Cell] {
+        self.get_table(id).map_or(&[], |table| &table.cells)
+    }
+
+    /// Returns a zero cell past the end.
+    #[inline(always)]
+    pub fn read_cell(&self, id: TableId, index: u32) -> Cell {
+        self.get_cells(id).get(index as usize).copied().unwrap_or_default()
+    }
+
+    pub fn get_level(&self, id: TableId, level: usize) -> &[Hash] {
+        self.get_table(id).map_or(&[], |table| table.tree.get_level(level))
+    }
+
+    pub fn get_root(&self, id: TableId) -> Hash {
+        self.get_table(id).map_or(Hash::ZERO, |table| table.tree.get_root())
+    }
+
+    /// Returns the table, and creates it if it does not exist.
+    ///
+    /// # Panics
+    /// If the address space is exhausted, which `check_address_space` rules out at start-up.
+    #[inline(always)]
+    pub fn open_table(&mut self, id: TableId) -> &mut Table {
+        let Some(index) = (id as usize).checked_sub(1) else { return &mut self.accounts };
+        self.side_tables[index].get_or_insert_with(|| create_side_table(id))
+    }
+
+    /// Returns the tables that exist.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Table)> {
+        let side_tables = TableId::SIDE.into_iter().zip(&mut self.side_tables);
+        let side_tables = side_tables.filter_map(|(id, table)| Some((id, table.as_mut()?)));
+        [(TableId::Accounts, &mut self.accounts)].into_iter().chain(side_tables)
+    }
+}
+
+#[cold]
+fn create_side_table(id: TableId) -> Table {
+    Table::new(id)
+        .unwrap_or_else(|error| panic!("cannot reserve address space for the table {id:?}: {error}"))
+}
