@@ -3,21 +3,37 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::NodeIndex;
 
 use crate::{Addresses, ClusterDirectory, NodeAddresses, files};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ClusterDirectory {
-    /// Starts a thread that calls `apply_change` for each node whose entry changes from `addresses`.
-    /// An invalid version of the file is reported once and ignored as a whole.
+    /// Like `watch_named_addresses`, for the nodes that this directory's epochs hold.
     pub fn watch_addresses(
         &self,
-        mut addresses: Addresses,
+        addresses: Addresses,
         apply_change: impl Fn(NodeIndex, &NodeAddresses) + Send + 'static,
     ) -> Result<()> {
-        let (directory, genesis) = (self.clone(), self.load_genesis()?);
+        let directory = self.clone();
+        self.watch_named_addresses(addresses, move |name, addresses| {
+            if let Ok(member) =
+                directory.load_epoch_chain().and_then(|chain| directory.find_member(&chain, name))
+            {
+                apply_change(member.id, addresses);
+            }
+        })
+    }
+
+    /// Starts a thread that calls `apply_change` for each entry that is new or differs from `addresses`.
+    /// An invalid version of the file is reported once and ignored as a whole.
+    pub fn watch_named_addresses(
+        &self,
+        mut addresses: Addresses,
+        apply_change: impl Fn(&str, &NodeAddresses) + Send + 'static,
+    ) -> Result<()> {
+        let directory = self.clone();
         let mut previous_text = None;
         std::thread::Builder::new().name("addresses".into()).spawn(move || {
             loop {
@@ -27,7 +43,7 @@ impl ClusterDirectory {
                     continue;
                 }
                 previous_text = text;
-                match directory.reload_addresses(&genesis, &addresses, &apply_change) {
+                match directory.reload_addresses(&addresses, &apply_change) {
                     Ok(new_addresses) => addresses = new_addresses,
                     Err(error) => tracing::error!("keeping the previous addresses: {error:#}"),
                 }
@@ -38,16 +54,22 @@ impl ClusterDirectory {
 
     fn reload_addresses(
         &self,
-        genesis: &Genesis,
         previous: &Addresses,
-        apply_change: impl Fn(NodeIndex, &NodeAddresses),
+        apply_change: impl Fn(&str, &NodeAddresses),
     ) -> Result<Addresses> {
         let addresses = self.load_addresses()?;
-        for (node, current) in genesis.get_nodes().zip(addresses.list_nodes(genesis)?) {
-            let name = &genesis.get_node(node).name;
+        for (_, member) in self.load_epoch_chain()?.get_latest().iter_members() {
+            addresses.get(&member.name)?;
+        }
+        for (name, current) in &addresses.nodes {
             if previous.nodes.get(name) != Some(current) {
-                tracing::info!(name, peer = current.peer, client = current.client, "a node has moved");
-                apply_change(node, current);
+                tracing::info!(
+                    name,
+                    peer = current.peer,
+                    client = current.client,
+                    "a node has new addresses"
+                );
+                apply_change(name, current);
             }
         }
         Ok(addresses)

@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket}
 use anyhow::{Context, Result, ensure};
 use attestlog_network::ClientAddresses;
 use attestlog_types::Genesis;
+pub use attestlog_types::epoch::MemberAddresses as NodeAddresses;
 use serde::{Deserialize, Serialize};
 
 use crate::HttpConfig;
@@ -17,15 +18,6 @@ pub struct Addresses {
     /// The gateway's HTTP address, as `host:port`.
     pub gateway: String,
     pub nodes: BTreeMap<String, NodeAddresses>,
-}
-
-/// Each address is `host:port`, where `host` is a DNS name or an IP address.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeAddresses {
-    pub peer: String,
-    pub client: String,
-    pub http: String,
 }
 
 /// The socket addresses that a node binds.
@@ -54,9 +46,10 @@ impl Addresses {
 
     /// Checks that every address is well formed and is used once.
     pub fn validate(&self) -> Result<()> {
-        let node_addresses = self.nodes.iter().flat_map(|(name, node)| {
-            [&node.peer, &node.client, &node.http].map(|address| (name.as_str(), address))
-        });
+        let node_addresses = self
+            .nodes
+            .iter()
+            .flat_map(|(name, node)| node.list_addresses().map(|address| (name.as_str(), address)));
         let mut owners = BTreeMap::new();
         for (name, address) in node_addresses.chain([("gateway", &self.gateway)]) {
             split_address(address).with_context(|| format!("{name} has an invalid address"))?;

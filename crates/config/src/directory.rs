@@ -12,7 +12,8 @@ use attestlog_types::{Genesis, SigningKey};
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
 use crate::settings::get_default_data_directory;
 use crate::{
-    Addresses, GatewayConfig, GenesisAccounts, ListenAddresses, NodeConfig, TokenStore, files, genesis_files,
+    Addresses, GatewayConfig, GenesisAccounts, ListenAddresses, NodeAddresses, NodeConfig, TokenStore, files,
+    genesis_files,
 };
 
 /// The gateway's name wherever a node's name may appear.
@@ -138,7 +139,36 @@ impl ClusterDirectory {
         genesis_files::read_genesis_accounts(&self.get_genesis_path(), genesis)
     }
 
+    /// Returns `addresses.toml`, completed with the addresses that later epochs have given their new nodes.
     pub fn load_addresses(&self) -> Result<Addresses> {
+        let mut addresses = self.load_address_file()?;
+        for (name, node) in self.list_epoch_addresses()? {
+            addresses.nodes.entry(name).or_insert(node);
+        }
+        Ok(addresses)
+    }
+
+    /// Appends an entry to `addresses.toml`, which keeps its comments. The caller holds the directory's lock.
+    pub fn add_node_addresses(&self, name: &str, addresses: &NodeAddresses) -> Result<()> {
+        if self.load_address_file()?.nodes.contains_key(name) {
+            return Ok(());
+        }
+        let (path, entry) = (self.get_addresses_path(), toml::to_string(addresses)?);
+        files::write_file(&path, &format!("{}\n[nodes.{name}]\n{entry}", files::read_text(&path)?))
+    }
+
+    /// Returns the names under `nodes/`.
+    pub fn list_node_names(&self) -> Result<Vec<String>> {
+        let path = self.get_node_directory("");
+        let entries = if path.exists() { path.read_dir()?.collect::<Result<_, _>>()? } else { Vec::new() };
+        Ok(entries
+            .iter()
+            .filter(|it| it.path().is_dir())
+            .filter_map(|it| it.file_name().into_string().ok())
+            .collect())
+    }
+
+    fn load_address_file(&self) -> Result<Addresses> {
         let path = self.get_addresses_path();
         let addresses: Addresses = files::read_toml(&path)?;
         addresses.validate().with_context(|| format!("{} is invalid", path.display()))?;

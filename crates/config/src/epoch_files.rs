@@ -10,7 +10,7 @@ use attestlog_types::wire::encode_frame;
 use attestlog_types::{PublicKey, SigningKey};
 
 use crate::files::{self, AtomicFile};
-use crate::{ClusterDirectory, load_genesis_file};
+use crate::{ClusterDirectory, NodeAddresses, load_genesis_file};
 
 const PROOFS_FILE_NAME: &str = "epochs.bin";
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -74,10 +74,24 @@ impl ClusterDirectory {
     /// Returns the configuration that this directory's operator has approved or submitted, if it follows the
     /// latest epoch of `chain`. It tells a new node its id and addresses, and grants nothing.
     pub fn load_scheduled_config(&self, chain: &EpochChain) -> Result<Option<EpochConfig>> {
+        Ok(self.read_next_epoch_file()?.filter(|config| config.epoch > chain.get_latest().epoch))
+    }
+
+    fn read_next_epoch_file(&self) -> Result<Option<EpochConfig>> {
         let path = self.get_next_epoch_path();
-        let config = read_optional_file(&path)?.map(|bytes| serde_json::from_slice::<EpochConfig>(&bytes));
-        let config = config.transpose().with_context(|| format!("{} is invalid", path.display()))?;
-        Ok(config.filter(|config| config.epoch > chain.get_latest().epoch))
+        let config = read_optional_file(&path)?.map(|bytes| serde_json::from_slice(&bytes));
+        config.transpose().with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    /// Returns the addresses in the stored configurations, newest first. A node's key authenticates it at any
+    /// address, so the proofs are not verified.
+    pub(crate) fn list_epoch_addresses(&self) -> Result<Vec<(String, NodeAddresses)>> {
+        let (proofs, scheduled) =
+            (read_proofs(&self.get_path().join(PROOFS_FILE_NAME))?, self.read_next_epoch_file()?);
+        let scheduled = scheduled.filter(|config| config.epoch > proofs.len() as u64);
+        let nodes =
+            scheduled.iter().chain(proofs.iter().rev().map(|it| &*it.next_config)).flat_map(|it| &it.nodes);
+        Ok(nodes.filter_map(|node| Some((node.name.clone(), node.addresses.clone()?))).collect())
     }
 
     /// `None` removes the file.
