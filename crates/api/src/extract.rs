@@ -1,25 +1,39 @@
 //! Extractors for the path, query string and body whose rejections are [`Problem`]s.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
 use crate::access::authenticate_header;
+use crate::scheduling::{Party, Quota, find_party};
 use crate::{ApiState, Problem};
 
 /// Twice the size of 8,192 transfers with every field at its longest.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
-/// The total size of the request bodies that one server buffers at a time.
-pub(crate) const MAX_BUFFERED_BYTES: usize = 64 * MAX_BODY_BYTES;
+/// The first unit of a body is free, and bounded by `max_connections`.
+const CHARGE_UNIT_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The request bodies that one server buffers at a time.
+pub(crate) struct BodyQuotas {
+    submissions: Arc<Quota>,
+    reads: Arc<Quota>,
+}
+
+impl BodyQuotas {
+    pub fn new() -> Self {
+        Self { submissions: Quota::new(128 * MAX_BODY_BYTES), reads: Quota::new(16 * MAX_BODY_BYTES) }
+    }
+}
 
 pub struct PathParameter<T>(pub T);
 
@@ -54,32 +68,58 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RawBody {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        let make_size_problem = || Problem::too_large(format!("the body exceeds {MAX_BODY_BYTES} bytes"));
         let (parts, body) = request.into_parts();
         let read_grant = || authenticate_header(parts.headers.get(header::AUTHORIZATION), state.as_ref());
         let grant = read_grant()?;
-        let max_length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
-        if max_length > MAX_BODY_BYTES as u64 {
+        if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
             discard_body(body).await;
             return Err(make_size_problem());
         }
-        let _permit = (state.as_ref().get_body_budget().try_acquire_many(max_length as u32))
-            .map_err(|_| Problem::unavailable("too many request bodies are being received"))?;
-        match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-            // A caller must not keep a payment ready for after its revocation by withholding the body's end.
-            Ok(Ok(_)) if read_grant()? != grant => Err(Problem::new(
+        let quotas = state.as_ref().get_body_quotas();
+        let quota = if find_party().is_some() { &quotas.reads } else { &quotas.submissions };
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, receive_body(body, quota, grant.origin))
+            .await
+            .map_err(|_| {
+                let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+                Problem::new(StatusCode::REQUEST_TIMEOUT, detail)
+            })??;
+        // A caller must not keep a payment ready for after its revocation by withholding the body's end.
+        if read_grant()? != grant {
+            return Err(Problem::new(
                 StatusCode::FORBIDDEN,
                 "the token's scopes changed while the body was received",
-            )),
-            Ok(Ok(collected)) => Ok(Self(collected.to_bytes())),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(make_size_problem()),
-            Ok(Err(error)) => Err(Problem::bad_request(format!("cannot read the body: {error}"))),
-            Err(_) => {
-                let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
-            }
+            ));
         }
+        Ok(Self(bytes))
     }
+}
+
+fn make_size_problem() -> Problem {
+    Problem::too_large(format!("the body exceeds {MAX_BODY_BYTES} bytes"))
+}
+
+/// Charges `quota` for the bytes that have arrived, so that a chunked or stalled body costs only those.
+async fn receive_body(mut body: Body, quota: &Arc<Quota>, party: Party) -> Result<Bytes, Problem> {
+    let (mut bytes, mut permits) = (Vec::new(), Vec::new());
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| Problem::bad_request(format!("cannot read the body: {error}")))?;
+        let Ok(data) = frame.into_data() else { continue };
+        if bytes.is_empty() && body.is_end_stream() {
+            return Ok(data);
+        }
+        let length = bytes.len() + data.len();
+        if length > MAX_BODY_BYTES {
+            return Err(make_size_problem());
+        }
+        while length > (permits.len() + 1) * CHARGE_UNIT_BYTES {
+            let permit = quota.try_acquire(party, CHARGE_UNIT_BYTES);
+            permits.push(
+                permit.ok_or_else(|| Problem::unavailable("too many request bodies are being received"))?,
+            );
+        }
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes.into())
 }
 
 /// A JSON body. `Content-Type` is ignored, since the routes that take one read no other format.
@@ -96,7 +136,7 @@ impl<S: AsRef<ApiState> + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody
 
 /// Reads and drops `body` for a short time. Closing a socket with unread data resets the connection, and a
 /// client that is still writing would see the reset instead of the 413.
-async fn discard_body(mut body: axum::body::Body) {
+async fn discard_body(mut body: Body) {
     const DISCARD_TIMEOUT: Duration = Duration::from_millis(500);
     let discard_frames = async { while let Some(Ok(_)) = body.frame().await {} };
     tokio::time::timeout(DISCARD_TIMEOUT, discard_frames).await.ok();

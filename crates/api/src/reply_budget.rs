@@ -12,15 +12,21 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use crate::Problem;
+use crate::scheduling::{Party, Quota};
 
-pub(crate) const MAX_UNREAD_BYTES: usize = 512 << 20;
+const MAX_UNREAD_SUBMISSION_BYTES: usize = 512 << 20;
+const MAX_UNREAD_READ_BYTES: usize = 256 << 20;
 /// Smaller replies are bounded by `max_connections`, and are sent even when the budget is exhausted.
-const MIN_CHARGED_BYTES: u64 = 16 << 10;
+const MIN_CHARGED_BYTES: usize = 16 << 10;
 const EXHAUSTED_BUDGET: &str = "too many large replies are waiting to be read";
 
 /// Marks the reply to a request whose operations were sent.
 #[derive(Clone)]
 struct Submitted;
+
+/// Names the party of a read in its reply.
+#[derive(Clone)]
+pub(crate) struct ReadReply(pub Party);
 
 /// Serializes the reply to a request whose operations were sent, off the async workers if `is_large`. It waits
 /// for its turn, and no later failure becomes a 4xx or a 503, because those state that nothing was sent.
@@ -50,21 +56,39 @@ fn report_lost_results(cause: &str) -> Response {
     Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
 }
 
-/// Counts a large `response` against `budget` until it is written, or replaces it with an error.
-pub(crate) fn charge_response(budget: &Arc<Semaphore>, response: Response) -> Response {
-    let byte_count = response.body().size_hint().lower();
-    if byte_count < MIN_CHARGED_BYTES {
-        return response;
-    }
-    let permit = budget.clone().try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX));
-    let (parts, body) = response.into_parts();
-    // Every handler returns a complete body.
-    match (permit, axum::body::to_bytes(body, usize::MAX).now_or_never()) {
-        (Ok(permit), Some(Ok(bytes))) => {
-            Response::from_parts(parts, Body::from(attach_permit(bytes, permit)))
+/// Reads have their own quota, so that unread pages cannot fail the reply to a payment.
+pub(crate) struct ReplyQuotas {
+    submissions: Arc<Quota>,
+    reads: Arc<Quota>,
+}
+
+impl ReplyQuotas {
+    pub fn new() -> Self {
+        // All submissions count as one party, which gets half of a quota.
+        Self {
+            submissions: Quota::new(2 * MAX_UNREAD_SUBMISSION_BYTES),
+            reads: Quota::new(MAX_UNREAD_READ_BYTES),
         }
-        _ if parts.extensions.get::<Submitted>().is_some() => report_lost_results(EXHAUSTED_BUDGET),
-        _ => Problem::unavailable(EXHAUSTED_BUDGET).into_response(),
+    }
+
+    /// Counts a large `response` against a quota until it is written, or replaces it with an error.
+    pub fn charge_response(&self, response: Response) -> Response {
+        let byte_count = response.body().size_hint().lower() as usize;
+        if byte_count < MIN_CHARGED_BYTES {
+            return response;
+        }
+        let (parts, body) = response.into_parts();
+        let is_submitted = parts.extensions.get::<Submitted>().is_some();
+        let quota = if is_submitted { &self.submissions } else { &self.reads };
+        let party = parts.extensions.get::<ReadReply>().map(|reply| reply.0).unwrap_or_default();
+        // Every handler returns a complete body.
+        match (quota.try_acquire(party, byte_count), axum::body::to_bytes(body, usize::MAX).now_or_never()) {
+            (Some(permit), Some(Ok(bytes))) => {
+                Response::from_parts(parts, Body::from(attach_permit(bytes, permit)))
+            }
+            _ if is_submitted => report_lost_results(EXHAUSTED_BUDGET),
+            _ => Problem::unavailable(EXHAUSTED_BUDGET).into_response(),
+        }
     }
 }
 
@@ -90,8 +114,8 @@ mod tests {
 
     #[tokio::test]
     async fn large_reply_gets_503_until_an_earlier_one_is_written() {
-        let budget = Arc::new(Semaphore::new(100_000));
-        let charge = |length| charge_response(&budget, vec![7_u8; length].into_response());
+        let quotas = ReplyQuotas { reads: Quota::new(200_000), ..ReplyQuotas::new() };
+        let charge = |length| quotas.charge_response(vec![7_u8; length].into_response());
         let unread = axum::body::to_bytes(charge(99_000).into_body(), usize::MAX).await.unwrap();
         assert_eq!(unread, vec![7; 99_000]);
         assert_eq!([charge(20_000).status(), charge(2_000).status()], [503, 200]);
@@ -104,7 +128,9 @@ mod tests {
         let replies = (0..2_000).map(|_| render_submitted_reply(true, || "7".repeat(20_000)));
         let mut replies = futures_util::future::join_all(replies).await;
         assert!(replies.iter().all(|reply| reply.status() == 200));
-        let exhausted_budget = Arc::new(Semaphore::new(0));
-        assert_eq!(charge_response(&exhausted_budget, replies.remove(0)).status(), 500);
+        let without_reads = ReplyQuotas { reads: Quota::new(0), ..ReplyQuotas::new() };
+        assert_eq!(without_reads.charge_response(replies.remove(0)).status(), 200);
+        let without_submissions = ReplyQuotas { submissions: Quota::new(0), ..ReplyQuotas::new() };
+        assert_eq!(without_submissions.charge_response(replies.remove(0)).status(), 500);
     }
 }

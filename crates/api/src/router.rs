@@ -12,16 +12,15 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
-use tokio::sync::Semaphore;
 use tower::util::MapResponseLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::extract::MAX_BUFFERED_BYTES;
+use crate::extract::BodyQuotas;
 use crate::problem::PROBLEM_CONTENT_TYPE;
-use crate::reply_budget::{MAX_UNREAD_BYTES, charge_response};
+use crate::reply_budget::ReplyQuotas;
 use crate::routes::create_read_routes;
 use crate::web::create_web_router;
 use crate::{Problem, QueryService};
@@ -36,7 +35,7 @@ struct SharedState {
     genesis: Arc<Genesis>,
     service: Arc<dyn QueryService>,
     authorizer: TokenAuthorizer,
-    body_budget: Semaphore,
+    body_quotas: BodyQuotas,
 }
 
 impl ApiState {
@@ -46,8 +45,8 @@ impl ApiState {
         service: Arc<dyn QueryService>,
         authorizer: impl Fn(&str) -> Option<TokenGrant> + Send + Sync + 'static,
     ) -> Self {
-        let body_budget = Semaphore::new(MAX_BUFFERED_BYTES);
-        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_budget }))
+        let body_quotas = BodyQuotas::new();
+        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_quotas }))
     }
 
     pub(crate) fn get_genesis(&self) -> &Genesis {
@@ -62,8 +61,8 @@ impl ApiState {
         (self.0.authorizer)(token)
     }
 
-    pub(crate) fn get_body_budget(&self) -> &Semaphore {
-        &self.0.body_budget
+    pub(crate) fn get_body_quotas(&self) -> &BodyQuotas {
+        &self.0.body_quotas
     }
 }
 
@@ -93,7 +92,7 @@ pub fn create_extended_router(
     observe_status: impl Fn(StatusCode) + Send + Sync + 'static,
 ) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(BaseDescription::openapi())
-        .merge(create_read_routes().merge(health::create_health_routes()).with_state(state))
+        .merge(create_read_routes(&state).merge(health::create_health_routes()).with_state(state))
         .merge(extra_routes)
         .split_for_parts();
     describe_tokens_and_errors(&mut description);
@@ -101,10 +100,10 @@ pub fn create_extended_router(
     constraints::add_constraints(&mut description);
     let description = Bytes::from(description.to_string());
     // One synchronous layer for both jobs: axum clones and boxes every layer for each request.
-    let shared = Arc::new((Arc::new(Semaphore::new(MAX_UNREAD_BYTES)), observe_status));
+    let shared = Arc::new((ReplyQuotas::new(), observe_status));
     let finish_response = move |response: Response| {
-        let (reply_budget, observe_status) = &*shared;
-        let response = charge_response(reply_budget, response);
+        let (reply_quotas, observe_status) = &*shared;
+        let response = reply_quotas.charge_response(response);
         observe_status(response.status());
         response
     };

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use attestlog_types::health::HealthProblem;
 use attestlog_types::receipt::UnknownReason;
-use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError, QueryReply};
-use attestlog_types::{AbsenceStatement, Block, BlockReceipt, Currency, CurrencySource, Genesis, TransferId};
-use tokio::sync::Semaphore;
+use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, QueryError, QueryReply};
+use attestlog_types::{
+    AbsenceStatement, Block, BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId,
+};
 
 /// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
 #[async_trait]
@@ -46,6 +47,22 @@ pub trait QueryService: Send + Sync + 'static {
         self.run_query(self.confirm_fresh_height().await?, Query::Account { id, with_proof }).await
     }
 
+    /// Waits as `run_query` does.
+    async fn wait_for_min_height(&self, min_height: u64) -> Result<(), QueryError> {
+        self.read_header(min_height, BlockSelector::Latest).await.map(drop)
+    }
+
+    /// Returns the read height and a final header. A service that holds headers overrides this to skip the proof.
+    async fn read_header(
+        &self,
+        min_height: u64,
+        selector: BlockSelector,
+    ) -> Result<(u64, Header), QueryError> {
+        let reply = self.run_query(min_height, Query::Finality(selector)).await?;
+        let Answer::Finality(proof) = reply.answer else { return Err(make_mismatch_error()) };
+        Ok((reply.height, proof.header))
+    }
+
     /// Runs `Query::Blocks`. A service that holds decoded blocks overrides this to skip decoding them.
     async fn read_blocks(
         &self,
@@ -56,8 +73,8 @@ pub trait QueryService: Send + Sync + 'static {
     ) -> Result<BlockPage, QueryError> {
         let reply = self.run_query(min_height, Query::Blocks { from_height, max_bytes, wait_ms }).await?;
         let Answer::Blocks { blocks, .. } = reply.answer else { return Err(make_mismatch_error()) };
-        let decode_blocks = || blocks.into_iter().map(|bytes| Block::decode(bytes).map(Arc::new)).collect();
-        let blocks: Result<_, _> = run_blocking(decode_blocks).await?;
+        let blocks: Result<_, _> =
+            blocks.into_iter().map(|bytes| Block::decode(bytes).map(Arc::new)).collect();
         let blocks = blocks.map_err(|error| QueryError::Unavailable(error.to_string()))?;
         Ok(BlockPage { height: reply.height, blocks })
     }
@@ -148,20 +165,4 @@ fn collect_id_states(ids: &[TransferId], answer: &LookupAnswer) -> Vec<IdState> 
 
 pub(crate) fn make_mismatch_error() -> QueryError {
     QueryError::Unavailable("the answer does not match the query".into())
-}
-
-/// Runs milliseconds of CPU work off the async workers, where it would delay other requests.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, QueryError> {
-    // A job holds megabytes while it waits, and several times that while it runs.
-    static ADMITTED_JOBS: Semaphore = Semaphore::const_new(512);
-    static RUNNING_JOBS: Semaphore = Semaphore::const_new(8);
-    let admission = ADMITTED_JOBS.try_acquire().map_err(|_| QueryError::Overloaded)?;
-    let permits = (admission, RUNNING_JOBS.acquire().await);
-    let job = tokio::task::spawn_blocking(move || {
-        let _permits = permits;
-        work()
-    });
-    job.await.map_err(|error| QueryError::Unavailable(error.to_string()))
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use attestlog_network::{ClientAddresses, ClientFiles};
 use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply, Scopes};
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Genesis, Header, NodeIndex};
 use tokio::time::{Instant, timeout};
 
 pub use accounts::AccountRead;
@@ -77,8 +77,17 @@ impl Reader {
     /// Connections open on first use. Fails if `addresses` lacks a node of `genesis`.
     pub fn new(genesis: Arc<Genesis>, addresses: &impl ClientAddresses, token: &str) -> anyhow::Result<Self> {
         let client_addresses = addresses.list_client_addresses(&genesis)?;
-        let nodes = genesis.get_nodes();
-        let cluster = Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()));
+        Ok(Self::from_cluster(Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()))))
+    }
+
+    /// Returns a new reader with the same floor height and its own connections, whose tasks run on the runtime that
+    /// first uses them. Its large replies do not delay this reader's.
+    pub fn create_isolated_reader(&self) -> Self {
+        Self::from_cluster(self.get_cluster().clone())
+    }
+
+    fn from_cluster(cluster: Arc<Cluster>) -> Self {
+        let nodes = cluster.genesis.get_nodes();
         let connections: Arc<[_]> = nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect();
         let transport = ClientTransport::new(cluster.clone(), connections.clone());
         let shared = Shared {
@@ -91,13 +100,13 @@ impl Reader {
             clock_start: Default::default(),
             last_refresh: Default::default(),
         };
-        Ok(Self {
+        Self {
             shared: Arc::new(shared),
             pinned_node: None,
             min_height: None,
             timeout: DEFAULT_TIMEOUT,
             account_queue: Arc::default(),
-        })
+        }
     }
 
     pub fn from_directory(directory: &impl ClientFiles) -> anyhow::Result<Self> {
@@ -140,6 +149,15 @@ impl Reader {
 
     pub fn get_floor_height(&self) -> u64 {
         self.shared.cluster.get_floor_height()
+    }
+
+    /// Returns the header at the floor height, if this process has verified it.
+    pub fn get_floor_header(&self) -> Option<Header> {
+        let floor_height = self.get_floor_height();
+        self.get_cluster()
+            .get_latest_finality()
+            .map(|proof| proof.header)
+            .filter(|header| header.height >= floor_height)
     }
 
     /// Restores a floor height saved earlier. `height` must be final, or every read waits for it.

@@ -1,5 +1,6 @@
 //! The JSON front for wallet backends: the verifying client behind HTTP. It keeps no state on disk.
 
+mod block_tail;
 mod command;
 mod health;
 mod metrics;

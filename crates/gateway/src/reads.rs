@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader, UnknownReason};
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{
     Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryError, QueryReply,
 };
-use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, TransferId};
+use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId};
 
+use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::status::read_status;
@@ -22,6 +24,9 @@ pub(crate) struct VerifiedReads {
     /// Runs no round: the routes have run one, or the caller has passed `min_height`.
     reader: Reader,
     fresh_reader: Reader,
+    /// Like `reader`, for the threads of low priority.
+    background_reader: Reader,
+    tail: Arc<BlockTail>,
     metrics: Arc<Metrics>,
     health: Arc<GatewayHealth>,
     is_past_fence: AtomicBool,
@@ -30,7 +35,10 @@ pub(crate) struct VerifiedReads {
 impl VerifiedReads {
     /// Reads get `NotReady` until the restart fence has passed.
     pub fn start(reader: Reader, metrics: Arc<Metrics>, health: Arc<GatewayHealth>) -> Arc<Self> {
+        let background_reader = reader.create_isolated_reader().with_min_height(0);
         let reads = Arc::new(Self {
+            tail: BlockTail::new(background_reader.clone()),
+            background_reader,
             reader: reader.with_min_height(0),
             fresh_reader: reader,
             metrics,
@@ -41,14 +49,18 @@ impl VerifiedReads {
         reads
     }
 
+    fn get_reader(&self) -> &Reader {
+        if find_party().is_some() { &self.background_reader } else { &self.reader }
+    }
+
     /// Raises the floor height to at least every height that an earlier process could have reported.
     async fn pass_restart_fence(self: Arc<Self>) {
-        while let Err(error) = self.reader.confirm_fresh_height().await {
+        while let Err(error) = self.get_reader().confirm_fresh_height().await {
             tracing::debug!(%error, "cannot pass the restart fence");
             tokio::time::sleep(FENCE_RETRY_DELAY).await;
         }
         self.is_past_fence.store(true, Ordering::SeqCst);
-        tracing::info!(height = self.reader.get_floor_height(), "the gateway answers reads");
+        tracing::info!(height = self.get_reader().get_floor_height(), "the gateway answers reads");
     }
 
     /// Waits until the floor height is at least `min_height`. Proving that height first, instead of only
@@ -57,14 +69,15 @@ impl VerifiedReads {
         if !self.is_past_fence.load(Ordering::SeqCst) {
             return Err(QueryError::NotReady);
         }
-        if min_height > self.reader.get_floor_height() {
-            Box::pin(self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest)).await?;
+        if min_height > self.get_reader().get_floor_height() {
+            Box::pin(self.get_reader().with_min_height(min_height).read_finality(BlockSelector::Latest))
+                .await?;
         }
         Ok(())
     }
 
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
-        let reader = &self.reader;
+        let reader = self.get_reader();
         let answer = match query {
             Query::Status => return Ok(read_status(reader, self.collect_problems()).await),
             Query::Account { id, with_proof } => return read_account(reader, id, with_proof).await,
@@ -119,15 +132,15 @@ impl VerifiedReads {
 
     /// For a tool that verifies the proof itself, such as `export --url`.
     async fn relay_account_proof(&self, ids: Vec<u64>) -> Result<QueryReply, QueryError> {
-        let reply = self.reader.query_any_node(Query::Accounts { ids, certificate: None }).await?;
+        let reply = self.get_reader().query_any_node(Query::Accounts { ids, certificate: None }).await?;
         let is_valid = matches!(&reply.answer, Answer::Accounts { proof, finality: Some(finality) }
             if finality.header.height == reply.height
-                && finality.verify(self.reader.get_genesis()).is_ok()
+                && finality.verify(self.get_reader().get_genesis()).is_ok()
                 && proof.clone().is_none_or(|proof| proof.check_inclusion(&finality.header).is_ok()));
         if !is_valid {
             return Err(QueryError::Unavailable("a node answered with an invalid proof of accounts".into()));
         }
-        self.reader.raise_floor_height(reply.height);
+        self.get_reader().raise_floor_height(reply.height);
         Ok(reply)
     }
 
@@ -144,17 +157,18 @@ impl VerifiedReads {
         // `pending` holds only at the height that the nodes were asked for. An outcome above that height
         // raises the floor, so the rest is asked again. Each repetition has fewer ids.
         loop {
-            let height = self.reader.get_floor_height();
+            let height = self.get_reader().get_floor_height();
             let indexes: Vec<_> = (0..ids.len()).filter(|index| is_pending(&results[*index])).collect();
             let pending_ids: Vec<_> = indexes.iter().map(|index| ids[*index]).collect();
             let mut is_consistent = true;
-            for (index, result) in indexes.into_iter().zip(self.reader.lookup_ids(&pending_ids).await?) {
+            for (index, result) in indexes.into_iter().zip(self.get_reader().lookup_ids(&pending_ids).await?)
+            {
                 is_consistent &=
                     !matches!(&result, LookupResult::Found(receipt) if receipt.get_height() > height);
                 results[index] = result;
             }
             if !results.iter().any(is_pending) {
-                return Ok((self.reader.get_floor_height(), results));
+                return Ok((self.get_reader().get_floor_height(), results));
             }
             if is_consistent {
                 return Ok((height, results));
@@ -205,14 +219,14 @@ impl QueryService for VerifiedReads {
         }
         // A future is as large as its largest branch, so balance reads do not share one with the rest.
         match query {
-            Query::Account { id, with_proof } => read_account(&self.reader, id, with_proof).await,
+            Query::Account { id, with_proof } => read_account(self.get_reader(), id, with_proof).await,
             _ => Box::pin(self.answer_query(query)).await,
         }
     }
 
     async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
         self.admit_read(0).await?;
-        Ok(self.reader.confirm_fresh_height().await?)
+        Ok(self.get_reader().confirm_fresh_height().await?)
     }
 
     fn is_fresh_by_default(&self) -> bool {
@@ -226,7 +240,7 @@ impl QueryService for VerifiedReads {
 
     fn encode_metrics(&self) -> String {
         let is_ready = !self.collect_problems().iter().any(|problem| problem.kind.blocks_readiness());
-        self.metrics.encode_text(is_ready, self.reader.get_floor_height())
+        self.metrics.encode_text(is_ready, self.get_reader().get_floor_height())
     }
 
     async fn list_problems(&self) -> Result<Vec<HealthProblem>, QueryError> {
@@ -235,6 +249,30 @@ impl QueryService for VerifiedReads {
 
     fn record_readiness_probe(&self) {
         self.health.record_readiness_probe();
+    }
+
+    async fn wait_for_min_height(&self, min_height: u64) -> Result<(), QueryError> {
+        self.admit_read(min_height).await
+    }
+
+    async fn read_header(
+        &self,
+        min_height: u64,
+        selector: BlockSelector,
+    ) -> Result<(u64, Header), QueryError> {
+        self.admit_read(min_height).await?;
+        let reader = self.get_reader();
+        let known_header = match selector {
+            // Only the stream keeps the floor height current.
+            BlockSelector::Latest if self.tail.is_streaming() => reader.get_floor_header(),
+            BlockSelector::Position(position) => self.tail.find_header(position),
+            _ => None,
+        };
+        let header = match known_header {
+            Some(header) => header,
+            None => reader.read_finality(selector).await?.header,
+        };
+        Ok((reader.get_floor_height(), header))
     }
 
     async fn read_blocks(
@@ -246,9 +284,14 @@ impl QueryService for VerifiedReads {
     ) -> Result<BlockPage, QueryError> {
         let wait = Duration::from_millis(wait_ms.into());
         self.admit_read(min_height).await?;
-        let batch = self.reader.read_blocks(from_height, max_bytes, wait).await?;
-        let blocks = batch.map(|batch| batch.blocks).unwrap_or_default();
-        Ok(BlockPage { height: self.reader.get_floor_height(), blocks })
+        let blocks = match self.tail.read_blocks(from_height, max_bytes as usize, wait).await {
+            Some(blocks) => blocks,
+            None => {
+                let batch = self.get_reader().read_blocks(from_height, max_bytes, wait).await?;
+                batch.map(|batch| batch.blocks).unwrap_or_default()
+            }
+        };
+        Ok(BlockPage { height: self.get_reader().get_floor_height(), blocks })
     }
 
     async fn read_currencies(
@@ -258,7 +301,7 @@ impl QueryService for VerifiedReads {
         sources: &[CurrencySource],
     ) -> Result<Vec<Option<Currency>>, QueryError> {
         self.admit_read(min_height).await?;
-        Ok(self.reader.read_currencies(sources).await?)
+        Ok(self.get_reader().read_currencies(sources).await?)
     }
 
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
@@ -268,7 +311,7 @@ impl QueryService for VerifiedReads {
         let expired_ids: Vec<_> = expired.map(|(id, _)| *id).collect();
         let expiry_proof = match expired_ids.is_empty() {
             true => Vec::new(),
-            false => self.reader.collect_absence_statements(&expired_ids).await?,
+            false => self.get_reader().collect_absence_statements(&expired_ids).await?,
         };
         let states = results.into_iter().map(IdState::from).collect();
         Ok(LookupReply { height, states, absence: None, expiry_proof })

@@ -4,24 +4,18 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use attestlog_api::scheduling::lower_thread_priority;
 use attestlog_replica::{SnapshotStep, Snapshotter};
 use attestlog_storage::{Maintenance, SnapshotStore};
 
 use crate::shared::Shared;
 
-const BACKGROUND_NICENESS: i32 = 10;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Scrubs 40 million accounts in about ten minutes.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 /// Limits a snapshot to about 30 MB/s.
 const CHUNK_DELAY: Duration = Duration::from_millis(10);
 const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
-
-pub fn lower_thread_priority() {
-    // Only on Linux does this affect the calling thread alone.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(BACKGROUND_NICENESS);
-}
 
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
     shared.spawn_thread("maintenance", move |_| {

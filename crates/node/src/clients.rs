@@ -1,9 +1,11 @@
 //! Serves the binary client port.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_api::QueryService;
+use attestlog_api::scheduling::{Party, run_as_party};
 use attestlog_network::{ClientConnection, ClientListener, FrameReader, FrameSender};
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions, SubmitterRecord};
 use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, ServerMessage, encode_frame};
@@ -12,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use crate::client_budget::{ConnectionBudget, NodeBudget};
-use crate::service::{MAX_INLINE_ACCOUNT_IDS, NodeService};
+use crate::service::{MAX_INLINE_ACCOUNT_IDS, MAX_SMALL_LOOKUP_IDS, NodeService};
 use crate::shared::{Event, Shared};
 
 /// Queries whose replies can take megabytes each, or that occupy a thread for slow reads for long.
@@ -49,13 +51,14 @@ struct Session {
     service: Arc<NodeService>,
     sink: Arc<ConnectionSink>,
     scopes: Scopes,
+    party: Party,
     client: ClientId,
     budget: Arc<ConnectionBudget>,
     large_query_slots: Arc<Semaphore>,
 }
 
 pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, service: Arc<NodeService>) {
-    let mut node_budget = NodeBudget::new();
+    let (mut node_budget, party_hasher) = (NodeBudget::new(), RandomState::new());
     while let Some(connection) = listener.accept().await {
         let ClientConnection { sender, reader, scopes, remote_address, credential } = connection;
         let budget =
@@ -67,6 +70,7 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
             service: service.clone(),
             sink,
             scopes,
+            party: party_hasher.hash_one((credential, remote_address.ip())),
             budget: Arc::new(budget),
             large_query_slots: Arc::new(Semaphore::new(MAX_LARGE_QUERIES_PER_CONNECTION)),
         };
@@ -189,7 +193,7 @@ impl Session {
         let (service, sink, budget) = (self.service.clone(), self.sink.clone(), self.budget.clone());
         #[cfg(feature = "fault-injection")]
         let service = crate::faults::LyingService { service, replica: self.shared.replica.clone() };
-        tokio::spawn(async move {
+        tokio::spawn(run_as_party(self.party, async move {
             let _large_slot = match large_slots {
                 Some(slots) => slots.acquire_owned().await.ok(),
                 None => None,
@@ -207,7 +211,7 @@ impl Session {
                 Some(frame) => drop(sink.0.send_when_ready(frame).await),
                 None => sink.0.close(),
             }
-        });
+        }));
         Ok(())
     }
 }
@@ -218,7 +222,7 @@ fn is_large_query(query: &Query) -> bool {
         | Query::StateChunk { .. }
         | Query::StateManifest { .. }
         | Query::AccountHistory { .. } => true,
-        Query::Lookup { ids } => ids.len() > 16,
+        Query::Lookup { ids } => ids.len() > MAX_SMALL_LOOKUP_IDS,
         Query::Accounts { ids, .. } => ids.len() > MAX_INLINE_ACCOUNT_IDS,
         _ => false,
     }

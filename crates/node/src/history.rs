@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
+use attestlog_api::scheduling::lower_thread_priority;
 use attestlog_history::{FinalLog, HistoryConfig, HistoryError, HistoryIndex, HistoryQuery, Result};
 use attestlog_replica::Replica;
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{Answer, QueryError, QueryReply};
 use attestlog_types::{Block, Header};
 
-use crate::background::lower_thread_priority;
 use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";

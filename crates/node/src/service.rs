@@ -3,22 +3,27 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use attestlog_api::scheduling::{FairSemaphore, get_read_runtime, run_blocking};
 use attestlog_api::{QueryService, async_trait};
 use attestlog_client::{FreshnessRounds, ReadError};
 use attestlog_history::{HistoryIndex, HistoryQuery};
 use attestlog_types::Certificate;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply};
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
 
 use crate::fresh_reads::PeerTransport;
 use crate::history::read_history;
 use crate::shared::Shared;
 
-/// Slow reads use at most this many threads, so that they leave cores for execution.
-const MAX_RUNNING_READS: usize = 2;
-const MAX_QUEUED_READS: usize = 4096;
+/// Slow reads of each priority use at most this many threads, so that they leave cores for execution.
+const MAX_RUNNING_READS: u32 = 2;
+const MAX_RECENT_READ_WAIT: Duration = Duration::from_secs(2);
+/// A client asks another node after 400 ms, so a longer wait would have two nodes do the work.
+const MAX_ARCHIVE_READ_WAIT: Duration = Duration::from_millis(250);
 /// A larger batch is a slow read. On the async threads, a queue of them would delay every submission and receipt.
 pub const MAX_INLINE_ACCOUNT_IDS: usize = 64;
+/// A lookup of more ids is a large query.
+pub const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// Checking this many signatures takes about half a millisecond.
 const MAX_INLINE_SIGNATURES: usize = 32;
 
@@ -27,8 +32,10 @@ pub struct NodeService {
     /// A sequencer has none.
     history: Option<Arc<HistoryIndex>>,
     rounds: Arc<FreshnessRounds<PeerTransport>>,
-    queued_reads: Semaphore,
-    running_reads: Arc<Semaphore>,
+    /// Reads that a payment or a live feed may wait for.
+    recent_reads: Arc<FairSemaphore>,
+    /// Reads of the sealed log and of whole states, which run at low priority.
+    archive_reads: Arc<FairSemaphore>,
 }
 
 impl NodeService {
@@ -37,8 +44,8 @@ impl NodeService {
             rounds: FreshnessRounds::new(shared.replica.genesis.clone(), PeerTransport(shared.clone())),
             shared,
             history,
-            queued_reads: Semaphore::new(MAX_QUEUED_READS),
-            running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
+            recent_reads: FairSemaphore::new(MAX_RUNNING_READS, MAX_RECENT_READ_WAIT),
+            archive_reads: FairSemaphore::new(MAX_RUNNING_READS, MAX_ARCHIVE_READ_WAIT),
         }
     }
 
@@ -115,28 +122,44 @@ impl NodeService {
         self.read_balances(query).await
     }
 
-    async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
-        let _queue_permit = self.queued_reads.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        let run_permit = self.running_reads.clone().acquire_owned().await;
-        let (shared, history) = (self.shared.clone(), self.history.clone());
-        let read = tokio::task::spawn_blocking(move || {
-            let _run_permit = run_permit;
-            match (query, history) {
-                (Query::AccountHistory { account, from_us, to_us, from_position, limit }, Some(history)) => {
-                    let (times_us, limit) = (from_us..to_us, limit as usize);
-                    read_history(&history, &HistoryQuery { account, times_us, from_position, limit })
-                }
-                (Query::Holdings, _) => {
-                    let holdings = shared.replica.chain.get_reader().read_holdings();
-                    Ok(QueryReply {
-                        height: holdings.durable_height,
-                        answer: Answer::Holdings(Box::new(holdings)),
-                    })
-                }
-                (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
+    /// Returns whether `query` reads the sealed log or a whole state, and its class among such reads or the others.
+    fn classify_query(&self, query: &Query) -> (bool, u8) {
+        let replica = &self.shared.replica;
+        match query {
+            Query::Lookup { ids } => {
+                let window_end_us = ids.iter().min().map(|id| *replica.genesis.get_id_window_us(id).end());
+                let is_old =
+                    window_end_us.is_some_and(|end_us| end_us < replica.chain.get_head().timestamp_us);
+                (is_old, 1 + u8::from(ids.len() > MAX_SMALL_LOOKUP_IDS))
             }
+            Query::Blocks { from_height, .. } => (!replica.chain.is_recent(*from_height), 3),
+            Query::AccountHistory { .. } => (true, 4),
+            Query::StateChunk { .. } => (true, 5),
+            _ => (false, 0),
+        }
+    }
+
+    async fn run_slow_read(&self, query: Query) -> Result<QueryReply, QueryError> {
+        let (permit, runtime) = match self.classify_query(&query) {
+            (true, class) => (self.archive_reads.acquire(class).await?, get_read_runtime().clone()),
+            (false, class) => (self.recent_reads.acquire(class).await?, Handle::current()),
+        };
+        let (shared, history) = (self.shared.clone(), self.history.clone());
+        let read = run_blocking(&runtime, permit, move || match (query, history) {
+            (Query::AccountHistory { account, from_us, to_us, from_position, limit }, Some(history)) => {
+                let (times_us, limit) = (from_us..to_us, limit as usize);
+                read_history(&history, &HistoryQuery { account, times_us, from_position, limit })
+            }
+            (Query::Holdings, _) => {
+                let holdings = shared.replica.chain.get_reader().read_holdings();
+                Ok(QueryReply {
+                    height: holdings.durable_height,
+                    answer: Answer::Holdings(Box::new(holdings)),
+                })
+            }
+            (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
         });
-        read.await.unwrap_or(Err(QueryError::NotReady))
+        read.await?
     }
 }
 

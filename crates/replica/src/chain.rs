@@ -120,6 +120,12 @@ impl FinalChain {
         *recent = Recent { head, head_certificate: Some(certificate), blocks: VecDeque::new() };
     }
 
+    /// Returns whether the block of `height` is in memory, or is not final yet.
+    pub fn is_recent(&self, height: u64) -> bool {
+        let recent = self.recent.read();
+        height > recent.head.height || recent.find_index(height).is_some()
+    }
+
     /// Returns the block if it is in memory, and fails if it is above the head.
     fn find_recent_block(&self, height: u64) -> Result<Option<Arc<Block>>, StorageError> {
         let recent = self.recent.read();

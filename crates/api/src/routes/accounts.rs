@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::{is_fresh, resolve_min_height};
-use super::{render_large_reply, resolve_page_limit};
+use super::{ReadClass, acquire_slot_at, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
 use crate::json::{Decimal, Hex, LogEntry, Time};
@@ -126,11 +126,12 @@ pub(super) async fn get_account_history(
     let limit = resolve_page_limit(parameters.limit)? as u32;
     let query = Query::AccountHistory { account, from_us, to_us, from_position: parameters.from, limit };
     let min_height = resolve_min_height(&state, parameters.min_height, parameters.fresh).await?;
+    let slot = acquire_slot_at(&state, min_height, ReadClass::Page).await?;
     let reply = state.get_service().run_query(min_height, query).await?;
     let Answer::AccountHistory { entries, next_position } = reply.answer else {
         return Err(make_mismatch_error().into());
     };
-    render_large_reply(move || HistoryPage {
+    render_large_reply(slot, move || HistoryPage {
         height: reply.height,
         entries: entries.into_iter().map(LogEntry::from).collect(),
         next: next_position,

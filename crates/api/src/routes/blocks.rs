@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::resolve_min_height;
-use super::{read_finality, render_large_reply};
+use super::{ReadClass, acquire_read_slot, read_finality, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
 use crate::json::{Hex, LogEntry, Stake, Time};
@@ -153,7 +153,7 @@ pub(super) async fn get_block(
     }
     let page = state.get_service().read_blocks(height, height, 1, 0).await?;
     let block = page.blocks.into_iter().next().ok_or_else(make_mismatch_error)?;
-    render_large_reply(move || reply.with_body(&block)).await
+    render_large_reply(acquire_read_slot(ReadClass::Page).await?, move || reply.with_body(&block)).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::resolve_min_height;
-use super::{read_finality, render_large_reply, resolve_page_limit};
+use super::{ReadClass, acquire_read_slot, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::QueryParameters;
 use crate::json::LogEntry;
@@ -65,11 +65,13 @@ pub(super) async fn get_log(
     let mut reader = PageReader::start(&state, min_height, positions).await?;
     let wait = Duration::from_millis(parameters.wait_ms.min(MAX_WAIT_MS.into()));
     reader.wait_for_first_entry(&state, Instant::now() + wait).await?;
+    let is_feed = reader.positions.end > reader.log_length;
+    let slot = acquire_read_slot(if is_feed { ReadClass::Feed } else { ReadClass::Page }).await?;
     reader.fill_page(&state).await?;
     let sources = reader.list_currency_sources();
     let currencies =
         state.get_service().read_currencies(state.get_genesis(), reader.read_height, &sources).await?;
-    render_large_reply(move || reader.into_page(currencies)).await
+    render_large_reply(slot, move || reader.into_page(currencies)).await
 }
 
 /// Collects the blocks that hold `positions`.
@@ -85,14 +87,19 @@ struct PageReader {
 
 impl PageReader {
     async fn start(state: &ApiState, min_height: u64, positions: Range<u64>) -> Result<Self, QueryError> {
-        let (read_height, head) = read_finality(state, min_height, BlockSelector::Latest).await?;
-        let log_length = head.header.get_end_position();
+        let (read_height, head) = state.get_service().read_header(min_height, BlockSelector::Latest).await?;
+        let log_length = head.get_end_position();
         let next_height = if positions.start >= log_length {
-            head.header.height + 1
-        } else if positions.start >= head.header.first_position {
-            head.header.height
+            head.height + 1
+        } else if positions.start >= head.first_position {
+            head.height
         } else {
-            read_finality(state, read_height, BlockSelector::Position(positions.start)).await?.1.header.height
+            state
+                .get_service()
+                .read_header(read_height, BlockSelector::Position(positions.start))
+                .await?
+                .1
+                .height
         };
         Ok(Self { positions, blocks: Vec::new(), next_height, read_height, log_length })
     }

@@ -1,6 +1,7 @@
 //! The read routes. Each rejects unknown query parameters, so that a misspelled `min_height` is not ignored.
 
 mod accounts;
+mod background;
 mod blocks;
 mod freshness;
 mod log;
@@ -10,34 +11,37 @@ mod transfers;
 
 use attestlog_types::FinalityProof;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
-use axum::Json;
-use axum::response::{IntoResponse, Response};
-use serde::{Deserialize, Serialize};
+use axum::middleware::from_fn_with_state;
+pub use background::{ReadClass, acquire_read_slot};
+use background::{acquire_slot_at, render_large_reply};
+use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::service::{make_mismatch_error, run_blocking};
+use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
 const DEFAULT_PAGE_ENTRIES: u64 = 1_000;
 /// About 3 MB of JSON.
 const MAX_PAGE_ENTRIES: u64 = 10_000;
 
-pub(crate) fn create_read_routes() -> OpenApiRouter<ApiState> {
+pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
-        .routes(routes!(status::get_status))
-        .routes(routes!(status::get_genesis))
-        .routes(routes!(status::get_reports))
-        .routes(routes!(status::get_metrics))
         .routes(routes!(blocks::get_block))
-        .routes(routes!(blocks::find_height))
-        .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_account_history))
         .routes(routes!(transfers::get_transfer))
         .routes(routes!(transfers::look_up_transfers))
         .routes(routes!(log::get_log))
         .routes(routes!(query::run_query))
+        // The layer applies to the routes above it.
+        .route_layer(from_fn_with_state(state.clone(), background::serve_in_background))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_genesis))
+        .routes(routes!(status::get_reports))
+        .routes(routes!(status::get_metrics))
+        .routes(routes!(blocks::find_height))
+        .routes(routes!(accounts::get_account))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -68,11 +72,4 @@ fn resolve_page_limit(limit: Option<u64>) -> Result<usize, Problem> {
         0 => Err(Problem::bad_request("limit must be at least 1")),
         limit => Ok(limit.min(MAX_PAGE_ENTRIES) as usize),
     }
-}
-
-/// Builds and serializes a reply that may hold megabytes, off the async workers.
-pub async fn render_large_reply<T: Serialize>(
-    build_reply: impl FnOnce() -> T + Send + 'static,
-) -> Result<Response, Problem> {
-    Ok(run_blocking(|| Json(build_reply()).into_response()).await?)
 }

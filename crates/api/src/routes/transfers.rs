@@ -11,7 +11,7 @@ use utoipa::openapi::schema::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::resolve_min_height;
-use super::{ReadParameters, render_large_reply};
+use super::{ReadClass, ReadParameters, acquire_slot_at, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
 use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult};
@@ -41,6 +41,7 @@ pub(super) async fn get_transfer(
     QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
 ) -> Result<Json<TransferLookup>, Problem> {
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
+    let _slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: 1 }).await?;
     let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
     let is_available = !matches!(reply.states[..], [IdState::Unavailable]);
     let LookupResults { height, mut results, absence, .. } =
@@ -142,6 +143,7 @@ pub(super) async fn look_up_transfers(
 ) -> Result<Response, Problem> {
     check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
+    let slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: ids.len() }).await?;
     let reply = state.get_service().look_up_ids(min_height, &ids).await?;
-    render_large_reply(move || LookupResults::new(state.get_genesis(), &ids, reply, receipts)).await
+    render_large_reply(slot, move || LookupResults::new(state.get_genesis(), &ids, reply, receipts)).await
 }

@@ -17,6 +17,24 @@ pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
 const PARTITION_PERIOD_MS: u64 = 256;
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// Each period costs a node about a millisecond, and a query must end long before the client asks another node.
+const MAX_QUERY_PERIODS: usize = 32;
+
+/// An id with its index in the lookup.
+type Member = (TransferId, usize);
+
+fn get_period((id, _): &Member) -> u64 {
+    id.get_time_ms() / PARTITION_PERIOD_MS
+}
+
+/// Splits the sorted `members` into queries.
+fn split_members(mut members: &[Member]) -> impl Iterator<Item = &[Member]> {
+    std::iter::from_fn(move || {
+        let periods = members.chunk_by(|left, right| get_period(left) == get_period(right));
+        let count = periods.take(MAX_QUERY_PERIODS).map(<[_]>::len).sum::<usize>().min(MAX_LOOKUP_IDS);
+        members.split_off(..count).filter(|query| !query.is_empty())
+    })
+}
 
 /// What the replies so far say about one id.
 #[derive(Default)]
@@ -46,17 +64,16 @@ impl Reader {
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
         self.ensure_fresh().await?;
         let mut results = vec![LookupResult::Unconfirmed; ids.len()];
+        let mut members: Vec<Member> = ids.iter().copied().zip(0..).collect();
+        members.sort_unstable();
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
-            self.find_receipts(ids, &mut results).await?;
+            members = self.find_receipts(members, &mut results).await?;
         }
-        let is_open = |index: &usize| !matches!(results[*index], LookupResult::Found(_));
-        let open_indexes: Vec<_> = (0..ids.len()).filter(is_open).collect();
-        for indexes in open_indexes.chunks(MAX_LOOKUP_IDS) {
-            let survey = self.collect_evidence(indexes.iter().map(|index| ids[*index])).await?;
+        for members in split_members(&members) {
+            let survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
             let is_exhaustive = self.is_exhaustive(&survey.answered_nodes);
-            for &index in indexes {
-                results[index] =
-                    self.evaluate_evidence(&ids[index], &survey.evidence[&ids[index]], is_exhaustive);
+            for (id, index) in members {
+                results[*index] = self.evaluate_evidence(id, &survey.evidence[id], is_exhaustive);
             }
         }
         Ok(results)
@@ -74,37 +91,51 @@ impl Reader {
         Ok(self.collect_evidence(ids.iter().copied()).await?.statements)
     }
 
-    /// Asks one node about each id, and sets the `results` of those that it has receipts for.
-    async fn find_receipts(&self, ids: &[TransferId], results: &mut [LookupResult]) -> Result<(), ReadError> {
-        let partitions = self.partition_ids(ids);
+    /// Asks one node about each of the sorted `members`, and sets the `results` of those that it has receipts for.
+    /// Returns the others, sorted, except those whose query failed: asking more nodes would add to an overload.
+    /// Fails if every query did.
+    async fn find_receipts(
+        &self,
+        members: Vec<Member>,
+        results: &mut [LookupResult],
+    ) -> Result<Vec<Member>, ReadError> {
+        let partitions = self.partition_members(members);
         let mut queries = Vec::new();
         for (node, members) in &partitions {
-            for members in members.chunks(MAX_LOOKUP_IDS) {
+            for members in split_members(members) {
                 queries.push(async move { (members, self.query_receipts(*node, members).await) });
             }
         }
         let mut replies = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
+        let (mut answered, mut error) = (Vec::new(), None);
         while let Some((members, receipts)) = replies.next().await {
-            for (id, receipt) in iter_outcomes(receipts?) {
+            let Ok(receipts) = receipts.map_err(|cause| error = Some(cause)) else { continue };
+            answered.extend_from_slice(members);
+            for (id, receipt) in iter_outcomes(receipts) {
                 let matches = &members[members.partition_point(|(member_id, _)| *member_id < id)..];
                 for (_, index) in matches.iter().take_while(|(member_id, _)| *member_id == id) {
                     results[*index] = LookupResult::Found(receipt.clone());
                 }
             }
         }
-        Ok(())
+        self.check_log_unchanged()?;
+        if let Some(error) = error.filter(|_| answered.is_empty()) {
+            return Err(error);
+        }
+        answered.retain(|(_, index)| !matches!(results[*index], LookupResult::Found(_)));
+        answered.sort_unstable();
+        Ok(answered)
     }
 
-    /// Returns the ids with their indexes, sorted, by the verifier or observer to ask first.
-    fn partition_ids(&self, ids: &[TransferId]) -> BTreeMap<NodeIndex, Vec<(TransferId, usize)>> {
+    /// Returns `members` by the verifier or observer to ask first.
+    fn partition_members(&self, members: Vec<Member>) -> BTreeMap<NodeIndex, Vec<Member>> {
         let genesis = self.get_genesis();
         let nodes: Vec<_> = genesis.get_verifiers().chain(genesis.get_observers()).collect();
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
-        for (index, id) in ids.iter().enumerate() {
-            let node = nodes[(id.get_time_ms() / PARTITION_PERIOD_MS % nodes.len() as u64) as usize];
-            partitions.entry(node).or_default().push((*id, index));
+        for member in members {
+            let node = nodes[(get_period(&member) % nodes.len() as u64) as usize];
+            partitions.entry(node).or_default().push(member);
         }
-        partitions.values_mut().for_each(|members| members.sort_unstable());
         partitions
     }
 
@@ -112,7 +143,7 @@ impl Reader {
     async fn query_receipts(
         &self,
         first_choice: NodeIndex,
-        members: &[(TransferId, usize)],
+        members: &[Member],
     ) -> Result<Vec<BlockReceipt>, ReadError> {
         let query = Query::Lookup { ids: members.iter().map(|(id, _)| *id).collect() };
         let judge = |_, reply: QueryReply| {

@@ -1,0 +1,83 @@
+//! Moves the requests of expensive read routes to the threads of low priority.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use attestlog_types::wire::QueryError;
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+
+use crate::access::authenticate_header;
+use crate::reply_budget::ReadReply;
+use crate::scheduling::{
+    FairPermit, FairSemaphore, Quota, get_read_runtime, run_blocking, run_in_background,
+};
+use crate::{ApiState, Problem};
+
+/// Half of the default `max_connections`. A token gets at most half of it.
+const MAX_READS_IN_PROGRESS: usize = 8192;
+/// Leaves a read that waits twice as long the time to finish within its caller's timeout.
+const MAX_SLOT_WAIT: Duration = Duration::from_secs(2);
+/// A lookup of more ids takes one of the slots for large reads.
+const MAX_SMALL_READ_IDS: usize = 16;
+
+static READS_IN_PROGRESS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_READS_IN_PROGRESS));
+/// A large read holds megabytes of blocks, receipts and JSON.
+static LARGE_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
+/// A small one mostly waits for a node.
+static SMALL_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(256, MAX_SLOT_WAIT));
+
+/// A token's reads of one class do not wait behind those of another.
+#[derive(Clone, Copy)]
+pub enum ReadClass {
+    Lookup {
+        id_count: usize,
+    },
+    /// A page that ends at the head of the log.
+    Feed,
+    Page,
+}
+
+/// Waits for this token's turn, or fails with `Overloaded` if that would take too long.
+pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryError> {
+    match class {
+        ReadClass::Lookup { id_count: ..=MAX_SMALL_READ_IDS } => SMALL_READS.acquire(0).await,
+        ReadClass::Lookup { .. } => LARGE_READS.acquire(0).await,
+        ReadClass::Feed => LARGE_READS.acquire(1).await,
+        ReadClass::Page => LARGE_READS.acquire(2).await,
+    }
+}
+
+/// Waits for `min_height` first, so that a read of a future height holds no slot.
+pub(super) async fn acquire_slot_at(
+    state: &ApiState,
+    min_height: u64,
+    class: ReadClass,
+) -> Result<FairPermit, QueryError> {
+    state.get_service().wait_for_min_height(min_height).await?;
+    acquire_read_slot(class).await
+}
+
+/// Builds and serializes a reply that may hold megabytes, and then frees `slot`.
+pub(super) async fn render_large_reply<T: Serialize>(
+    slot: FairPermit,
+    build_reply: impl FnOnce() -> T + Send + 'static,
+) -> Result<Response, Problem> {
+    Ok(run_blocking(get_read_runtime(), slot, || Json(build_reply()).into_response()).await?)
+}
+
+pub(super) async fn serve_in_background(
+    State(state): State<ApiState>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let party = authenticate_header(request.headers().get(header::AUTHORIZATION), &state)?.origin;
+    let _permit = READS_IN_PROGRESS.try_acquire(party, 1).ok_or(QueryError::Overloaded)?;
+    let mut response = run_in_background(party, next.run(request)).await?;
+    response.extensions_mut().insert(ReadReply(party));
+    Ok(response)
+}
