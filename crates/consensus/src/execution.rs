@@ -56,8 +56,9 @@ pub struct OverdueSearch {
     pub min_timestamp_us: u64,
     /// An envelope that was last forwarded or returned by this time is overdue. `None` while `leader` is not to blame.
     pub overdue_time_us: Option<u64>,
-    /// An envelope that first arrived by this time is starved.
+    /// An envelope that first arrived by this time is starved, if its ids are no later than `starved_id_time_ms`.
     pub starved_time_us: Option<u64>,
+    pub starved_id_time_ms: u64,
     /// Chooses among several envelopes. Peers cannot predict it.
     pub selector: u64,
     pub quarantined_envelopes: Vec<Hash>,

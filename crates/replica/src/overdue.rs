@@ -121,6 +121,11 @@ impl Watchlist {
 impl WatchedEnvelope {
     fn is_starved(&self, search: &OverdueSearch) -> bool {
         self.times_us.zip(search.starved_time_us).is_some_and(|((first_us, _), max_us)| first_us <= max_us)
+            && self
+                .envelope
+                .get_operations()
+                .iter()
+                .all(|it| it.id.get_time_ms() <= search.starved_id_time_ms)
     }
 
     fn is_overdue(&self, search: &OverdueSearch) -> bool {

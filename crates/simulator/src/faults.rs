@@ -154,6 +154,11 @@ impl Simulation {
         }
     }
 
+    /// Drops what `from` sends to `to`.
+    pub fn block_link(&mut self, from: NodeIndex, to: NodeIndex) {
+        self.world.network.block_link(from.into(), to.into());
+    }
+
     pub fn set_link_faults(&mut self, faults: LinkFaults) {
         self.world.network.faults = faults;
     }

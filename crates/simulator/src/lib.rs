@@ -27,7 +27,7 @@ pub use attack::{Attack, AttackOutcome, Goal, search_attacks};
 pub use checks::{Violation, ViolationKind};
 pub use faults::{DiskLoss, Nondeterminism};
 pub use network::{LinkFaults, Uplink};
-pub use random_run::{RunOptions, RunSummary, run_seed};
+pub use random_run::{RunOptions, RunSummary, run_seed, times_liars};
 pub use sequencer_faults::{FaultOutcome, SequencerFault, run_sequencer_fault};
 pub use setup::Setup;
 pub use simulation::Simulation;

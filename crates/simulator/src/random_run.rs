@@ -38,6 +38,8 @@ const MAX_USAGE: Usage = Usage {
     verified_signatures: 60_000,
     sent_bytes: 8_000_000,
 };
+/// A replay that is no faster than live blocks is a fault: at 10 ms a block, 500 blocks alone would take 5 s.
+const REPLAY_SPEEDUP: u64 = 20;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +61,8 @@ pub struct RunSummary {
     pub final_height: u64,
     /// The time from the end of the faults to a new final block.
     pub resume_us: u64,
+    /// The longest delay of a payment after the faults, or 0 if the seed times none.
+    pub slowest_payment_us: u64,
     /// The highest of any honest process.
     pub usage: Usage,
     /// How often each fault and each rare code path occurred.
@@ -78,6 +82,15 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Result<RunSummary, Violation>
             detail,
         })
     })
+}
+
+/// Whether `seed` has a lying sequencer, and times each payment. One seed in eight does, and most misses of a bound
+/// are among those.
+pub fn times_liars(seed: u64) -> bool {
+    let setup = generate_setup(seed, &mut SmallRng::seed_from_u64(!seed));
+    setup.id_window_after_ms == TIMED_ID_WINDOW_MS
+        && setup.sequencer_count > 1
+        && setup.adversaries.keys().any(|node| usize::from(*node) >= setup.stakes.len())
 }
 
 fn choose<T: Copy>(rng: &mut SmallRng, values: &[T]) -> T {
@@ -206,7 +219,7 @@ impl RandomRun {
     fn run_phases(&mut self) -> Result<RunSummary, Violation> {
         self.inject_faults()?;
         self.remove_faults();
-        let resume_us = self.check_progress()?;
+        let (resume_us, slowest_payment_us) = self.check_progress()?;
         let world = &self.simulation.world;
         Ok(RunSummary {
             digest: world.compute_digest(),
@@ -214,6 +227,7 @@ impl RandomRun {
             duration_us: world.now_us,
             final_height: self.simulation.get_certifiable_height(),
             resume_us,
+            slowest_payment_us,
             usage: world.usage.peak,
             coverage: world.coverage.clone(),
         })
@@ -245,6 +259,7 @@ impl RandomRun {
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.world.setup.backfill_delay_us = 0;
+        simulation.world.setup.replay_speedup = REPLAY_SPEEDUP;
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
         let sequencers = simulation.get_genesis().get_sequencers();
@@ -263,16 +278,18 @@ impl RandomRun {
         }
     }
 
-    /// Returns the time until a new block was final.
-    fn check_progress(&mut self) -> Result<u64, Violation> {
+    /// Returns `RunSummary::resume_us` and `RunSummary::slowest_payment_us`.
+    fn check_progress(&mut self) -> Result<(u64, u64), Violation> {
         let simulation = &mut self.simulation;
         let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
         let first_index = simulation.get_payments().len();
         simulation
             .run_until(RESUME_TIMEOUT_US, "a new final block", |it| it.get_published_height() > height)?;
         let resume_us = simulation.get_now_us() - start_us;
+        let mut slowest_payment_us = 0;
         if simulation.world.setup.id_window_after_ms == TIMED_ID_WINDOW_MS {
             simulation.check_payment_delays(first_index, start_us + TIMED_PAYMENTS_US, RESUME_TIMEOUT_US)?;
+            slowest_payment_us = simulation.list_payment_latencies_us(start_us).pop().unwrap_or(0);
         }
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
@@ -281,7 +298,7 @@ impl RandomRun {
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
         simulation.check_history();
         simulation.run_for(0)?;
-        Ok(resume_us)
+        Ok((resume_us, slowest_payment_us))
     }
 
     fn draw_duration(&mut self) -> u64 {

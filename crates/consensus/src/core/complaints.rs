@@ -150,7 +150,7 @@ impl Core {
         timeout_us.min(self.config.silence_timeout_us)
     }
 
-    fn is_overloaded(&self) -> bool {
+    pub(super) fn is_overloaded(&self) -> bool {
         self.has_recent_full_block()
             || self.judge.utilization.is_high()
             || self.judge.pace.get_last_local_us() > self.config.progress_timeout_us / 8
@@ -272,6 +272,10 @@ impl Core {
                 break;
             }
         }
+    }
+
+    pub(super) fn has_complained_ahead(&self) -> bool {
+        self.judge.view.complaints.last_key_value().is_some_and(|(view, _)| *view > self.rules.get_view())
     }
 
     pub(super) fn resend_complaints(&mut self) {

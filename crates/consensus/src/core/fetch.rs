@@ -117,7 +117,8 @@ impl Core {
 
     /// A block is usually missing only because it is still in transit, and a request would double that load.
     pub(super) fn get_transit_delay_us(&self, height: u64) -> u64 {
-        self.config.fetch_delay_us / if self.tree.has_block_above(height) { 4 } else { 1 }
+        self.config.fetch_delay_us
+            / if self.tree.has_block_above(height) || self.suspects_leaders() { 4 } else { 1 }
     }
 
     fn get_fetch_delay_us(&self, id: BlockId) -> u64 {

@@ -51,8 +51,10 @@ impl Core {
             let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
             self.heartbeats.leading.entry(from).or_insert(heartbeat);
             let (is_leading, now_us) = (from == self.get_view_sequencer(), self.clock.get_now_us());
+            // A leader's heartbeats queue behind its blocks, and under overload anybody's wait for the processor.
+            let is_excused = is_leading || self.is_overloaded();
             if self.role == Role::Verifier
-                && self.judge.links.record_heartbeat(from, is_leading, now_us)
+                && self.judge.links.record_heartbeat(from, is_excused, now_us)
                 && is_leading
             {
                 self.overdue.reports.restart_timers(now_us);

@@ -187,6 +187,7 @@ impl Core {
             Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
             Input::Persisted { sequence } => {
                 self.outbox.release_messages(sequence);
+                self.verifier.record_sync(sequence, self.clock.get_now_us());
                 self.judge.pace.record_sync(sequence, self.clock.get_now_us());
             }
             Input::Executed(result) => self.handle_execution_result(result),
@@ -272,6 +273,7 @@ impl Core {
         if self.role == Role::Verifier {
             self.recheck_relayed_envelopes();
             self.advance_judge();
+            self.enforce_starvation();
             self.advance_verifier();
         }
         self.advance_history_gate();

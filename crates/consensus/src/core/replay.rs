@@ -180,11 +180,11 @@ impl Core {
         let Some(threshold) = self.config.state_sync_threshold else { return false };
         let final_header = self.tree.get_final_header();
         let base = self.replay.backlog_end.as_ref().filter(|header| header.height > final_header.height);
-        threshold.is_exceeded(
-            base.unwrap_or(final_header),
-            self.get_highest_certified_header(),
-            self.genesis.account_count,
-        )
+        let head = self.get_highest_certified_header();
+        // A node that gets no proposals always trails by its fetch delay, and another download would not change that.
+        let is_trailing = self.replay.backlog_end.is_some()
+            && head.timestamp_us < final_header.timestamp_us.saturating_add(self.config.replay_timeout_us);
+        !is_trailing && threshold.is_exceeded(base.unwrap_or(final_header), head, self.genesis.account_count)
     }
 
     /// Returns the missing certified heights, up to where the buffer of unexecuted blocks is full.

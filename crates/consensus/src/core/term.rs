@@ -195,7 +195,11 @@ impl Core {
 
     /// If the previous leader could make the standbys decline at once by withholding blocks, it would lead again.
     fn must_decline(&mut self, base: BlockId) -> bool {
-        let wait_us = if self.is_ready() { self.config.catch_up_wait_us } else { 0 };
+        let wait_us = match (self.is_ready(), self.suspects_leaders()) {
+            (false, _) => 0,
+            (true, false) => self.config.catch_up_wait_us,
+            (true, true) => self.config.term_us.max(self.config.progress_timeout_us),
+        };
         !self.can_lead(self.rules.get_view())
             || base.height < self.tree.get_final_height()
             || (self.is_far_behind() && self.clock.poll_deadline(self.view.entered_us + wait_us))

@@ -84,10 +84,11 @@ impl Core {
         let Some(timeouts) = self.collect_timeouts(|stake| committee.is_quorum(stake)) else { return };
         let handover = HandoverCertificate { timeouts, lock: self.certificates.highest.lock.clone() };
         // The next view's sequencer broadcasts the certificate when its term starts, and copies would only
-        // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it.
+        // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it, which
+        // would add 100 ms to each liar's term.
         let successor = committee.get_view_sequencer(handover.get_next_view());
         if successor != self.node {
-            let to = if self.is_view_usable(handover.get_next_view()) {
+            let to = if self.is_view_usable(handover.get_next_view()) && !self.suspects_leaders() {
                 Recipients::Sequencers
             } else {
                 Recipients::All

@@ -26,6 +26,9 @@ pub(super) struct VerifierState {
     has_blocking_timeouts: bool,
     /// The view whose sequencer awaits a report. The request can overtake the certificate that opens the view.
     requested_report_view: Option<u64>,
+    /// The sequence and the start of one sync that is running.
+    timed_sync: Option<(u64, u64)>,
+    last_sync_duration_us: u64,
 }
 
 impl Default for VerifierState {
@@ -38,6 +41,8 @@ impl Default for VerifierState {
             sent_timeout: None,
             has_blocking_timeouts: false,
             requested_report_view: None,
+            timed_sync: None,
+            last_sync_duration_us: 0,
         }
     }
 }
@@ -48,6 +53,14 @@ impl VerifierState {
         self.sent_votes.clear();
         self.sent_timeout = None;
         self.has_blocking_timeouts = false;
+    }
+
+    pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
+        if let Some((_, start_us)) =
+            self.timed_sync.take_if(|(timed_sequence, _)| *timed_sequence <= sequence)
+        {
+            self.last_sync_duration_us = now_us - start_us;
+        }
     }
 
     pub fn queue_commit(&mut self, lock: ViewBlock<Hash>) {
@@ -200,8 +213,9 @@ impl Core {
             self.record_suspicion(ComplaintReason::Stalled);
             return true;
         }
-        // An overloaded cluster needs longer to drain the leader's pipeline.
-        let grace_us = 2 * self.config.resend_interval_us + 3 * self.judge.pace.get_last_local_us();
+        // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
+        let drain_us = (3 * self.judge.pace.get_last_local_us()).min(self.config.resend_interval_us);
+        let grace_us = 2 * self.config.resend_interval_us + drain_us.max(self.get_disk_allowance_us());
         let short_limit_us = self.find_short_term_end_us().map(|end_us| end_us + grace_us);
         let has_overrun = self
             .clock
@@ -213,6 +227,11 @@ impl Core {
         has_overrun
     }
 
+    /// What a block may take longer because of this verifier's own disk.
+    fn get_disk_allowance_us(&self) -> u64 {
+        3 * self.verifier.last_sync_duration_us
+    }
+
     /// No message extends this. It leaves a view as long for its first finality as the progress timer can.
     fn get_term_deadline_us(&self, progress_timeout_us: u64) -> u64 {
         let term_limit_us = self.config.term_us.saturating_add(self.config.term_grace_us);
@@ -221,13 +240,21 @@ impl Core {
     }
 
     /// Activity without finality extends the deadline, so that overload slows the log down instead of
-    /// ending views. The extension is bounded, because a faulty sequencer can cause activity.
+    /// ending views. The extension is bounded, because a faulty sequencer can cause activity. After two failed
+    /// views, only this verifier's own work earns all of it.
     fn get_progress_deadline_us(&self, timeout_us: u64) -> u64 {
         let latest_start_us = self.view.progress_us + 2 * self.config.progress_timeout_us;
         let is_executing = self.executor.get_request_count() > 0;
-        let start_us =
-            if is_executing { latest_start_us } else { self.view.activity_us.min(latest_start_us) };
-        start_us + timeout_us
+        if is_executing {
+            return latest_start_us + timeout_us;
+        }
+        let deadline_us = self.view.activity_us.min(latest_start_us) + timeout_us;
+        if self.view.failed_view_count < 2 {
+            return deadline_us;
+        }
+        let work_us = self.get_disk_allowance_us().max(3 * self.judge.pace.get_last_local_us());
+        deadline_us
+            .min(self.view.progress_us + timeout_us.max(self.config.progress_timeout_us * 3 / 2) + work_us)
     }
 
     fn sign_timeout(&mut self, batch: &mut SignedBatch) {
@@ -260,6 +287,7 @@ impl Core {
             self.outbox.append_records(batch.records);
         } else if !batch.records.is_empty() {
             let sequence = self.outbox.sync_records(batch.records);
+            self.verifier.timed_sync.get_or_insert((sequence, self.clock.get_now_us()));
             if let Some(attested) =
                 self.rules.get_record().last_attested.filter(|it| it.view == self.rules.get_view())
             {

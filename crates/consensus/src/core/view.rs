@@ -20,6 +20,8 @@ pub(super) struct ViewState {
     pub activity_us: u64,
     /// The consecutive views that ended without finality.
     pub failed_view_count: u64,
+    /// The last view that ended without finality, although its sequencer was live.
+    lost_view: Option<u64>,
     /// By sequencer, the highest view in which it stopped cutting on schedule.
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
@@ -37,6 +39,7 @@ impl ViewState {
             progress_us: now_us,
             activity_us: now_us,
             failed_view_count: 0,
+            lost_view: None,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
             announced_lock_rank: Rank::default(),
@@ -59,6 +62,10 @@ impl Core {
         self.judge_ended_view(previous_view);
         let has_failed = !std::mem::take(&mut self.view.has_finality);
         self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
+        let was_live = self.is_sequencer_live(self.committee.get_view_sequencer(previous_view));
+        if (has_failed && was_live) || self.rules.get_view() > previous_view + 1 {
+            self.view.lost_view = Some(self.rules.get_view() - 1);
+        }
         self.view.entered_us = self.clock.get_now_us();
         self.view.progress_us = self.view.entered_us;
         self.record_lock_progress();
@@ -93,11 +100,17 @@ impl Core {
         self.view.failed_view_count / self.get_cycle_length()
     }
 
-    /// Doubles `base_timeout_us` for each failed cycle, but only in one view of `cycle length + 1`, which visits every
-    /// sequencer. So a slow cluster still moves, and faulty sequencers cannot each stall it for the longest timeout.
+    pub(super) fn has_recent_lost_turn(&self) -> bool {
+        self.view.lost_view.is_some_and(|view| self.rules.get_view() - view < self.get_cycle_length())
+    }
+
+    /// Doubles `base_timeout_us` for each failed cycle but the first, which liars and one skip can cause. It does so only
+    /// in one view of `cycle length + 1`, which visits every sequencer. So a slow cluster still moves, and faulty
+    /// sequencers cannot each stall it for the longest timeout.
     pub(super) fn apply_backoff(&self, base_timeout_us: u64) -> u64 {
         let is_long_view = self.rules.get_view().is_multiple_of(self.get_cycle_length() + 1);
-        let doubling_count = if is_long_view { self.count_failed_cycles().min(16) } else { 0 };
+        let doubling_count =
+            if is_long_view { self.count_failed_cycles().saturating_sub(1).min(16) } else { 0 };
         (base_timeout_us.saturating_mul(1 << doubling_count))
             .min(self.config.max_progress_timeout_us.max(base_timeout_us))
     }

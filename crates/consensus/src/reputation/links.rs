@@ -59,12 +59,12 @@ impl LinkMonitor {
         self.typical_gap_us
     }
 
-    /// Returns whether the heartbeat is late. A leader's heartbeats queue behind its blocks, so they are not judged.
-    pub fn record_heartbeat(&mut self, sequencer: NodeIndex, is_leading: bool, now_us: u64) -> bool {
+    /// Returns whether the heartbeat is late.
+    pub fn record_heartbeat(&mut self, sequencer: NodeIndex, is_excused: bool, now_us: u64) -> bool {
         let link = self.links.entry(sequencer).or_default();
         let gap_us = link.heartbeat_us.replace(now_us).map_or(0, |previous_us| now_us - previous_us);
         let is_late = gap_us > self.heartbeat_interval_us * 8 / 5;
-        link.gaps.extend((is_late && !is_leading).then_some((now_us, gap_us)));
+        link.gaps.extend((is_late && !is_excused).then_some((now_us, gap_us)));
         is_late
     }
 

@@ -189,7 +189,8 @@ fn false_reports_of_censorship_only_shorten_terms() {
         (record_complainers(&mut cluster), cluster.get_view(), cluster.now_us);
     run_with_false_reports(&mut cluster, 4, 14 * SECOND);
     assert_eq!(*complainers.borrow(), BTreeSet::new());
-    assert!((16..=20).contains(&(cluster.get_view() - view)), "{} views", cluster.get_view() - view);
+    // The envelopes count as starved, so the reporter's own terms are short too.
+    assert!((33..=37).contains(&(cluster.get_view() - view)), "{} views", cluster.get_view() - view);
     assert!(cluster.get_longest_gap_us(start_us) < 60 * MS);
 }
 

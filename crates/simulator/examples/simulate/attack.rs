@@ -29,6 +29,9 @@ pub struct AttackArguments {
     /// Four sites with a round trip of 30 ms
     #[arg(long)]
     sites: bool,
+    /// More payments, and executors that work most of the time
+    #[arg(long)]
+    busy: bool,
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(11..=3600))]
     seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -45,6 +48,7 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         has_faulty_verifiers: !arguments.honest_verifiers,
         offers_forwarding: arguments.forwarding,
         has_sites: arguments.sites,
+        is_busy: arguments.busy,
         duration_us: arguments.seconds * SECOND,
         strategy: arguments.strategy,
     };

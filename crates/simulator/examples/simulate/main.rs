@@ -7,13 +7,15 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use attestlog_consensus::rules::Rule;
-use attestlog_simulator::{RunOptions, RunSummary, Usage, run_seed};
+use attestlog_simulator::{RunOptions, RunSummary, Usage, run_seed, times_liars};
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The bound is 5 s. Seeds that come close are far more frequent than those that exceed it, and have the same causes.
+const NEAR_MISS_MS: u64 = 4_000;
 const RULES: [Rule; 7] =
     [Rule::A2, Rule::A3, Rule::A4, Rule::C1, Rule::C3, Rule::SyncBeforeVote, Rule::RestartFence];
 
@@ -39,7 +41,13 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Run COUNT seeds from FIRST_SEED, and print each failure and the totals
-    Run { first_seed: u64, count: u64 },
+    Run {
+        first_seed: u64,
+        count: u64,
+        /// Only those that have a lying sequencer and time each payment
+        #[arg(long)]
+        timed_liars: bool,
+    },
     /// Run one seed, and print every fault, input, action and status change
     Replay { seed: u64 },
     /// Run a coalition with one strategy, or search for its best one
@@ -74,8 +82,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads.unwrap_or(0));
     pool.build_global().expect("threads can start");
+    let is_filtered = matches!(arguments.command, Command::Run { timed_liars: true, .. });
     let (seeds, prints_trace) = match arguments.command {
-        Command::Run { first_seed, count } => (first_seed..first_seed.saturating_add(count), false),
+        Command::Run { first_seed, count, .. } => (first_seed..first_seed.saturating_add(count), false),
         Command::Replay { seed } => (seed..seed.saturating_add(1), true),
         Command::Attack(arguments) => {
             let result = attack::run_attack(arguments).inspect_err(|violation| println!("{violation}"));
@@ -93,11 +102,18 @@ fn main() -> ExitCode {
     }
 
     let start = Instant::now();
-    let run_and_report =
-        |seed| run_seed(seed, options).inspect_err(|error| println!("seed {seed}: {error}")).ok();
-    let summaries: Vec<_> = seeds.clone().into_par_iter().filter_map(run_and_report).collect();
+    let run_and_report = |seed| {
+        let summary = run_seed(seed, options).inspect_err(|error| println!("seed {seed}: {error}")).ok()?;
+        let delay_ms = summary.resume_us.max(summary.slowest_payment_us) / 1000;
+        if delay_ms > NEAR_MISS_MS {
+            println!("near miss: seed {seed} waited {delay_ms} ms");
+        }
+        Some(summary)
+    };
+    let selected: Vec<_> = seeds.clone().filter(|seed| !is_filtered || times_liars(*seed)).collect();
+    let summaries: Vec<_> = selected.par_iter().copied().filter_map(run_and_report).collect();
     print_totals(&summaries);
-    let failure_count = seeds.end - seeds.start - summaries.len() as u64;
+    let failure_count = selected.len() - summaries.len();
     println!(
         "seeds {seeds:?}: {} passed, {failure_count} failed, in {:.0?}",
         summaries.len(),

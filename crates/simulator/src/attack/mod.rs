@@ -27,6 +27,8 @@ pub struct Attack {
     pub offers_forwarding: bool,
     /// Whether the nodes are in four sites with a round trip of 30 ms.
     pub has_sites: bool,
+    /// Whether there are four times as many payments, and the executors work most of the time.
+    pub is_busy: bool,
     /// How long the coalition lies. It must exceed `DETECTION_US`.
     pub duration_us: u64,
     pub strategy: Strategy,
@@ -54,6 +56,10 @@ impl Attack {
         (setup.submission_interval_us, setup.snapshot_interval_entries) = (10 * SECOND, u64::MAX);
         // As at 25,000 transfers a second, a block holds the payments of 1.3 s.
         (setup.core.max_block_operations, setup.core.backlog_operations) = (52, 13);
+        if self.is_busy {
+            (setup.payment_interval_us, setup.max_execution_delay_us) = (12 * MILLISECOND, 10 * MILLISECOND);
+            (setup.core.max_block_operations, setup.core.backlog_operations) = (200, 50);
+        }
         (setup.site_count, setup.site_delay_us) = (if self.has_sites { 4 } else { 1 }, 15 * MILLISECOND);
         setup.tuning.forwarding_min_connections = self.offers_forwarding.then_some(1);
         setup

@@ -16,6 +16,8 @@ use crate::world::{Task, World};
 
 /// The node syncs records and finalizes the ledger at least this often.
 const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
+/// Above the lag at which a sequencer declines, so that a leader can still keep a standby that far behind.
+const MIN_REPLAY_DEPTH: u64 = 80;
 
 pub(super) struct Workers {
     pub journal: Journal,
@@ -96,6 +98,8 @@ pub(super) struct ExecutionQueue {
     /// A result that is computed but has not reached the core.
     delayed_result: Option<ExecutionResult>,
     is_scheduled: bool,
+    /// The last request was for a block more than `MIN_REPLAY_DEPTH` below the head.
+    is_replaying: bool,
 }
 
 impl ExecutionQueue {
@@ -107,6 +111,7 @@ impl ExecutionQueue {
             request_count: 0,
             delayed_result: None,
             is_scheduled: false,
+            is_replaying: false,
         }
     }
 
@@ -120,7 +125,8 @@ impl ExecutionQueue {
     fn schedule_step(&mut self, machine: &Machine, world: &mut World) {
         if !self.is_scheduled && (self.delayed_result.is_some() || self.request_count > 0) {
             self.is_scheduled = true;
-            let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown);
+            let speedup = if self.is_replaying { world.setup.replay_speedup } else { 1 };
+            let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown / speedup);
             machine.schedule_task(world, delay_us, Task::Execute);
         }
     }
@@ -168,6 +174,8 @@ impl NodeRuntime {
                 let entry_count = block.get_results().len() as u64;
                 world.record_usage(machine.index, |usage| usage.executed_entries += entry_count);
             }
+            let head_height = world.checker.chain.get_head().get_header().height;
+            queue.is_replaying = matches!(&request, ExecutionRequest::Execute { block, .. } if block.get_height() < head_height.saturating_sub(MIN_REPLAY_DEPTH));
             queue.delayed_result = Some(queue.executor.handle_request(request));
             queue.finalize_if_idle();
         }

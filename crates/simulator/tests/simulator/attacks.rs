@@ -6,19 +6,20 @@ use attestlog_storage::CrashMode;
 
 use crate::RESUME_TIMEOUT_US;
 
-fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
+pub fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
     Attack {
         seed: 1,
         faulty_sequencer_count,
         has_faulty_verifiers: faulty_sequencer_count > 1,
         offers_forwarding: false,
         has_sites: false,
+        is_busy: false,
         duration_us: 20 * SECOND,
         strategy: strategy.parse().unwrap(),
     }
 }
 
-fn require_max_delay(attack: Attack, max_us: u64) -> AttackOutcome {
+pub fn require_max_delay(attack: Attack, max_us: u64) -> AttackOutcome {
     let outcome = attack.run().unwrap();
     assert!(outcome.max_us <= max_us, "{attack:?} achieved {outcome:?}");
     outcome

@@ -8,6 +8,7 @@ mod client_paths;
 mod clocks;
 mod divergence;
 mod history;
+mod outages;
 mod random;
 mod restart;
 mod sequencer_faults;

@@ -9,6 +9,7 @@
 
 mod leader;
 mod standby;
+mod starvation;
 mod verifier;
 
 use attestlog_types::{Block, Envelope, NodeIndex, Role};
@@ -25,6 +26,7 @@ const REPORT_BYTES_PER_US: u64 = 40;
 pub(super) struct OverdueState {
     pub relays: leader::Relays,
     pub reports: verifier::Reports,
+    starvation: Option<starvation::Starvation>,
     /// When this node learned that an envelope is overdue in the current view.
     overdue_us: Option<u64>,
     /// The height and the arrival time of one proposal of the current view that is not final.
@@ -33,6 +35,8 @@ pub(super) struct OverdueState {
     finality_latency_us: u64,
     full_block_us: Option<u64>,
     search_us: u64,
+    /// See `Core::suspects_leaders`.
+    alert_end_us: u64,
 }
 
 impl OverdueState {

@@ -49,7 +49,6 @@ pub(in crate::core) struct Reports {
     view: ViewReports,
     /// By standby, the earliest time of its next report.
     report_times_us: BTreeMap<NodeIndex, u64>,
-    starvation_end_us: u64,
 }
 
 impl Reports {
@@ -77,16 +76,6 @@ impl Reports {
 }
 
 impl Core {
-    pub(in crate::core) fn has_starved_envelope(&self) -> bool {
-        self.clock.get_now_us() < self.overdue.reports.starvation_end_us
-    }
-
-    /// A standby cannot hold back a client's envelope for this long, because the client tries other paths.
-    fn is_starved(&self, envelope: &Envelope) -> bool {
-        let max_time_ms = self.clock.now.wall_us.saturating_sub(self.config.starvation_us) / 1000;
-        envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms)
-    }
-
     pub(super) fn handle_report(&mut self, standby: NodeIndex, view: u64, envelope: Envelope) {
         let now_us = self.clock.get_now_us();
         let next_us =
@@ -122,9 +111,9 @@ impl Core {
     ) {
         let (now_us, is_admissible) = (self.clock.get_now_us(), state == EnvelopeState::Admissible);
         if state != EnvelopeState::Inadmissible && self.is_starved(&envelope) {
-            self.overdue.reports.starvation_end_us = now_us + self.config.starvation_us;
+            self.record_starvation(envelope.clone());
         }
-        // Under overload envelopes wait whoever leads, and every handover would cost throughput.
+        // Under overload envelopes wait whoever leads.
         if check.view != self.rules.get_view() || self.judge.utilization.is_high() {
             return;
         }

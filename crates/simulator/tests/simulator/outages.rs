@@ -1,0 +1,63 @@
+//! The only honest sequencer returns after an outage, or the liars keep the verifiers busy. Each test is one cause
+//! of a missed bound in the random seeds. See `journal/adversaries.md`.
+
+use attestlog_simulator::{Attack, Behavior, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_storage::CrashMode;
+
+use crate::RESUME_TIMEOUT_US;
+use crate::attacks::{create_attack, require_max_delay};
+
+const CENSORS: &str = "term=never short_term=never envelope_delay=never";
+
+/// Stops the honest sequencer for `outage_us` and a little more each time, so that it returns in different views.
+fn repeat_outages(setup: Setup, outage_us: u64, check: impl Fn(&mut Simulation)) {
+    let mut simulation = Simulation::new(Setup { strategy_start_us: 0, ..setup });
+    let honest_sequencer = simulation.get_genesis().get_sequencers().last().unwrap();
+    for index in 0..5 {
+        simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
+        simulation.run_for(outage_us + index * 450 * MILLISECOND).unwrap();
+        simulation.start_node(honest_sequencer, 0);
+        check(&mut simulation);
+    }
+}
+
+fn check_payments(simulation: &mut Simulation) {
+    let (index, end_us) = (simulation.get_payments().len(), simulation.get_now_us() + SECOND);
+    simulation.check_payment_delays(index, end_us, RESUME_TIMEOUT_US).unwrap();
+}
+
+#[test]
+fn backlog_of_an_outage_reaches_the_honest_sequencer_within_its_short_term() {
+    for strategy in [CENSORS, "term=never short_term=never envelope_delay=never refusal=throttling"] {
+        let mut setup = create_attack(3, strategy).create_setup();
+        (setup.max_network_delay_us, setup.core.max_block_operations) = (30 * MILLISECOND, 1_000);
+        repeat_outages(setup, 10 * SECOND, check_payments);
+    }
+}
+
+#[test]
+fn liars_that_only_cause_activity_leave_the_honest_sequencer_a_block_within_five_seconds() {
+    let setup = create_attack(3, "term=never proposal_delay=never false_proposals=yes").create_setup();
+    repeat_outages(Setup { submitter_count: 0, ..setup }, 12 * SECOND, |simulation| {
+        let height = simulation.get_certifiable_height();
+        simulation
+            .run_until(RESUME_TIMEOUT_US, "a new block", |it| it.get_published_height() > height)
+            .unwrap();
+    });
+}
+
+#[test]
+fn liars_that_keep_the_verifiers_busy_delay_no_payment_by_five_seconds() {
+    for refusal in ["none", "throttling"] {
+        let strategy = format!("{CENSORS} padding=continuous refusal={refusal}");
+        require_max_delay(Attack { is_busy: true, ..create_attack(3, &strategy) }, RESUME_TIMEOUT_US);
+    }
+}
+
+#[test]
+fn standby_that_a_liar_keeps_behind_still_leads() {
+    let mut setup = Setup::new(0, &[1; 4], 2);
+    (setup.submitter_count, setup.max_execution_delay_us) = (1, 10 * MILLISECOND);
+    setup.adversaries.insert(4, Behavior::StarveStandbys);
+    repeat_outages(setup, SECOND, check_payments);
+}
