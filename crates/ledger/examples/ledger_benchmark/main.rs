@@ -3,16 +3,20 @@
 // Measuring needs the clock, floating point and /proc, which the library may not use.
 #![allow(clippy::disallowed_types, clippy::disallowed_methods)]
 
+#[path = "../../../node/src/key_run_file.rs"]
+mod key_run_file;
 mod traffic;
 
 use std::error::Error;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig, StateBuilder, verify_block_signatures};
 use attestlog_types::Block;
 use clap::Parser;
-use traffic::{Traffic, generate_accounts, get_account_id};
+use key_run_file::KeyRunFile;
+use traffic::{Mix, Traffic, generate_accounts, get_account_id};
 
 /// The allocator of the `attestlog` binary.
 #[global_allocator]
@@ -22,6 +26,7 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 /// Blocks above the final height, as in a running pipeline.
 const SPECULATIVE_BLOCK_COUNT: u64 = 2;
+const PRELOAD_BLOCK_SIZE: usize = 10_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -53,6 +58,17 @@ struct Arguments {
     /// Also times reads at a pinned height, building from chunks and repair.
     #[arg(long)]
     state: bool,
+    #[command(flatten)]
+    mix: Mix,
+    /// Operations of the mix that are executed before the measurements.
+    #[arg(long, default_value_t = 0)]
+    preload: usize,
+    /// Measures plain transfers after the preload.
+    #[arg(long)]
+    plain_after_preload: bool,
+    /// Keeps the full runs of keys in a file in this directory, as a node does, and not in memory.
+    #[arg(long)]
+    run_directory: Option<PathBuf>,
 }
 
 struct Benchmark {
@@ -65,25 +81,29 @@ struct Benchmark {
 
 fn main() -> Result {
     let mut benchmark = Benchmark::new(Arguments::parse())?;
-    let pin = benchmark.arguments.state.then(|| benchmark.ledger.pin_height(0)).transpose()?;
+    benchmark.preload_state()?;
+    let pinned_height = benchmark.ledger.get_final_height();
+    let pin = benchmark.arguments.state.then(|| benchmark.ledger.pin_height(pinned_height)).transpose()?;
     println!("median ns per transfer; `mean` is the mean total, `pool` the CPU time of pool threads");
     println!(
-        "{:>7}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}",
-        "block", "apply", "writes", "tree", "total", "mean", "pool", "assemble", "signatures"
+        "{:>7}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}{:>8}{:>8}",
+        "block", "apply", "writes", "tree", "total", "mean", "pool", "assemble", "signatures", "p99", "max"
     );
     for block_size in benchmark.arguments.block_sizes.clone() {
         benchmark.measure_blocks(block_size)?;
     }
     let ledger = &benchmark.ledger;
     println!(
-        "history {} KiB, ids {} KiB, {}",
+        "history {} KiB, ids {} KiB, key filter {} KiB, {:?}, {}",
         ledger.get_retained_bytes() >> 10,
         ledger.get_id_window_bytes() >> 10,
+        ledger.get_key_filter_bytes() >> 10,
+        ledger.get_capacity_usage().total,
         read_peak_memory()?
     );
     if pin.is_some() {
-        benchmark.measure_reads()?;
-        benchmark.measure_state_transfer()?;
+        benchmark.measure_reads(pinned_height)?;
+        benchmark.measure_state_transfer(pinned_height)?;
     }
     Ok(())
 }
@@ -93,12 +113,14 @@ impl Benchmark {
         let stage_end_times = Arc::new(Mutex::new(Vec::new()));
         let observed_times = stage_end_times.clone();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build()?;
+        let run_file = arguments.run_directory.as_deref().map(KeyRunFile::create).transpose()?;
         let config = LedgerConfig {
+            run_store: run_file.map(|file| Arc::new(file) as _),
             thread_pool: (arguments.threads > 1).then(|| Arc::new(pool)),
             stage_observer: Some(Arc::new(move |_| observed_times.lock().unwrap().push(Instant::now()))),
             ..LedgerConfig::default()
         };
-        let traffic = Traffic::new(arguments.accounts);
+        let traffic = Traffic::new(arguments.accounts, arguments.mix);
         let start = Instant::now();
         let ledger = Ledger::from_accounts(
             traffic.genesis.clone(),
@@ -107,6 +129,14 @@ impl Benchmark {
         )?;
         println!("built {} accounts in {:.2?}", arguments.accounts, start.elapsed());
         Ok(Self { arguments, traffic, config, ledger, stage_end_times })
+    }
+
+    fn preload_state(&mut self) -> Result {
+        for _ in 0..self.arguments.preload.div_ceil(PRELOAD_BLOCK_SIZE) {
+            self.measure_block(PRELOAD_BLOCK_SIZE)?;
+        }
+        self.traffic.mix.keys &= !self.arguments.plain_after_preload;
+        Ok(())
     }
 
     fn measure_blocks(&mut self, block_size: usize) -> Result {
@@ -120,8 +150,12 @@ impl Benchmark {
         });
         let mean = samples.iter().map(|sample| sample[3].as_nanos()).sum::<u128>()
             / (block_count * block_size) as u128;
+        let mut totals: Vec<_> =
+            samples.iter().map(|sample| sample[3].as_nanos() / block_size as u128).collect();
+        totals.sort_unstable();
+        let (p99, max) = (totals[block_count * 99 / 100], totals[block_count - 1]);
         println!(
-            "{block_size:>7}{apply:>8}{writes:>8}{tree:>8}{total:>8}{mean:>8}{pool_ns:>8}{assemble:>10}{signatures:>12}"
+            "{block_size:>7}{apply:>8}{writes:>8}{tree:>8}{total:>8}{mean:>8}{pool_ns:>8}{assemble:>10}{signatures:>12}{p99:>8}{max:>8}"
         );
         Ok(())
     }
@@ -169,31 +203,37 @@ impl Benchmark {
         Ok(start.elapsed())
     }
 
-    fn measure_reads(&mut self) -> Result {
+    fn measure_reads(&mut self, pinned_height: u64) -> Result {
         let (ledger, height) = (&self.ledger, self.ledger.get_final_height());
         let mut sample_id = || get_account_id(self.traffic.sample_slot());
         print_durations("read_account", 100_000, |_| ledger.read_account(sample_id(), height))?;
         print_durations("prove_account", 100_000, |_| ledger.prove_account(sample_id(), height))?;
         print_durations("read_manifest", 100, |_| ledger.read_manifest(height))?;
-        let chunk_count = ledger.read_manifest(0)?.chunk_roots.len() as u32;
-        print_durations("read_chunk, final height", chunk_count, |index| ledger.read_chunk(height, index))?;
-        print_durations("read_chunk, pinned height 0", chunk_count, |index| ledger.read_chunk(0, index))
+        for (name, height) in
+            [("read_chunk, final height", height), ("read_chunk, pinned height", pinned_height)]
+        {
+            let indexes = ledger.read_manifest(height)?.list_chunk_indexes();
+            print_durations(name, indexes.len() as u32, |number| {
+                ledger.read_chunk(height, indexes[number as usize])
+            })?;
+        }
+        Ok(())
     }
 
-    fn measure_state_transfer(self) -> Result {
-        let (manifest, genesis) = (self.ledger.read_manifest(0)?, self.traffic.genesis);
+    fn measure_state_transfer(self, height: u64) -> Result {
+        let (manifest, genesis) = (self.ledger.read_manifest(height)?, self.traffic.genesis);
         let start = Instant::now();
-        let mut builder = StateBuilder::new(genesis.clone(), self.config, manifest.clone())?;
+        let mut builder = StateBuilder::new(genesis, self.config, manifest.clone())?;
         println!("StateBuilder::new: {:.2?}", start.elapsed());
         let mut add_duration = Duration::ZERO;
         for index in builder.get_missing_chunks() {
-            let (chunk, start) = (self.ledger.read_chunk(0, index)?, Instant::now());
+            let (chunk, start) = (self.ledger.read_chunk(height, index)?, Instant::now());
             builder.add_chunk(&chunk)?;
             add_duration += start.elapsed();
         }
         println!("add_chunk, all chunks: {add_duration:.2?}");
         let start = Instant::now();
-        let _copy = builder.finish(*genesis.get_header())?;
+        let _copy = builder.finish(self.ledger.get_header(height).ok_or("the height is not pinned")?)?;
         println!("finish: {:.2?}", start.elapsed());
         let start = Instant::now();
         let missing_count = self.ledger.into_state_builder(manifest)?.get_missing_chunks().len();

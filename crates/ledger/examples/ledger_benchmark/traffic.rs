@@ -1,11 +1,13 @@
 //! Accounts with sparse ids, and skewed payments between them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use attestlog_ledger::compute_manifest;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{
-    Account, AccountKind, Currency, Envelope, Genesis, Operation, Permissions, Signer, SigningKey, TransferId,
+    Account, AccountKind, Action, Currency, Envelope, Genesis, KeyHash, Operation, Permissions, Signer,
+    SigningKey, TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -22,14 +24,36 @@ pub fn generate_accounts(count: u64) -> impl Iterator<Item = Account> {
     (0..count).map(|slot| Account::new(get_account_id(slot), Currency::TEST, AccountKind::Wallet, 1 << 40))
 }
 
+/// What the traffic has beside plain transfers.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Mix {
+    /// Makes every payment a group of one with an idempotency key.
+    #[arg(long)]
+    pub keys: bool,
+    /// With `--keys`, the share of payments that repeat a random earlier key.
+    #[arg(long, default_value_t = 0)]
+    retry_percent: u32,
+    /// With `--keys`, the share of payments that are holds.
+    #[arg(long, default_value_t = 0)]
+    hold_percent: u32,
+    /// The oldest hold is captured whenever more than this many are open.
+    #[arg(long, default_value_t = 5_000_000)]
+    open_holds: usize,
+    #[arg(long, default_value_t = 86_400)]
+    hold_timeout_seconds: u32,
+}
+
 pub struct Traffic {
+    pub mix: Mix,
+    key_count: u64,
+    hold_ids: VecDeque<TransferId>,
     pub genesis: Arc<Genesis>,
     keys: Vec<SigningKey>,
     random: SmallRng,
 }
 
 impl Traffic {
-    pub fn new(account_count: u64) -> Self {
+    pub fn new(account_count: u64, mix: Mix) -> Self {
         let keys: Vec<_> =
             (0..SUBMITTER_COUNT).map(|index| derive_test_key(&format!("submitter-{index}"))).collect();
         let create_signer = |key: &SigningKey| Signer {
@@ -43,7 +67,8 @@ impl Traffic {
             let manifest = compute_manifest(generate_accounts(account_count), &document.signers);
             document.state_root = manifest.expect("valid accounts").compute_state_root();
         });
-        Self { genesis: cluster.genesis, keys, random: SmallRng::seed_from_u64(1) }
+        let random = SmallRng::seed_from_u64(1);
+        Self { mix, key_count: 0, hold_ids: VecDeque::new(), genesis: cluster.genesis, keys, random }
     }
 
     /// Returns `transfer_count` transfers with id times spread over the `interval_us` before `timestamp_us`.
@@ -56,8 +81,11 @@ impl Traffic {
     ) -> Vec<Envelope> {
         let generate_envelope = |first: usize| {
             let time_us = timestamp_us - interval_us + interval_us * first as u64 / transfer_count as u64;
-            let operations =
-                self.generate_transfers(envelope_size.min(transfer_count - first), time_us / 1000);
+            let (count, time_ms) = (envelope_size.min(transfer_count - first), time_us / 1000);
+            let operations = match self.mix.keys {
+                true => (0..count).map(|_| self.generate_keyed_operation(time_ms)).collect(),
+                false => self.generate_transfers(count, time_ms),
+            };
             let signer = self.random.random_range(0..SUBMITTER_COUNT);
             Envelope::sign(&self.genesis, signer as u16, &self.keys[signer], operations)
                 .expect("valid transfers")
@@ -82,6 +110,27 @@ impl Traffic {
             }
         }
         transfers
+    }
+
+    fn generate_keyed_operation(&mut self, time_ms: u64) -> Operation {
+        let Mix { retry_percent, hold_percent, open_holds, hold_timeout_seconds: timeout_seconds, .. } =
+            self.mix;
+        let id = TransferId::new(time_ms, self.random.random());
+        let [debit, credit] = [(); 2].map(|()| get_account_id(self.sample_slot()));
+        let amount = self.random.random_range(1..5000);
+        let is_retry = self.key_count > 0 && self.random.random_ratio(retry_percent, 100);
+        let action = if !is_retry && self.hold_ids.len() > open_holds {
+            Action::Capture { hold_id: self.hold_ids.pop_front().expect("a hold is open"), amount: None }
+        } else if !is_retry && debit != credit && self.random.random_ratio(hold_percent, 100) {
+            self.hold_ids.push_back(id);
+            Action::Hold { debit, credit, amount, timeout_seconds }
+        } else {
+            Action::Transfer { debit, credit, amount, up_to: false }
+        };
+        let key_number = if is_retry { self.random.random_range(0..self.key_count) } else { self.key_count };
+        self.key_count += u64::from(!is_retry);
+        let key = KeyHash(SmallRng::seed_from_u64(key_number).random());
+        Operation { idempotency_key: Some(key), ..Operation::new(id, action) }
     }
 
     /// Zipf with exponent 1, with the ranks scattered over the slots.
