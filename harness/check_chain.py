@@ -5,13 +5,21 @@ from concurrent.futures import Executor
 from functools import partial
 
 from harness.crypto import hash_tagged
-from harness.formats import HEADER, ZERO_HASH, Header, Json, compute_cluster_id, decode_header, verify_finality_proof
+from harness.formats import (
+    ZERO_HASH,
+    Header,
+    Json,
+    compute_cluster_id,
+    decode_header,
+    split_headers,
+    verify_finality_proof,
+)
 from harness.report import Report
 
 
 class Chain:
     def __init__(self, encoding: bytes, pool: Executor) -> None:
-        self.encodings = [encoding[start : start + HEADER.size] for start in range(0, len(encoding), HEADER.size)]
+        self.encodings = list(split_headers(encoding))
         self.headers = [decode_header(header) for header in self.encodings]
         self.hashes = list(pool.map(partial(hash_tagged, "header"), self.encodings, chunksize=500))
         self.height = len(self.headers) - 1

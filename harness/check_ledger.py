@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness import formats
-from harness.formats import Header, Signer
-from harness.model import Entry, IdWindow, LedgerModel, get_id_result, get_result, load_genesis, load_opening_accounts
+from harness.formats import Header, Json, Signer
+from harness.ledger_model import LedgerModel
+from harness.model import Entry, IdWindow, get_id_result, get_result, load_genesis, load_opening_accounts
 from harness.record import Record, read_events
 from harness.report import Report
 
@@ -45,7 +46,7 @@ def check_ids(record: Record) -> Report:
 
 def read_blocks(record: Record) -> Iterator[tuple[Header, list[Entry]]]:
     entries = record.read_entries()
-    for header in map(Header._make, formats.HEADER.iter_unpack(record.headers_path.read_bytes())):
+    for header in map(formats.decode_header, formats.split_headers(record.headers_path.read_bytes())):
         yield header, list(islice(entries, header.entry_count))
 
 
@@ -78,10 +79,14 @@ def load_account_reads(record: Record) -> dict[int, list[AccountRead]]:
 
 def check_block(model: LedgerModel, header: Header, block: list[Entry], report: Report) -> list[str]:
     """Returns the model's results."""
-    model.start_block()
-    results: list[str] = []
+    expiries = model.start_block(header)
+    if len(block) < len(expiries):
+        report.add_violation("ledger_rules", f"block {header.height} does not release {expiries[len(block)]}")
+    for entry, columns in zip(block, expiries, strict=False):
+        check_columns(entry, columns, report)
+    results = ["committed"] * len(block[: len(expiries)])
     group = []
-    for entry in block:
+    for entry in block[len(expiries) :]:
         group.append(entry)
         if entry.linked == "false":
             results += model.execute_group(group)
@@ -91,13 +96,20 @@ def check_block(model: LedgerModel, header: Header, block: list[Entry], report: 
     for entry, result in zip(block, results, strict=not group):
         if get_result(entry) != result:
             report.add_violation("ledger_rules", f"{entry} must be {result}")
+        elif entry.position in model.effects:
+            check_columns(entry, model.effects[entry.position], report)
     return results
+
+
+def check_columns(entry: Entry, columns: Json, report: Report) -> None:
+    if any(getattr(entry, name) != str(value) for name, value in columns.items()):
+        report.add_violation("ledger_rules", f"{entry} must have {columns}")
 
 
 def check_account_reads(model: LedgerModel, height: int, reads: list[AccountRead], report: Report) -> None:
     for read in reads:
         account = model.accounts.get(int(read.id))
-        expected = account and (str(account.balance), account.currency, account.is_frozen)
+        expected = account and (str(account.balance), account.currency, bool(account.frozen_directions))
         report.expect_equal("balance_reads", read.state, expected, read.server, "account", read.id, "at", height)
 
 

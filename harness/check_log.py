@@ -1,28 +1,20 @@
 """Checks the exported log against the headers, and every claim against the log."""
 
 import math
-import struct
-import uuid
 from collections.abc import Iterator
 from itertools import islice
 
 from harness import formats
 from harness.check_chain import Chain
 from harness.claims import Claims
+from harness.entry_encoding import encode_entry
 from harness.formats import Header
-from harness.model import Entry, get_result
+from harness.model import Entry
 from harness.receipts import OUTCOMES, hash_receipt
 from harness.report import Report
 
 # Hashing an entry takes about 0.2 ms here, so `entries_root` is recomputed for a sample of the blocks.
 HASHED_ENTRY_COUNT = 20_000
-
-
-def encode_entry(entry: Entry) -> bytes:
-    amounts = struct.pack("<QQQ", int(entry.debit), int(entry.credit), int(entry.amount))
-    kind, result = formats.KINDS.index(entry.kind), formats.RESULTS.index(get_result(entry))
-    suffix = struct.pack("<HB?HB", int(entry.code), kind, entry.linked == "true", int(entry.signer), result)
-    return uuid.UUID(entry.id).bytes + amounts + bytes.fromhex(entry.reference) + suffix
 
 
 class LogChecker:
@@ -52,7 +44,7 @@ class LogChecker:
             self.report.expect_equal("entries_root", header.entries_root, entries_root, "block", header.height)
 
     def check_claims(self, entry: Entry) -> None:
-        _, height, _, debit, credit, amount, status, reason, _, linked, _, _, _ = entry
+        _, height, _, debit, credit, amount, status, reason, _, linked = entry[:10]
         claims, report, position = self.claims, self.report, int(entry.position)
         content = (debit, credit, amount, linked == "true")
         is_outcome = status in OUTCOMES

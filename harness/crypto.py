@@ -60,9 +60,9 @@ def hash_unkeyed(data: bytes) -> bytes:
     return hash_subtree(INITIAL_VECTOR, data, 0, 0, ROOT)
 
 
-def hash_tagged(tag: str, data: bytes) -> bytes:
+def hash_tagged(tag: str, data: bytes, version: int = 1) -> bytes:
     """`H(tag, data)` of docs/formats.md."""
-    key = struct.unpack("<8I", f"attestlog/1/{tag}".encode().ljust(32, b"\0"))
+    key = struct.unpack("<8I", f"attestlog/{version}/{tag}".encode().ljust(32, b"\0"))
     return hash_subtree(key, data, 0, KEYED, ROOT)
 
 

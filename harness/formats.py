@@ -1,31 +1,44 @@
-"""The encodings of docs/formats.md that the checks need."""
+"""The encodings of docs/formats.md and docs/format-2.md that the checks need."""
 
 import struct
 import uuid
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any, NamedTuple
 
 from harness.crypto import hash_tagged, hash_unkeyed, sign_message, verify_signature
 
 Json = dict[str, Any]
 
-HEADER = struct.Struct("<H32sQQ32sQQI32s32s32s32s")
+HEADER = struct.Struct("<BB32sQQ32sQQI32s32s32s32s")
+# A hash follows the fixed fields of a header for each of these.
+HEADER_FLAGS = BOUNDARY_FLAG, SKIP_FLAG, TABLES_FLAG = 1, 2, 4
 VOTE = struct.Struct("<BQQ32s")
 COMMIT_PHASE = 1
 ZERO_HASH = bytes(32)
 ROLES = ("verifier", "sequencer", "observer")
-KINDS = ("transfer", "open_account", "freeze", "unfreeze", "add_signer", "revoke_signer")
+KINDS = (
+    *("transfer", "open_account", "freeze", "unfreeze", "add_signer", "revoke_signer", "hold", "capture", "void"),
+    *("expire_hold", "set_limits", "set_permissions", "record_batch"),
+    *("schedule_epoch", "activate_epoch", "cancel_epoch"),
+)
 # The index is the result byte.
 RESULTS = (
     *("committed", "duplicate", "out_of_window", "zero_amount", "same_account", "unknown_account"),
     *("currency_mismatch", "account_frozen", "insufficient_funds", "overflow", "linked_failed", "unauthorized"),
     *("account_exists", "signer_exists", "unknown_signer", "capacity_exceeded", "last_administrator", "not_frozen"),
+    *("duplicate_key", "unknown_hold", "hold_expired", "exceeds_hold", "balance_limit_exceeded", "batch_conflict"),
+    *("invalid_epoch_config", "missing_approval", "stale_epoch", "change_pending", "no_scheduled_change"),
+    "members_not_ready",
 )
+# The frozen directions of an account, by its flags.
+FREEZE_FLAGS = {frozenset(): 0, frozenset({"debit", "credit"}): 2, frozenset({"debit"}): 4, frozenset({"credit"}): 8}
 
 
 class Header(NamedTuple):
     version: int
+    flags: int
     cluster_id: bytes
     epoch: int
     height: int
@@ -37,6 +50,10 @@ class Header(NamedTuple):
     entries_root: bytes
     delta_hash: bytes
     state_root: bytes
+    # Empty if absent.
+    next_epoch_hash: bytes
+    skip_hash: bytes
+    tables_hash: bytes
 
 
 @dataclass(slots=True)
@@ -44,7 +61,15 @@ class Account:
     balance: int
     currency: str
     is_issuer: bool = False
-    is_frozen: bool = False
+    frozen_directions: frozenset[str] = frozenset()
+    held: int = 0
+    incoming: int = 0
+    # None is the default of the account's kind.
+    min_balance: int | None = None
+    max_balance: int | None = None
+
+    def get_minimum(self) -> int | None:
+        return 0 if self.min_balance is None and not self.is_issuer else self.min_balance
 
 
 @dataclass
@@ -55,7 +80,17 @@ class Signer:
 
 
 def decode_header(encoding: bytes) -> Header:
-    return Header(*HEADER.unpack(encoding))
+    hashes = (encoding[start : start + 32] for start in range(HEADER.size, len(encoding), 32))
+    optional_hashes = (next(hashes) if encoding[1] & flag else b"" for flag in HEADER_FLAGS)
+    return Header._make([*HEADER.unpack_from(encoding), *optional_hashes])
+
+
+def split_headers(data: bytes, offset: int = 0) -> Iterator[bytes]:
+    """Yields the encodings of the consecutive headers from `offset` on."""
+    while offset < len(data):
+        length = HEADER.size + 32 * data[offset + 1].bit_count()
+        yield data[offset : offset + length]
+        offset += length
 
 
 def encode_list(items: Sequence[bytes]) -> bytes:
@@ -100,13 +135,12 @@ def compute_digest(tag: str, cluster_id: bytes, payload: bytes) -> bytes:
 
 def verify_finality_proof(genesis: Json, cluster_id: bytes, proof: bytes) -> bytes:
     """Returns the header that `proof` finalizes. Raises ValueError if the proof is invalid."""
-    (descendant_count,) = struct.unpack_from("<I", proof, HEADER.size)
-    header, offset = proof[: HEADER.size], HEADER.size + 4
-    for _ in range(descendant_count):
-        descendant = proof[offset : offset + HEADER.size]
+    header = first_header = next(split_headers(proof))
+    (descendant_count,), offset = struct.unpack_from("<I", proof, len(header)), len(header) + 4
+    for descendant in islice(split_headers(proof, offset), descendant_count):
         if decode_header(descendant).parent_hash != hash_tagged("header", header):
             raise ValueError("a linking header does not follow its parent")
-        header, offset = descendant, offset + HEADER.size
+        header, offset = descendant, offset + len(descendant)
     if not proof[offset]:
         raise ValueError("the certificate is absent")
     vote = proof[offset + 1 : offset + 1 + VOTE.size]
@@ -121,7 +155,7 @@ def verify_finality_proof(genesis: Json, cluster_id: bytes, proof: bytes) -> byt
     stake = sum(nodes[index]["stake"] for index in signatures)
     if 3 * stake <= 2 * sum(node["stake"] for node in nodes):
         raise ValueError(f"stake {stake} is not a quorum")
-    return proof[: HEADER.size]
+    return first_header
 
 
 def encode_envelope(cluster_id: bytes, signer_index: int, seed: bytes, transfers: Sequence[Json]) -> bytes:
@@ -155,11 +189,12 @@ def decode_genesis_accounts(data: bytes) -> Iterator[tuple[int, Account]]:
             magnitude = int.from_bytes(data[id_end:offset], "little")
             if flags & 0x80:
                 currency, offset = data[offset : offset + 3].decode(), offset + 3
-            yield account_id, Account(-magnitude if flags & 0x40 else magnitude, currency, bool(flags & 1))
+            frozen = next(directions for directions, flag in FREEZE_FLAGS.items() if flag == flags & 0x0E)
+            yield account_id, Account(-magnitude if flags & 0x40 else magnitude, currency, bool(flags & 1), frozen)
 
 
 def compute_entries_root(entries: Sequence[bytes]) -> bytes:
-    level = [hash_tagged("entry-leaf", entry + b"\0") for entry in entries] or [ZERO_HASH]
+    level = [hash_tagged("entry-leaf", entry + bytes(-len(entry) % 64)) for entry in entries] or [ZERO_HASH]
     while len(level) > 1:
         pairs = [level[index : index + 2] for index in range(0, len(level), 2)]
         level = [hash_tagged("entry-node", b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
@@ -179,7 +214,7 @@ def hash_state_level(tag: str, width: int, level: bytes) -> bytes:
 
 
 def encode_account(account_id: int, account: Account) -> bytes:
-    flags = account.is_issuer | account.is_frozen << 1
+    flags = account.is_issuer | FREEZE_FLAGS[account.frozen_directions]
     balance = account.balance.to_bytes(16, "little", signed=True)
     return balance + struct.pack("<Q3sB4x", account_id, account.currency.encode(), flags)
 

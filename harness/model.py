@@ -1,15 +1,10 @@
-"""The rules of docs/ledger.md."""
+"""Exported entries, the genesis state, and the rules of docs/ledger.md for ids."""
 
 import json
-import struct
-from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from harness.formats import Account, Json, Signer, decode_genesis_accounts, get_genesis_signers
-
-MAX_BALANCE = 2**64 - 1
-TRANSFER, DEBIT_ISSUER, FREEZE, ADMINISTER = 1, 2, 4, 8
+from harness.formats import Account, Json, decode_genesis_accounts
 
 
 class Entry(NamedTuple):
@@ -28,6 +23,20 @@ class Entry(NamedTuple):
     code: str
     reference: str
     signer: str
+    requested_amount: str
+    released_amount: str
+    hold_id: str
+    timeout_seconds: str
+    min_balance: str
+    max_balance: str
+    direction: str
+    idempotency_key_hash: str
+    first_position: str
+    origin: str
+    mask: str
+    batch_content: str
+    changed_direction: str
+    previous_permissions: str
 
 
 def get_result(entry: Entry) -> str:
@@ -76,108 +85,4 @@ class IdWindow:
         if transfer_id in self.recent_ids or transfer_id in self.older_ids:
             return "duplicate"
         self.recent_ids.add(transfer_id)
-        return ""
-
-
-class LedgerModel:
-    """Every rule except those of `IdWindow`, whose results it takes from the entries."""
-
-    def __init__(self, genesis: Json, accounts: dict[int, Account]) -> None:
-        self.accounts = accounts
-        self.signers = get_genesis_signers(genesis)
-        self.parent_permissions: dict[int, int] = {}
-        self.have_signers_changed = True
-
-    def start_block(self) -> None:
-        if self.have_signers_changed:
-            self.parent_permissions = {i: s.permissions for i, s in enumerate(self.signers) if not s.is_revoked}
-            self.have_signers_changed = False
-
-    def execute_group(self, group: Sequence[Entry]) -> list[str]:
-        """Returns the result of each member. Only transfers can be linked here, because only they are reverted."""
-        results = list(map(get_id_result, group))
-        for index, entry in enumerate(group):
-            results[index] = results[index] or self.apply_operation(entry)
-            if results[index]:
-                for applied in group[:index]:
-                    self.revert_transfer(applied)
-                return [result or "linked_failed" for result in results]
-        return ["committed"] * len(group)
-
-    def apply_operation(self, entry: Entry) -> str:
-        """Returns the reason for a rejection, or "" after applying `entry`."""
-        permissions = self.parent_permissions.get(int(entry.signer))
-        if permissions is None:
-            return "invalid block: inactive signer"
-        if entry.kind == "transfer":
-            return self.apply_transfer(entry, permissions) if permissions & TRANSFER else "unauthorized"
-        required, apply = {
-            "open_account": (ADMINISTER if entry.code == "1" else TRANSFER, self.open_account),
-            "freeze": (FREEZE, self.set_frozen),
-            "unfreeze": (FREEZE, self.set_frozen),
-            "add_signer": (ADMINISTER, self.add_signer),
-            "revoke_signer": (ADMINISTER, self.revoke_signer),
-        }[entry.kind]
-        return apply(entry) if permissions & required else "unauthorized"
-
-    def apply_transfer(self, entry: Entry, permissions: int) -> str:
-        amount = int(entry.amount)
-        if amount == 0:
-            return "zero_amount"
-        if entry.debit == entry.credit:
-            return "same_account"
-        debit, credit = self.accounts.get(int(entry.debit)), self.accounts.get(int(entry.credit))
-        if debit is None or credit is None:
-            return "unknown_account"
-        if debit.is_issuer and not permissions & DEBIT_ISSUER:
-            return "unauthorized"
-        if debit.currency != credit.currency:
-            return "currency_mismatch"
-        if debit.is_frozen or credit.is_frozen:
-            return "account_frozen"
-        if not debit.is_issuer and debit.balance < amount:
-            return "insufficient_funds"
-        if debit.balance - amount < -MAX_BALANCE or credit.balance + amount > MAX_BALANCE:
-            return "overflow"
-        debit.balance -= amount
-        credit.balance += amount
-        return ""
-
-    def revert_transfer(self, entry: Entry) -> None:
-        if entry.kind != "transfer":
-            raise NotImplementedError(f"the model cannot revert the linked {entry.kind} at position {entry.position}")
-        self.accounts[int(entry.debit)].balance += int(entry.amount)
-        self.accounts[int(entry.credit)].balance -= int(entry.amount)
-
-    def open_account(self, entry: Entry) -> str:
-        if int(entry.debit) in self.accounts:
-            return "account_exists"
-        self.accounts[int(entry.debit)] = Account(0, bytes.fromhex(entry.reference)[:3].decode(), entry.code == "1")
-        return ""
-
-    def set_frozen(self, entry: Entry) -> str:
-        account = self.accounts.get(int(entry.debit))
-        if account is None:
-            return "unknown_account"
-        if account.is_frozen == (entry.kind == "freeze"):
-            return "account_frozen" if account.is_frozen else "not_frozen"
-        account.is_frozen = not account.is_frozen
-        return ""
-
-    def add_signer(self, entry: Entry) -> str:
-        public_key = struct.pack("<QQ", int(entry.debit), int(entry.credit)) + bytes.fromhex(entry.reference)
-        if any(signer.public_key == public_key for signer in self.signers):
-            return "signer_exists"
-        self.signers.append(Signer(public_key, int(entry.amount)))
-        self.have_signers_changed = True
-        return ""
-
-    def revoke_signer(self, entry: Entry) -> str:
-        index = int(entry.debit)
-        if index >= len(self.signers) or self.signers[index].is_revoked:
-            return "unknown_signer"
-        if [i for i, s in enumerate(self.signers) if s.permissions & ADMINISTER and not s.is_revoked] == [index]:
-            return "last_administrator"
-        self.signers[index].is_revoked = True
-        self.have_signers_changed = True
         return ""

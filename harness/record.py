@@ -139,10 +139,11 @@ class Record:
     def read_entries(self) -> Iterator[Entry]:
         with open_table(self.log_path) as file:
             columns = next(file).rstrip("\n").split(",")
-            select_fields = itemgetter(*map(columns.index, Entry._fields))
+            # An export of format 1 lacks the later columns, so they select the empty cell that is appended below.
+            select_fields = itemgetter(*(columns.index(name) if name in columns else -1 for name in Entry._fields))
             for line in file:
                 # `Entry._make` is slower, and `select_fields` already fixes the length.
-                yield tuple.__new__(Entry, select_fields(line.rstrip("\n").split(",")))
+                yield tuple.__new__(Entry, select_fields((line.rstrip("\n") + ",").split(",")))
 
 
 def get_compressed_path(path: Path) -> Path:

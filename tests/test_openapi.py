@@ -63,7 +63,7 @@ def test_amount_pattern_matches_exactly_the_u64_range(cluster):
     [
         ("id", [generate_id().upper(), str(uuid.uuid4()), "1"]),
         ("debit", [str(MAX_U64), str(MAX_U64 + 1), "", "-1", "+1", "1.0", "0" * 20]),
-        ("reference", ["aB" * 16, "ab" * 15, "zz" * 16]),
+        ("reference", ["aB" * 16, "ab" * 15, "zz" * 16, "", "ORDER 17", "x" * 17, "é", generate_id()]),
     ],
 )
 def test_gateway_accepts_the_strings_that_the_description_allows(cluster, field, values):

@@ -1,62 +1,177 @@
 //! The bodies of submissions, and their conversion to operations and envelopes.
 
+mod fields;
+mod schema;
+
 use attestlog_api::Problem;
 use attestlog_api::extract::check_item_count;
-use attestlog_api::json::{Decimal, Hex};
-use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
+use attestlog_api::json::Hex;
+use attestlog_client::generate_id;
+use attestlog_config::TokenGrant;
+use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation};
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
 use serde::Deserialize;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+use fields::{Kind, OperationFields};
+use schema::{AnyOperation, Transfer};
 
 /// A receipt is 4 kB or more of hex with 31 verifiers, so a reply holds a bounded number.
 const MAX_REQUESTED_RECEIPTS: usize = 1024;
+const KEY_HEADER: &str = "Idempotency-Key";
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub(crate) struct KeyHeader {
+    /// The caller's name for this request: 1 to 255 bytes. It makes the request one linked group whose ids may be
+    /// left out. A retry with the same key returns the first results.
+    #[param(rename = "Idempotency-Key", nullable = false, min_length = 1, max_length = 255)]
+    key: Option<String>,
+}
+
+impl<S: Sync> FromRequestParts<S> for KeyHeader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let mut values = parts.headers.get_all(KEY_HEADER).iter();
+        let key = values.next().map(|value| String::from_utf8(value.as_bytes().into())).transpose();
+        if values.next().is_some() {
+            return Err(refuse_key_header("it appears more than once"));
+        }
+        Ok(Self { key: key.map_err(|_| refuse_key_header("it is not UTF-8"))? })
+    }
+}
+
+fn refuse_key_header(cause: &str) -> Problem {
+    Problem::bad_request(format!("header {KEY_HEADER}: {cause}"))
+}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TransferRequest {
     /// At most 1,024 with `receipts=true`.
-    #[schema(min_items = 1, max_items = 8192)]
-    transfers: Vec<Transfer>,
+    #[schema(value_type = Vec<Transfer>, min_items = 1, max_items = 8192)]
+    transfers: Vec<OperationFields>,
+}
+
+impl TransferRequest {
+    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<Vec<Operation>, Problem> {
+        let converter = Converter::new("transfers", Some(Kind::Transfer), grant, header)?;
+        converter.convert_items(&self.transfers)
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Transfer {
-    /// A UUIDv7 with the current time. Reuse it for every retry.
-    #[schema(value_type = String, format = "uuid")]
-    id: TransferId,
-    debit: Decimal,
-    credit: Decimal,
-    /// Minor units.
-    amount: Decimal,
-    /// Ties this transfer to the next: the group succeeds or fails as one. False on the last.
-    #[serde(default)]
-    linked: bool,
-    /// The caller's type code.
-    #[serde(default)]
-    #[schema(maximum = 65535)]
-    code: u16,
-    /// 16 bytes of the caller's, in hex.
-    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}$")]
-    reference: Option<Hex<[u8; 16]>>,
+pub(crate) struct OperationRequest {
+    /// At most 1,024 with `receipts=true`.
+    #[schema(value_type = Vec<AnyOperation>, min_items = 1, max_items = 8192)]
+    operations: Vec<OperationFields>,
 }
 
-impl From<Transfer> for Operation {
-    fn from(Transfer { id, debit, credit, amount, linked, code, reference }: Transfer) -> Self {
-        let reference = reference.map_or([0; 16], |reference| reference.0);
-        Self { linked, code, reference, ..Self::new_transfer(id, debit.0, credit.0, amount.0) }
+impl OperationRequest {
+    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<Vec<Operation>, Problem> {
+        Converter::new("operations", None, grant, header)?.convert_items(&self.operations)
     }
 }
 
-impl TransferRequest {
-    /// A zero amount or equal accounts are valid input: the ledger rejects them and logs the rejection.
-    pub fn into_operations(self) -> Result<Vec<Operation>, Problem> {
-        let transfer_count = self.transfers.len();
-        check_item_count("transfers", transfer_count, MAX_ENVELOPE_OPERATIONS)?;
-        if self.transfers[transfer_count - 1].linked {
-            let problem = Problem::unprocessable("the last transfer has no next one to be linked to");
-            return Err(problem.with_field(format!("transfers[{}].linked", transfer_count - 1)));
+/// Converts the items of one request, and marks each with the token's origin and mask.
+struct Converter<'a> {
+    array_name: &'static str,
+    /// The route's only kind, if it has one.
+    route_kind: Option<Kind>,
+    grant: &'a TokenGrant,
+    /// From the header. It makes the request one linked group.
+    request_key: Option<KeyHash>,
+}
+
+impl<'a> Converter<'a> {
+    fn new(
+        array_name: &'static str,
+        route_kind: Option<Kind>,
+        grant: &'a TokenGrant,
+        header: KeyHeader,
+    ) -> Result<Self, Problem> {
+        let request_key = header.key.map(|text| KeyHash::new(&grant.key_namespace, &text)).transpose();
+        let request_key = request_key.map_err(|error| refuse_key_header(&error.0))?;
+        Ok(Self { array_name, route_kind, grant, request_key })
+    }
+
+    fn convert_items(&self, items: &[OperationFields]) -> Result<Vec<Operation>, Problem> {
+        check_item_count(self.array_name, items.len(), MAX_ENVELOPE_OPERATIONS)?;
+        let mut operations: Vec<Operation> = Vec::with_capacity(items.len());
+        let mut is_group_keyed = false;
+        for (index, item) in items.iter().enumerate() {
+            let locate = |field: &str, problem: Problem| {
+                problem.with_field(format!("{}[{index}].{field}", self.array_name))
+            };
+            let refuse = |(field, cause): (&str, String)| locate(field, Problem::unprocessable(cause));
+            let kind = self.resolve_kind(item).map_err(|cause| refuse(("kind", cause.into())))?;
+            self.check_access(kind, item)
+                .map_err(|(field, cause)| locate(field, Problem::new(StatusCode::FORBIDDEN, cause)))?;
+            let is_first = operations.last().is_none_or(|previous| !previous.linked);
+            let idempotency_key =
+                self.resolve_key(item, is_first).map_err(|cause| refuse(("idempotency_key", cause)))?;
+            is_group_keyed = if is_first { idempotency_key.is_some() } else { is_group_keyed };
+            let id = item.id.or_else(|| is_group_keyed.then(generate_id)).ok_or_else(|| {
+                refuse(("id", "missing field, which a group without an idempotency key requires".into()))
+            })?;
+            let operation = item.build_operation(kind, id).map_err(refuse)?;
+            let linked = self
+                .resolve_link(item, index + 1 == items.len())
+                .map_err(|cause| refuse(("linked", cause.into())))?;
+            operations.push(Operation { linked, idempotency_key, ..operation });
         }
-        Ok(self.transfers.into_iter().map(Operation::from).collect())
+        Ok(operations)
+    }
+
+    fn resolve_kind(&self, item: &OperationFields) -> Result<Kind, &'static str> {
+        match (item.kind, self.route_kind) {
+            (Some(kind), Some(route_kind)) if kind != route_kind => {
+                Err("send other kinds than transfer to /v1/operations")
+            }
+            (kind, route_kind) => kind.or(route_kind).ok_or("missing field"),
+        }
+    }
+
+    /// The ledger checks the rest through the mask: whether the debit account is an issuer depends on its state.
+    fn check_access(&self, kind: Kind, item: &OperationFields) -> Result<(), (&'static str, String)> {
+        let (scope, kind_name) = (kind.get_scope(), kind.get_fields().0);
+        if !self.grant.has_scope(scope) {
+            let cause =
+                format!("{kind_name} needs the {} scope, which the token does not have", scope.get_name());
+            return Err(("kind", cause));
+        }
+        if kind == Kind::OpenAccount && item.account_kind == Some(AccountKind::Issuer) {
+            let cause = "no token scope opens an issuer; run `attestlog open-account --issuer` with an administrator's key";
+            return Err(("account_kind", cause.into()));
+        }
+        Ok(())
+    }
+
+    fn resolve_key(&self, item: &OperationFields, is_first: bool) -> Result<Option<KeyHash>, String> {
+        let Some(text) = &item.idempotency_key else { return Ok(self.request_key.filter(|_| is_first)) };
+        let key = KeyHash::new(&self.grant.key_namespace, text).map_err(|error| error.to_string())?;
+        if self.request_key.is_some_and(|request_key| request_key != key) {
+            return Err(format!("it differs from the header {KEY_HEADER}, which names the whole request"));
+        }
+        is_first
+            .then_some(Some(key))
+            .ok_or_else(|| "only the first member of a linked group takes a key".into())
+    }
+
+    fn resolve_link(&self, item: &OperationFields, is_last: bool) -> Result<bool, &'static str> {
+        let is_implied = self.request_key.is_some() && !is_last;
+        match item.linked {
+            Some(true) if is_last => Err("the last operation has no next one to be linked to"),
+            Some(false) if is_implied => {
+                Err("it is false, but the header Idempotency-Key makes the request one linked group; \
+                 for separate groups, give each an idempotency_key instead")
+            }
+            linked => Ok(linked.unwrap_or(is_implied)),
+        }
     }
 }
 

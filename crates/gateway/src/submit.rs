@@ -1,9 +1,9 @@
-//! `POST /v1/transfers` and `POST /v1/envelopes`.
+//! `POST /v1/transfers`, `POST /v1/operations` and `POST /v1/envelopes`.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use attestlog_api::access::{RelayAccess, SubmitAccess};
+use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{JsonBody, QueryParameters};
 use attestlog_api::json::SubmitResults;
 use attestlog_api::{ApiState, Problem, render_submitted_reply};
@@ -18,7 +18,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::metrics::Metrics;
-use crate::request::{EnvelopeRequest, TransferRequest, check_receipt_count};
+use crate::request::{EnvelopeRequest, KeyHeader, OperationRequest, TransferRequest, check_receipt_count};
 
 /// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
 const MAX_INLINE_RECEIPTS: usize = 64;
@@ -45,6 +45,7 @@ pub(crate) fn create_submit_routes(
 ) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(submit_transfers))
+        .routes(routes!(submit_operations))
         .routes(routes!(submit_envelope))
         .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, metrics })))
 }
@@ -53,23 +54,35 @@ pub(crate) fn create_submit_routes(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct SubmitParameters {
-    /// Whether each outcome carries `entry` and `receipt`. The default is false for transfers and true
-    /// for an envelope. A `conflict` always carries them.
+    /// Whether each outcome carries `entry` and `receipt`. The default is false, except for an envelope.
+    /// A `conflict` always carries them.
     receipts: Option<bool>,
 }
 
 /// Signs and submits transfers, and waits up to 10 s for their verified outcomes. Safe to repeat.
-#[utoipa::path(post, path = "/v1/transfers", params(SubmitParameters), request_body = TransferRequest,
+#[utoipa::path(post, path = "/v1/transfers", params(SubmitParameters, KeyHeader), request_body = TransferRequest,
     responses((status = OK, description = "One result for each transfer", body = SubmitResults)))]
 async fn submit_transfers(
-    _: SubmitAccess,
+    SubmitAccess(grant): SubmitAccess,
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    key: KeyHeader,
     JsonBody(request): JsonBody<TransferRequest>,
 ) -> Result<Response, Problem> {
-    let with_receipts = parameters.receipts.unwrap_or(false);
-    let operations = request.into_operations()?;
-    state.run_submission(operations.clone(), with_receipts, state.submitter.submit(operations)).await
+    state.sign_and_submit(request.into_operations(&grant, key)?, parameters).await
+}
+
+/// Like `POST /v1/transfers`, for operations of any kind. Each kind needs its token scope.
+#[utoipa::path(post, path = "/v1/operations", params(SubmitParameters, KeyHeader), request_body = OperationRequest,
+    responses((status = OK, description = "One result for each operation", body = SubmitResults)))]
+async fn submit_operations(
+    SigningAccess(grant): SigningAccess,
+    State(SubmitState(state)): State<SubmitState>,
+    QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    key: KeyHeader,
+    JsonBody(request): JsonBody<OperationRequest>,
+) -> Result<Response, Problem> {
+    state.sign_and_submit(request.into_operations(&grant, key)?, parameters).await
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
@@ -97,6 +110,15 @@ async fn submit_envelope(
 }
 
 impl SharedState {
+    async fn sign_and_submit(
+        &self,
+        operations: Vec<Operation>,
+        parameters: SubmitParameters,
+    ) -> Result<Response, Problem> {
+        let with_receipts = parameters.receipts.unwrap_or(false);
+        self.run_submission(operations.clone(), with_receipts, self.submitter.submit(operations)).await
+    }
+
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
     async fn run_submission(
         &self,

@@ -55,7 +55,11 @@ impl Fixture {
     async fn send(&self, method: &str, path: &str, token: &str, body: String) -> Reply {
         let request =
             Request::builder().method(method).uri(path).header("authorization", format!("Bearer {token}"));
-        let response = self.router.clone().oneshot(request.body(Body::from(body)).unwrap()).await.unwrap();
+        self.send_request(request.body(Body::from(body)).unwrap()).await
+    }
+
+    async fn send_request(&self, request: Request<Body>) -> Reply {
+        let response = self.router.clone().oneshot(request).await.unwrap();
         let (parts, body) = response.into_parts();
         let text = String::from_utf8(to_bytes(body, usize::MAX).await.unwrap().to_vec()).unwrap();
         let json = serde_json::from_str(&text).unwrap_or_default();
@@ -111,7 +115,11 @@ async fn invalid_field_is_named_with_its_index_and_nothing_is_submitted() {
         ("id", r#""9b1deb4d-3b7d-4bad-9bdd-2b0d7b3dcb6d""#),
         ("id", "7"),
         ("code", "65536"),
-        ("reference", r#""abcd""#),
+        ("reference", r#""seventeen letters""#),
+        ("id", "null"),
+        ("kind", r#""hold""#),
+        ("timeout_seconds", "5"),
+        ("idempotency_key", r#""""#),
         ("linked", r#""true""#),
         ("linked", "true"),
         ("ammount", "1"),
@@ -136,7 +144,7 @@ async fn invalid_request_shape_is_refused() {
     post(json!({})).await.assert_problem(422, "missing field `transfers`");
     post(json!({"transfers": [{"id": generate_id()}]}))
         .await
-        .assert_problem(422, "transfers[0]: missing field");
+        .assert_problem(422, "transfers[0].debit: missing field");
     post(make_request(0)).await.assert_problem(422, "not 0");
     post(make_request(8193)).await.assert_problem(413, "8192");
     fixture
@@ -149,10 +157,69 @@ async fn invalid_request_shape_is_refused() {
 }
 
 #[tokio::test]
+async fn invalid_operation_is_refused_with_its_field() {
+    let fixture = Fixture::start().await;
+    let hold = json!({"kind": "hold", "debit": 1, "credit": 2, "amount": 3, "timeout_seconds": 1});
+    let limits = json!({"kind": "set_limits", "account": 1, "max_balance": "5"});
+    let account = json!({"kind": "open_account", "account": 1, "currency": "KES"});
+    for (valid, field, value, expected_status, expected_text) in [
+        (&hold, "timeout_seconds", json!(0), 422, "expected 1 to 2678400"),
+        (&hold, "timeout_seconds", json!(2_678_401), 422, "expected 1 to 2678400"),
+        (&hold, "timeout_seconds", json!((1u64 << 32) + 1), 422, "exceeds 31 days"),
+        (&hold, "timeout_seconds", json!(-1), 422, "without sign"),
+        (&hold, "timeout_seconds", json!(null), 422, "missing field"),
+        (&hold, "up_to", json!(true), 422, "does not take"),
+        (&hold, "kind", json!(null), 422, "missing field"),
+        (&hold, "kind", json!("expire_hold"), 422, "unknown variant"),
+        (&hold, "idempotency_key", json!("\u{e9}".repeat(128)), 422, "has 256 bytes"),
+        (&limits, "min_balance", json!("6"), 422, "above max_balance 5"),
+        (&limits, "min_balance", json!(i64::MIN), 422, "below the minimum"),
+        (&limits, "min_balance", json!("-1.5"), 422, "without fraction"),
+        (&limits, "max_balance", json!("-1"), 422, "without sign"),
+        (&account, "currency", json!("KSH"), 422, "allow_currency"),
+        (&account, "reference", json!("x"), 422, "does not take"),
+        (&account, "account_kind", json!("issuer"), 403, "administrator"),
+        (&json!({"kind": "freeze", "account": 1}), "direction", json!("out"), 422, "unknown variant"),
+        (&json!({"kind": "void"}), "hold_id", json!("17"), 422, "not a UUIDv7"),
+    ] {
+        let mut operation = valid.clone();
+        (operation["id"], operation[field]) = (json!(generate_id()), value);
+        let reply = fixture.post("/v1/operations", json!({"operations": [operation]})).await;
+        reply.assert_problem(expected_status, expected_text);
+        assert_eq!(reply.json["field"], format!("operations[0].{field}"));
+    }
+    fixture.assert_nothing_submitted();
+}
+
+#[tokio::test]
+async fn invalid_or_ambiguous_idempotency_key_is_refused() {
+    let fixture = Fixture::start().await;
+    let post = async |keys: &[&[u8]], fields: [Value; 2]| {
+        let mut body = make_request(2);
+        for (index, fields) in fields.into_iter().enumerate() {
+            body["transfers"][index].as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        }
+        let request = Request::post("/v1/transfers").header("authorization", "Bearer all");
+        let request = keys.iter().fold(request, |request, key| request.header("idempotency-key", *key));
+        fixture.send_request(request.body(body.to_string().into()).unwrap()).await
+    };
+    let (plain, keyed) = (|| json!({}), || json!({"idempotency_key": "b"}));
+    post(&[b""], [plain(), plain()]).await.assert_problem(400, "has 0 bytes");
+    post(&[&[b'k'; 256]], [plain(), plain()]).await.assert_problem(400, "has 256 bytes");
+    post(&[b"\xff"], [plain(), plain()]).await.assert_problem(400, "not UTF-8");
+    post(&[b"a", b"b"], [plain(), plain()]).await.assert_problem(400, "more than once");
+    post(&[b"a"], [keyed(), plain()]).await.assert_problem(422, "differs from the header");
+    post(&[b"a"], [json!({"linked": false}), plain()]).await.assert_problem(422, "one linked group");
+    post(&[], [json!({"linked": true}), keyed()]).await.assert_problem(422, "only the first member");
+    post(&[], [keyed(), json!({"id": null})]).await.assert_problem(422, "transfers[1].id: missing field");
+    fixture.assert_nothing_submitted();
+}
+
+#[tokio::test]
 async fn submitting_needs_the_submit_scope() {
     let fixture = Fixture::start().await;
     let description = fixture.get("/openapi.json").await.json;
-    for path in ["/v1/transfers", "/v1/envelopes"] {
+    for path in ["/v1/transfers", "/v1/operations", "/v1/envelopes"] {
         assert!(description["paths"][path]["post"]["responses"]["200"].is_object(), "{path}");
         let body = make_request(1).to_string();
         fixture.send("POST", path, "unknown", body.clone()).await.assert_problem(401, "token");
