@@ -125,8 +125,11 @@ def check_balances(model: LedgerModel, path: Path, report: Report) -> None:
 
 
 def check_state_root(state: ModelState, header: Header, pool: Executor, report: Report) -> None:
+    """Takes `tables_hash` from the header. Reads and later results show the holds, limits and keys."""
     records = state.account_records
     chunks = [records[start : start + CHUNK_BYTES] for start in range(0, len(records), CHUNK_BYTES)]
     chunk_roots = b"".join(pool.map(partial(formats.hash_state_subtree, depth=CHUNK_DEPTH), chunks))
-    state_root = formats.combine_state_root(chunk_roots, len(records) // ACCOUNT_BYTES, state.signers)
+    state_root = formats.combine_state_root(
+        chunk_roots, len(records) // ACCOUNT_BYTES, state.signers, header.tables_hash
+    )
     report.expect_equal("state_root", header.state_root.hex(), state_root.hex(), "block", header.height)

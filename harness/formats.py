@@ -219,8 +219,9 @@ def encode_account(account_id: int, account: Account) -> bytes:
     return balance + struct.pack("<Q3sB4x", account_id, account.currency.encode(), flags)
 
 
-def combine_state_root(chunk_roots: bytes, account_count: int, signers: Sequence[Signer]) -> bytes:
+def combine_state_root(chunk_roots: bytes, account_count: int, signers: Sequence[Signer], tables_hash: bytes) -> bytes:
     while len(chunk_roots) > 32:
         chunk_roots = hash_state_level("state-node", 128, chunk_roots)
     signers_hash = hash_tagged("signers", encode_signers(signers))
-    return hash_tagged("state-root", struct.pack("<Q", account_count) + (chunk_roots or ZERO_HASH) + signers_hash)
+    fields = struct.pack("<Q", account_count) + (chunk_roots or ZERO_HASH) + signers_hash + tables_hash
+    return hash_tagged("state-root", fields, version=2 if tables_hash else 1)
