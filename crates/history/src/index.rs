@@ -183,9 +183,7 @@ impl HistoryIndex {
 
     fn read_postings(&self, height: u64) -> Result<Vec<Posting>> {
         let block = self.log.read_block(height)?;
-        let operations = block.get_body().get_operations();
-        let mut accounts: Vec<u64> =
-            operations.iter().flat_map(|operation| operation.iter_accounts()).collect();
+        let mut accounts: Vec<u64> = block.iter_entries().flat_map(|entry| entry.iter_accounts()).collect();
         accounts.sort_unstable();
         accounts.dedup();
         Ok(accounts.into_iter().map(|account| Posting { account, height }).collect())

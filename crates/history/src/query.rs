@@ -130,6 +130,6 @@ impl HistoryIndex {
 fn select_entries<'a>(block: &'a Block, query: &'a HistoryQuery) -> impl Iterator<Item = LoggedEntry> + 'a {
     block.iter_logged_entries().filter(|logged| {
         logged.position >= query.from_position
-            && logged.entry.operation.iter_accounts().any(|account| account == query.account)
+            && logged.entry.iter_accounts().any(|account| account == query.account)
     })
 }

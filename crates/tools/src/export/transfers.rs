@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use attestlog_types::{Currency, Entry, Header, OperationKind, ResultCode};
+use attestlog_types::{Currency, Entry, Header, OperationKind};
 use serde::Serialize;
 
 use super::currencies::CurrencyResolver;
@@ -13,7 +13,7 @@ use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
 use crate::output::create_progress_bar;
 use crate::source::Source;
 
-/// Control totals over one currency's transfers that have an outcome.
+/// Control totals over one currency's transfers and captures that were committed or rejected.
 #[derive(Default, Serialize)]
 struct TransferTotals {
     committed_count: u64,
@@ -39,20 +39,22 @@ struct UnknownTotals {
 }
 
 impl Totals {
-    fn add_entry(&mut self, Entry { operation, result, .. }: &Entry, currency: Option<Currency>) {
-        if operation.kind != OperationKind::Transfer || !result.is_outcome() {
+    fn add_entry(&mut self, entry: &Entry, currency: Option<Currency>) {
+        let is_payment = matches!(entry.operation.kind, OperationKind::Transfer | OperationKind::Capture);
+        let movement = entry.get_movement();
+        if movement.is_none() && !(is_payment && entry.result.get_reason().is_some()) {
             return;
         }
         let Some(currency) = currency else {
             return self.unknown.get_or_insert_default().rejected_count += 1;
         };
         let totals = self.currencies.entry(currency).or_default();
-        let (count, amount) = match result {
-            ResultCode::Committed => (&mut totals.committed_count, &mut totals.committed_amount),
-            _ => (&mut totals.rejected_count, &mut totals.rejected_amount),
+        let (count, amount) = match movement {
+            Some(_) => (&mut totals.committed_count, &mut totals.committed_amount),
+            None => (&mut totals.rejected_count, &mut totals.rejected_amount),
         };
         *count += 1;
-        *amount += i128::from(operation.amount);
+        *amount += i128::from(movement.map_or(entry.operation.amount, |movement| movement.amount));
     }
 }
 
@@ -70,7 +72,7 @@ pub fn export_transfers(
         let (mut entries, mut sources) = (Vec::new(), Vec::new());
         for block in &batch.blocks {
             for (index, logged) in block.iter_logged_entries().enumerate() {
-                let mut accounts = logged.entry.operation.iter_accounts();
+                let mut accounts = logged.entry.iter_accounts();
                 if export.accounts.is_empty() || accounts.any(|id| export.includes_account(id)) {
                     entries.push(logged);
                     sources.push(block.get_currency_source(index));

@@ -29,7 +29,23 @@ const ENTRY_TYPES: [(&str, &str); ENTRY_COLUMNS.len()] = [
     ("text", "NOT NULL"),
     ("integer", "NOT NULL"),
     ("text", "NULL"),
+    ("numeric(20)", "NULL"),
+    ("numeric(20)", "NULL"),
+    ("uuid", "NULL"),
+    ("integer", "NULL"),
+    ("numeric(20)", "NULL"),
+    ("numeric(20)", "NULL"),
+    ("text", "NULL"),
+    ("text", "NULL"),
+    ("bigint", "NULL"),
+    ("text", "NULL"),
+    ("smallint", "NULL"),
+    ("text", "NULL"),
+    ("text", "NULL"),
+    ("smallint", "NULL"),
 ];
+/// A table of release 0.1.0 has this many of the columns.
+const RELEASED_COLUMN_COUNT: usize = 14;
 /// The rows from `backfill_position` to before `backfill_end` still lack their currency.
 const CURSOR_TABLE_DEFINITION: &str = "(
     cluster_id text PRIMARY KEY, height bigint NOT NULL, chain_head text NOT NULL, end_position bigint NOT NULL,
@@ -75,7 +91,7 @@ impl Database {
         );
         let rows = session.query_rows(&statement, &[]).await?;
         let row = rows.first().context("the query for the tables returned no row")?;
-        let (has_entries, has_cursor, has_currency): (bool, bool, bool) =
+        let (has_entries, has_cursor, is_upgraded): (bool, bool, bool) =
             (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
         ensure!(
             has_entries == has_cursor,
@@ -85,8 +101,8 @@ impl Database {
             self.create_tables(genesis_header).await?;
         }
         let cursor = self.read_cursor(genesis_header).await?;
-        if has_cursor && !has_currency {
-            self.add_currency_column().await?;
+        if has_cursor && !is_upgraded {
+            self.upgrade_tables().await?;
         }
         session.execute_script("COMMIT").await?;
         Ok(cursor)
@@ -94,14 +110,10 @@ impl Database {
 
     async fn create_tables(&self, genesis_header: &Header) -> Result<()> {
         let Self { session, entry_table, cursor_table } = self;
-        let columns = ENTRY_COLUMNS.iter().zip(ENTRY_TYPES);
-        let columns: Vec<_> = columns
-            .map(|((name, _), (sql_type, constraint))| format!("{name} {sql_type} {constraint}"))
-            .collect();
         let statements = format!(
             "CREATE TABLE {entry_table} ({}); CREATE TABLE {cursor_table} {CURSOR_TABLE_DEFINITION};
              INSERT INTO {cursor_table} VALUES ('{}', 0, '{}', 0)",
-            columns.join(", "),
+            list_column_definitions().join(", "),
             genesis_header.cluster_id,
             genesis_header.compute_hash()
         );
@@ -109,18 +121,19 @@ impl Database {
     }
 
     /// Upgrades the tables of release 0.1.0. It rewrites no row, so it takes no time in a large table.
-    async fn add_currency_column(&self) -> Result<()> {
+    async fn upgrade_tables(&self) -> Result<()> {
         let Self { session, entry_table, cursor_table } = self;
         let statements = format!(
             "ALTER TABLE {cursor_table} ADD backfill_position bigint NOT NULL DEFAULT 0,
                                         ADD backfill_end bigint NOT NULL DEFAULT 0;
              UPDATE {cursor_table} SET backfill_end = end_position;
-             ALTER TABLE {entry_table} ADD currency text"
+             ALTER TABLE {entry_table} ADD {}",
+            list_column_definitions()[RELEASED_COLUMN_COUNT..].join(", ADD ")
         );
         session
             .execute_script(&statements)
             .await
-            .with_context(|| format!("cannot add the column currency to {entry_table}"))
+            .with_context(|| format!("cannot add the new columns to {entry_table}"))
     }
 
     async fn read_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
@@ -182,6 +195,11 @@ impl Database {
         );
         Ok(!session.run_transaction(&statement, &arrays.map(ArrayLiteral::into_text)).await?.is_empty())
     }
+}
+
+fn list_column_definitions() -> Vec<String> {
+    let columns = ENTRY_COLUMNS.iter().zip(ENTRY_TYPES);
+    columns.map(|((name, _), (sql_type, constraint))| format!("{name} {sql_type} {constraint}")).collect()
 }
 
 /// The text of a PostgreSQL array. No `Value` needs quoting.

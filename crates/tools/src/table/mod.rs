@@ -41,7 +41,9 @@ pub enum Value<'a> {
     Time(u64),
     Text(&'a [u8]),
     Id(TransferId),
-    Hex(&'a [u8; 16]),
+    Hex([u8; 16]),
+    /// 16 digits.
+    HexInteger(u64),
     Null,
 }
 
@@ -63,8 +65,10 @@ impl<'a> Value<'a> {
             Self::Text(text) => output.extend_from_slice(text),
             Self::Id(id) => write!(output, "{id}").expect("a vector accepts every write"),
             Self::Hex(bytes) => {
-                output.extend_from_slice(const_hex::Buffer::<16>::new().format(bytes).as_bytes())
+                output.extend_from_slice(const_hex::Buffer::<16>::new().format(&bytes).as_bytes())
             }
+            Self::HexInteger(value) => output
+                .extend_from_slice(const_hex::Buffer::<8>::new().format(&value.to_be_bytes()).as_bytes()),
             Self::Null => {}
         }
     }

@@ -38,7 +38,9 @@ impl ColumnBuffer {
             Value::Unsigned(value) | Value::Time(value) => return self.integers.push(value.cast_signed()),
             Value::Boolean(value) => return self.integers.push((*value).into()),
             Value::Decimal(value) => self.bytes.extend_from_slice(&value.to_be_bytes()),
-            Value::Text(_) | Value::Id(_) | Value::Hex(_) => value.append_text(&mut self.bytes),
+            Value::Text(_) | Value::Id(_) | Value::Hex(_) | Value::HexInteger(_) => {
+                value.append_text(&mut self.bytes)
+            }
         }
         self.value_ends.push(self.bytes.len());
     }
