@@ -235,8 +235,11 @@ def test_table_of_the_first_release_continues_and_gets_its_currencies(cluster, p
     for _ in range(17):
         make_payments(cluster, 1000)
     cluster.run_command(*arguments)
+    new_columns = postgres_server.run_query(
+        "SELECT attname FROM pg_attribute WHERE attrelid = 'attestlog_entries'::regclass AND attnum > 14"
+    )
     postgres_server.run_query(
-        "ALTER TABLE attestlog_entries DROP IF EXISTS currency;"
+        f"ALTER TABLE attestlog_entries {', '.join(f'DROP {name}' for name in new_columns)};"
         "ALTER TABLE attestlog_entries_cursor DROP IF EXISTS backfill_position, DROP IF EXISTS backfill_end"
     )
     row_count = make_payments(cluster)

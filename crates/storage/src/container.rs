@@ -10,14 +10,20 @@ use crate::changed_byte::restore_changed_byte;
 use crate::error::{Result, StorageError};
 use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SequentialWriter};
 
-/// The version of every on-disk format.
+/// The version of every file but the manifest.
 pub(crate) const STORAGE_VERSION: u32 = 1;
+/// The highest version of a manifest, and so of a directory.
+const MAX_VERSION: u32 = attestlog_types::FORMAT_2 as u32;
 const TRAILER_BYTES: usize = 52;
 const CHECKSUM_BYTES: usize = 4;
 
 /// The content of a footer. `MAGIC` tells the kinds of file apart.
 pub(crate) trait Footer: BorshSerialize + BorshDeserialize {
     const MAGIC: [u8; 8];
+
+    fn get_version(&self) -> u32 {
+        STORAGE_VERSION
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -51,8 +57,8 @@ pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
 /// Refuses a file that another version of the program or another cluster wrote.
 pub(crate) fn check_origin(path: &Path, version: u32, cluster_id: Hash, expected_id: Hash) -> Result<()> {
     let path = path.to_owned();
-    if version != STORAGE_VERSION {
-        return Err(StorageError::UnsupportedVersion { path, actual: version, expected: STORAGE_VERSION });
+    if !(STORAGE_VERSION..=MAX_VERSION).contains(&version) {
+        return Err(StorageError::UnsupportedVersion { path, actual: version, expected: MAX_VERSION });
     }
     if cluster_id != expected_id {
         return Err(StorageError::WrongCluster { path, actual: cluster_id, expected: expected_id });
@@ -82,7 +88,7 @@ impl ContainerWriter {
         bytes.extend(encode_value(&Trailer {
             footer_length: bytes.len() as u32,
             magic: F::MAGIC,
-            version: STORAGE_VERSION,
+            version: footer.get_version(),
             cluster_id: self.cluster_id,
         }));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -95,6 +101,7 @@ pub(crate) struct ContainerReader {
     file: NamedFile,
     mode: OpenMode,
     length: u64,
+    pub version: u32,
 }
 
 impl ContainerReader {
@@ -105,7 +112,7 @@ impl ContainerReader {
         cluster_id: Hash,
     ) -> Result<(Self, F)> {
         let file = directory.open_file(name, mode)?;
-        let reader = Self { length: file.get_length()?, file, mode };
+        let reader = Self { length: file.get_length()?, file, mode, version: 0 };
         let trailer_offset = (reader.length.checked_sub(TRAILER_BYTES as u64))
             .ok_or_else(|| reader.create_damage_error("the file is shorter than its trailer"))?;
         let trailer_bytes = reader.read_exact(trailer_offset, TRAILER_BYTES)?;
@@ -121,7 +128,7 @@ impl ContainerReader {
         }
         check_origin(&reader.file.path, trailer.version, trailer.cluster_id, cluster_id)?;
         let footer = reader.decode_value(&bytes[..footer_length])?;
-        Ok((reader, footer))
+        Ok((Self { version: trailer.version, ..reader }, footer))
     }
 
     pub fn read_section(&self, section: Section) -> Result<Vec<u8>> {

@@ -28,7 +28,7 @@ pub enum StorageError {
     #[error("{} belongs to another cluster: its cluster id is {actual}, expected {expected}", path.display())]
     WrongCluster { path: PathBuf, actual: Hash, expected: Hash },
 
-    #[error("{} has format version {actual}, but this program reads version {expected}", path.display())]
+    #[error("{} has format version {actual}, but this program reads versions 1 to {expected}", path.display())]
     UnsupportedVersion { path: PathBuf, actual: u32, expected: u32 },
 
     #[error("{} is locked by another running process", path.display())]

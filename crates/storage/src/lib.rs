@@ -24,6 +24,7 @@ mod seal_queue;
 mod segment;
 mod snapshot;
 mod store;
+mod version;
 
 pub use archive::{open_archive, open_archive_on, read_recovered_state};
 pub use backup::{BackupSummary, Completeness, copy_log, create_backup};

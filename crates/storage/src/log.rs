@@ -66,6 +66,8 @@ pub(crate) struct Log {
     pub state: RwLock<LogState>,
     /// `None` for a read-only view, whose files another process may change.
     lock: Option<DirectoryLock>,
+    /// The last one written. Its lock orders the writes.
+    pub stored_manifest: Mutex<Option<Manifest>>,
     pub seal_queue: Mutex<SealQueue>,
     /// By background task, why its last step could not proceed.
     pub maintenance_problems: Mutex<BTreeMap<&'static str, String>>,
@@ -209,6 +211,7 @@ impl Log {
             directory,
             state: RwLock::new(state),
             lock,
+            stored_manifest: Mutex::default(),
             seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
             maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),

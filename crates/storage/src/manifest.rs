@@ -4,7 +4,7 @@ use attestlog_types::record::DiskCondition;
 use attestlog_types::{Certificate, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::container::{ContainerReader, ContainerWriter, Footer};
+use crate::container::{ContainerReader, ContainerWriter, Footer, STORAGE_VERSION};
 use crate::error::Result;
 use crate::file_system::{Directory, OpenMode};
 use crate::journal::MAX_SEQUENCE;
@@ -60,10 +60,18 @@ pub(crate) struct Manifest {
     pub checkpoints: Vec<CertifiedHeader>,
     /// Retention has removed the blocks up to this height.
     pub pruned_height: u64,
+    /// Stored in the trailer. See `version.rs`.
+    #[borsh(skip)]
+    pub version: u32,
 }
 
 impl Footer for Manifest {
     const MAGIC: [u8; 8] = *b"ATLGMANI";
+
+    /// A backup or an archive has the version of its last block.
+    fn get_version(&self) -> u32 {
+        self.version.max(self.sealed.as_ref().map_or(0, |sealed| sealed.header.version.into()))
+    }
 }
 
 impl Manifest {
@@ -75,12 +83,15 @@ impl Manifest {
             sealed: None,
             checkpoints: Vec::new(),
             pruned_height: 0,
+            version: STORAGE_VERSION,
         }
     }
 
     pub fn read(directory: &Directory, cluster_id: Hash) -> Result<Option<Self>> {
         match ContainerReader::open::<Self>(directory, MANIFEST_NAME, OpenMode::Read, cluster_id) {
-            Ok((_, manifest)) if manifest.is_well_formed() => Ok(Some(manifest)),
+            Ok((reader, manifest)) if manifest.is_well_formed() => {
+                Ok(Some(Self { version: reader.version, ..manifest }))
+            }
             Ok((reader, _)) => {
                 Err(reader.create_damage_error("a sequence number or a height is out of range"))
             }

@@ -89,6 +89,7 @@ impl SnapshotStore {
             let message = format!("the manifest does not match the state root of height {}", header.height);
             return Err(StorageError::InvalidArgument(message));
         }
+        self.log.raise_version(&header)?;
         let mut begun_count = self.begun_count.lock();
         *begun_count += 1;
         let file = ContainerWriter::create(&self.directory, &begun_count.to_string(), self.get_cluster_id())?;

@@ -57,6 +57,8 @@ pub fn open_store(
     }
     if is_manifest_lost {
         replay.carried.condition = Condition::Damaged;
+        let entries = replay.chain.list_unfinalized().into_iter().chain([replay.chain.get_tip()]);
+        manifest.version = entries.map(|entry| entry.header.version.into()).fold(manifest.version, u32::max);
     }
     let segments = clean_directory(&directory)?;
     let files =
@@ -77,7 +79,7 @@ pub fn open_store(
     if config.retention.is_some() {
         manifest.pruned_height = pruned_height;
     }
-    manifest.write(&log.directory, log.genesis.get_cluster_id())?;
+    log.write_manifest(&manifest)?;
     manifest.pruned_height = pruned_height;
 
     let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;

@@ -1,7 +1,8 @@
 //! The columns of a log entry in exports and in the sink. They equal the fields of `GET /v1/log`.
 
+use attestlog_types::entry::EntryFields;
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{Currency, Entry, EntryFields, FreezeDirection};
+use attestlog_types::{Currency, Entry, FreezeDirection};
 
 use crate::table::{Column, ColumnType, Value};
 

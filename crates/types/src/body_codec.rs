@@ -127,8 +127,8 @@ pub(crate) fn check_envelope(operations: &[Operation], attachment: Option<&[u8]>
         }
         let cause = match (operation.kind.has_attachment(), attachment) {
             (false, None) => continue,
-            _ if operations.len() > 1 => "shares its envelope with an attachment or is missing one".into(),
             (false, Some(_)) => "takes no attachment".into(),
+            (true, _) if operations.len() > 1 => "must be alone in its envelope".into(),
             (true, None) => "needs an attachment".into(),
             (true, Some(bytes)) if bytes.len() > MAX_ATTACHMENT_BYTES => {
                 format!(

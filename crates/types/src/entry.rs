@@ -1,10 +1,13 @@
 //! Log entries, and the encoding that receipts carry and the entry tree hashes.
 
+mod fields;
+
 use std::io::{Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zerocopy::TryFromBytes;
 
+pub use self::fields::EntryFields;
 use crate::codec::take_array;
 use crate::operation_codec::{EXTENSION_FLAGS, FIXED_BYTES, FLAGS_OFFSET};
 use crate::{DecodeError, FreezeDirection, Operation, OperationKind, Permissions, ResultCode, SignerIndex};

@@ -1,5 +1,7 @@
 //! A deterministic cluster with publicly known keys, for tests and benchmarks.
 
+pub mod sample;
+
 use std::sync::Arc;
 
 use crate::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root, generate_accounts};

@@ -1,7 +1,8 @@
 //! A log entry with the columns of the export.
 
+use attestlog_types::entry::EntryFields;
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{Currency, Entry, EntryFields, FreezeDirection, Header, KeyHash, TransferId};
+use attestlog_types::{Currency, Entry, FreezeDirection, Header, KeyHash, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -31,6 +31,8 @@ pub struct JournalWriter {
     pending: PendingBatch,
     buffer: AlignedBuffer,
     is_poisoned: bool,
+    /// The highest format that the directory is known to admit. It spares each block the manifest's lock.
+    version: u16,
 }
 
 struct OpenFile {
@@ -99,6 +101,7 @@ impl JournalWriter {
             pending: PendingBatch::default(),
             buffer: AlignedBuffer::default(),
             is_poisoned: false,
+            version: 0,
         };
         writer.write_pending(&writer.create_file_start(end.last_file))?;
         writer.files.record_roll(None, end.next_sequence);
@@ -152,13 +155,24 @@ impl JournalWriter {
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
         match record {
-            Record::Block(block) => self.append_block(block),
+            Record::Block(block) => {
+                self.raise_version(block.get_header())?;
+                self.append_block(block);
+            }
             Record::Safety { key, value } => {
                 self.pending.payload.push_safety(*key, value);
                 self.pending.safety.push((*key, value.clone()));
             }
             Record::Finality(certificate) => self.append_finality(certificate)?,
             Record::Checkpoint { header, certificate } => self.append_checkpoint(header, certificate)?,
+        }
+        Ok(())
+    }
+
+    fn raise_version(&mut self, header: &Header) -> Result<()> {
+        if header.version > self.version {
+            self.log.raise_version(header)?;
+            self.version = header.version;
         }
         Ok(())
     }
@@ -194,6 +208,7 @@ impl JournalWriter {
     fn append_checkpoint(&mut self, header: &Header, certificate: &Certificate) -> Result<()> {
         let check = certificate.check_finalizes(header);
         check.map_err(|error| StorageError::InvalidArgument(format!("invalid checkpoint: {error}")))?;
+        self.raise_version(header)?;
         let mut state = self.log.state.write();
         state.restored_height = state.restored_height.max(header.height);
         if state.chain.add_checkpoint(*header, certificate) {

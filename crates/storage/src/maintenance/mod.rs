@@ -58,7 +58,7 @@ impl Context {
     }
 
     fn write_manifest(&mut self, manifest: Manifest) -> Result<()> {
-        manifest.write(&self.log.directory, self.log.genesis.get_cluster_id())?;
+        self.log.write_manifest(&manifest)?;
         self.manifest = manifest;
         Ok(())
     }
@@ -211,6 +211,7 @@ impl Maintenance {
         pool: Option<&ThreadPool>,
     ) -> Result<()> {
         import::verify_history(&self.reader, blocks, certificates)?;
+        blocks.last().map_or(Ok(()), |last| self.reader.log.raise_version(last.get_header()))?;
         let tasks = &mut *self.tasks.lock();
         repair::salvage_damaged_segments(&tasks.context)?;
         import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates, pool)

@@ -50,12 +50,17 @@ fn written_files_equal_the_vectors() {
     }
 }
 
-#[test]
-fn vectors_are_readable() {
-    let disk = Disk::new_empty(2);
+pub fn load_vectors(seed: u64) -> Disk {
+    let disk = Disk::new_empty(seed);
     for path in create_disk().list_files("") {
         disk.file_system.replace_file(&path, std::fs::read(get_vector_path(&path)).unwrap());
     }
+    disk
+}
+
+#[test]
+fn vectors_are_readable() {
+    let disk = load_vectors(2);
     let store = disk.open_store().unwrap();
     assert_eq!((store.recovered.disk, get_voted_height(&store)), (DiskCondition::Intact, 11));
     assert_eq!(store.recovered.unfinalized_blocks, [get_block(11)]);

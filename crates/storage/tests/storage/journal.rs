@@ -28,7 +28,9 @@ fn block_and_vote_cost_one_write_and_one_sync_also_when_the_file_rolls() {
     for height in 1..=100 {
         let count_before = disk.file_system.get_operation_count();
         append_final_blocks(&mut store, height..=height).unwrap();
-        assert_eq!(disk.file_system.get_operation_count() - count_before, 2);
+        // The first block of format 2 also replaces the manifest.
+        let is_migration = height > 1 && get_header(height).version > get_header(height - 1).version;
+        assert_eq!(disk.file_system.get_operation_count() - count_before, if is_migration { 8 } else { 2 });
         run_maintenance(&store, 2).unwrap();
     }
     let file_count = disk.list_files(".journal").len();

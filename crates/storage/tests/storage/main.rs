@@ -11,3 +11,4 @@ mod journal;
 mod real_disk;
 mod retention;
 mod snapshots;
+mod upgrade;
