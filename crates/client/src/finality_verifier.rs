@@ -1,10 +1,10 @@
 //! Verifies finality proofs, checking the signatures for each block once.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+// Not `parking_lot`, whose process-wide table a child of `fork` could inherit while it is locked.
+use std::sync::{Arc, Mutex};
 
 use attestlog_types::{Certificate, FinalityProof, Genesis, Hash, VerifyError};
-use parking_lot::Mutex;
 
 /// Many seconds of blocks at the highest block rate.
 const CACHED_BLOCK_COUNT: usize = 1024;
@@ -30,7 +30,7 @@ impl FinalityVerifier {
         proof.check_links(genesis)?;
         let Some(certificate) = &mut proof.certificate else { return Ok(()) };
         let slot = self.get_slot(certificate.vote.block_hash);
-        let mut cached = slot.lock();
+        let mut cached = slot.lock().expect("no holder panics");
         match &*cached {
             Some(verified) if verified == certificate => {}
             Some(verified) => *certificate = verified.clone(),
@@ -43,7 +43,7 @@ impl FinalityVerifier {
     }
 
     fn get_slot(&self, block_hash: Hash) -> Slot {
-        let mut cache = self.cache.lock();
+        let mut cache = self.cache.lock().expect("no holder panics");
         if let Some(slot) = cache.slots.get(&block_hash) {
             return slot.clone();
         }

@@ -2,6 +2,7 @@
 //!
 //! - [`Reader`] makes verified, fresh reads, with failover and a height that never decreases.
 //! - [`Submitter`] batches, signs and sends operations, and verifies their receipts.
+//! - [`http::Client`] does both through gateways, for a process that cannot reach the nodes' client ports.
 //!
 //! ```no_run
 //! # async fn pay() -> anyhow::Result<()> {
@@ -22,11 +23,13 @@
 //! # }
 //! ```
 
+mod block_checks;
 mod clock;
 mod cluster;
 mod error;
 mod finality_verifier;
 mod freshness;
+pub mod http;
 mod outcome;
 mod reader;
 mod stored_operations;

@@ -4,7 +4,7 @@ mod connection;
 mod engine;
 mod event;
 mod groups;
-mod keyed;
+pub(crate) mod keyed;
 mod partition;
 mod recovery;
 mod router;
@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use crate::{Outcome, ReadError, Reader, SubmitError};
 pub use engine::{Engine, Now};
 pub use event::{Event, EventDecoder};
+pub(crate) use groups::reconcile_group;
 pub use recovery::{LookupReport, LookupRequest};
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
@@ -81,6 +82,7 @@ pub struct SubmitterStatistics {
 #[derive(Clone)]
 pub struct Submitter {
     shared: Arc<Shared>,
+    resolves_keys: bool,
 }
 
 struct Shared {
@@ -145,7 +147,13 @@ impl Submitter {
             runtime: Handle::current(),
             first_attempt_reads: Semaphore::new(MAX_FIRST_ATTEMPT_READS),
         };
-        Ok(Self { shared: Arc::new(shared) })
+        Ok(Self { shared: Arc::new(shared), resolves_keys: true })
+    }
+
+    /// Returns a handle that reports a keyed group's own outcomes, `DuplicateKey` and `Expired` included. It is for a
+    /// relay whose caller needs the proof of each step, and takes the next one itself.
+    pub fn without_key_resolution(&self) -> Self {
+        Self { resolves_keys: false, ..self.clone() }
     }
 
     /// Returns the outcomes of `operations`, in order. Dropping the future does not withdraw them.
@@ -180,7 +188,9 @@ impl Submitter {
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
         check_operations(&operations)?;
-        keyed::replace_future_ids(&self.shared.reader, &mut operations);
+        if self.resolves_keys {
+            keyed::replace_future_ids(&self.shared.reader, &mut operations);
+        }
         self.queue_submission(Content::Unsigned(operations.into()), on_outcome)
     }
 
@@ -188,6 +198,10 @@ impl Submitter {
     pub async fn wait_until_accepting(&self) {
         // The sender lives as long as this handle, unless the runtime shuts down.
         let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
+    }
+
+    pub fn get_reader(&self) -> &Reader {
+        &self.shared.reader
     }
 
     pub fn get_signer_index(&self) -> SignerIndex {
@@ -207,7 +221,9 @@ impl Submitter {
         content: Content,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
-        if content.get_operations().iter().all(|operation| operation.idempotency_key.is_none()) {
+        if !self.resolves_keys
+            || content.get_operations().iter().all(|operation| operation.idempotency_key.is_none())
+        {
             return self.shared.queue_content(content, Box::new(on_outcome));
         }
         let on_outcome = keyed::intercept_outcomes(&self.shared, content.clone(), on_outcome);

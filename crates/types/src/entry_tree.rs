@@ -144,12 +144,35 @@ impl PartialTree {
 
     /// Returns the proof of the entry at `index` of the block, which must lie in one of the ranges.
     pub(crate) fn prove_entry(&self, index: usize) -> Vec<Hash> {
-        let find_sibling = |(depth, PartialLevel { runs, nodes }): (usize, &PartialLevel)| {
-            let node_index = index >> depth;
-            let (start, offset) = runs[runs.partition_point(|(start, _)| *start <= node_index) - 1];
-            nodes.get(offset + (node_index ^ 1) - start).copied()
-        };
-        self.levels.iter().enumerate().filter_map(find_sibling).collect()
+        self.levels
+            .iter()
+            .enumerate()
+            .filter_map(|(depth, level)| level.find_sibling(index >> depth))
+            .collect()
+    }
+
+    /// Equals [`EntryTree::prove_ranges`], for `ranges` within those that built this tree.
+    pub(crate) fn prove_ranges(&self, mut ranges: Vec<Range<usize>>) -> Vec<Hash> {
+        let mut proof = Vec::new();
+        for level in &self.levels {
+            for range in &ranges {
+                let edges = [
+                    (range.start % 2 == 1).then_some(range.start),
+                    (range.end % 2 == 1).then(|| range.end - 1),
+                ];
+                proof.extend(edges.into_iter().flatten().filter_map(|index| level.find_sibling(index)));
+            }
+            map_to_parents(&mut ranges);
+        }
+        proof
+    }
+}
+
+impl PartialLevel {
+    /// `index` is that of a known node. An unpaired last node has no sibling.
+    fn find_sibling(&self, index: usize) -> Option<Hash> {
+        let (start, offset) = self.runs[self.runs.partition_point(|(start, _)| *start <= index) - 1];
+        self.nodes.get(offset + (index ^ 1) - start).copied()
     }
 }
 

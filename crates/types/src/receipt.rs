@@ -125,6 +125,17 @@ impl BlockReceipt {
         self.create_splitter()?.extract_entry(index)
     }
 
+    /// Derives the receipt of the entries at the strictly ascending `selection`, which discloses no other entry.
+    pub fn select_entries(&self, selection: &[usize]) -> Option<Self> {
+        if selection.len() == self.entries.len() {
+            return Some(self.clone());
+        }
+        let indexes = Vec::from_iter(selection.iter().map(|index| self.indexes[*index]));
+        let proof = self.create_splitter()?.tree.prove_ranges(collect_ranges(&indexes));
+        let entries = selection.iter().map(|index| self.entries[*index]).collect();
+        Some(Self { finality: self.finality.clone(), indexes, entries, proof })
+    }
+
     /// Hashes the entries once, so that extracting all of them takes linear time instead of quadratic.
     pub fn create_splitter(&self) -> Option<ReceiptSplitter<'_>> {
         let (ranges, entry_count) = (collect_ranges(&self.indexes), self.finality.header.entry_count);
@@ -214,5 +225,36 @@ impl AbsenceStatement {
             return Err(VerifyError::NotVerifier(self.verifier));
         }
         committee.verify_value(self.verifier, &Domain::ABSENCE, &self.ids, &self.signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EntryTree, Operation, ResultCode};
+
+    #[test]
+    fn every_selection_has_the_proof_that_the_whole_tree_gives() {
+        let genesis = crate::testing::TestCluster::new(&[1], 1, 1).genesis;
+        let create_entry = |index: u32| {
+            let operation = Operation::new_transfer(TransferId::new(1, index.into()), 1, 2, 3);
+            Entry { operation, signer: 0, result: ResultCode::Committed, effect: None }
+        };
+        let tree = EntryTree::build((0..13).map(create_entry));
+        let prove_indexes = |indexes: Vec<u32>| BlockReceipt {
+            finality: FinalityProof {
+                header: Header { entry_count: 13, ..*genesis.get_header() },
+                ..FinalityProof::new_genesis(&genesis)
+            },
+            entries: indexes.iter().copied().map(create_entry).collect(),
+            proof: tree.prove_ranges(collect_ranges(&indexes)),
+            indexes,
+        };
+        let receipt = prove_indexes(vec![1, 2, 3, 4, 5, 8, 10, 11, 12]);
+        for bits in 1..1 << receipt.entries.len() {
+            let selection = Vec::from_iter((0..receipt.entries.len()).filter(|index| bits & 1 << index != 0));
+            let expected = prove_indexes(selection.iter().map(|index| receipt.indexes[*index]).collect());
+            assert_eq!(receipt.select_entries(&selection), Some(expected), "selection {selection:?}");
+        }
     }
 }

@@ -214,6 +214,8 @@ pub enum Answer {
         proof: Option<Box<BalanceProof>>,
     },
     Lookup(LookupAnswer),
+    /// A gateway's answer to `Query::Lookup`.
+    RelayedLookup(Box<RelayedAnswer>),
     Finality(Box<FinalityProof>),
     /// `Block::decode` takes each of `blocks`. `finality` proves the last, and is `None` without blocks.
     Blocks {
@@ -261,6 +263,16 @@ pub struct LookupAnswer {
     pub unavailable: Vec<TransferId>,
     /// Those of `unavailable` whose part retention has removed, or whose loss the operator has accepted.
     pub pruned: Vec<TransferId>,
+}
+
+/// What a gateway has collected about some ids. It is also the reply to a binary submission.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RelayedAnswer {
+    /// It has adjacent entries only within linked groups. A submission's `DuplicateKey` result adds the first attempt.
+    pub answer: LookupAnswer,
+    pub expiry_proof: Vec<AbsenceStatement>,
+    /// The diagnosis of the ids without an outcome.
+    pub detail: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

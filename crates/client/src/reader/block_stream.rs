@@ -14,6 +14,7 @@ use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, make_mismatch_error};
+use crate::block_checks::{check_header_chain, decode_blocks, decode_header};
 use crate::{LogChange, NodeError, ReadError};
 
 const BATCH_BYTES: u32 = 4 << 20;
@@ -288,26 +289,4 @@ impl Prefetcher {
             }
         }
     }
-}
-
-/// Checks that the headers of `blocks` form a chain from `from_height` to `last_header`.
-fn check_header_chain(from_height: u64, blocks: &[Bytes], last_header: &Header) -> Result<(), NodeError> {
-    let mut parent: Option<Header> = None;
-    for bytes in blocks {
-        let header = decode_header(bytes)?;
-        match &parent {
-            Some(parent) => header.check_parent(parent, &parent.compute_hash())?,
-            None => check_match(header.height == from_height)?,
-        }
-        parent = Some(header);
-    }
-    check_match(parent.as_ref() == Some(last_header))
-}
-
-fn decode_header(block: &Bytes) -> Result<Header, NodeError> {
-    Header::decode(&mut &block[..]).map_err(|_| make_mismatch_error())
-}
-
-fn decode_blocks(blocks: Vec<Bytes>) -> Result<Vec<Arc<Block>>, DecodeError> {
-    blocks.into_iter().map(|bytes| Block::decode(bytes).map(Arc::new)).collect()
 }

@@ -62,7 +62,7 @@ impl GroupCollector {
 }
 
 /// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
-fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
+pub(crate) fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
     let has_other_members = outcomes.iter().enumerate().any(|(index, outcome)| {
         matches!(outcome, Outcome::Conflict(_))
             || outcome.get_receipt().is_some_and(|receipt| has_other_neighbor(group, index, receipt))

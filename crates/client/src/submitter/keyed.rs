@@ -69,7 +69,7 @@ fn report_outcomes(on_outcome: &Callback, range: Range<usize>, outcomes: impl It
 }
 
 #[derive(Clone, Copy)]
-enum Step {
+pub(crate) enum Step {
     /// The attempt bound no key and changed nothing. Another attempt may have paid, so `Expired` would be false.
     RenewIds,
     /// The key belongs to the group at this log position.
@@ -77,7 +77,7 @@ enum Step {
 }
 
 /// Returns `None` if `outcomes` are the answer for their keyed group.
-fn find_next_step(outcomes: &[Outcome]) -> Option<Step> {
+pub(crate) fn find_next_step(outcomes: &[Outcome]) -> Option<Step> {
     // The entry of a `Conflict` is another request's, and so may have another key.
     let own_outcomes = outcomes.iter().filter(|outcome| !matches!(outcome, Outcome::Conflict(_)));
     for receipt in own_outcomes.filter_map(Outcome::get_receipt) {
@@ -168,7 +168,7 @@ impl Drop for OpenGroup {
 }
 
 /// `receipts` hold at least one consecutive entry, from the first member of the group that bound the key of `group`.
-fn compare_attempts(group: &[Operation], receipts: &[Receipt]) -> Vec<Outcome> {
+pub(crate) fn compare_attempts(group: &[Operation], receipts: &[Receipt]) -> Vec<Outcome> {
     let logged: Vec<_> = receipts.iter().map(|receipt| receipt.get_entry().operation).collect();
     // A shorter first attempt ends early, and a longer one has `linked` set on the last entry here.
     let member_count = split_groups(&logged).next().map_or(0, |members| members.len());
@@ -189,7 +189,7 @@ fn renew_ids(reader: &Reader, group: &mut [Operation]) {
 }
 
 /// A member may capture or void a hold of the same group, so it follows that hold's id.
-fn replace_ids(group: &mut [Operation], ids: impl Iterator<Item = TransferId>) {
+pub(crate) fn replace_ids(group: &mut [Operation], ids: impl Iterator<Item = TransferId>) {
     let mut new_ids = HashMap::new();
     for (operation, id) in group.iter_mut().zip(ids) {
         if let Action::Capture { hold_id, .. } | Action::Void { hold_id } = operation.get_action()

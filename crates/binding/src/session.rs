@@ -1,0 +1,157 @@
+//! One verifier, or one client with its connections.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Mutex};
+
+use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier};
+use attestlog_types::{Genesis, SignerIndex, SigningKey};
+use borsh::BorshDeserialize;
+use futures_util::FutureExt;
+use tokio::runtime::Handle;
+
+use crate::CompletionQueue;
+use crate::calls::{run_call, run_verification};
+use crate::message::{
+    catch_errors, create_invalid_error, encode_errors, encode_value, respond_with, split_request,
+};
+use crate::runtime::get_runtime;
+
+/// Further log records are dropped until a call ends.
+const MAX_LOG_RECORDS: usize = 1024;
+
+#[derive(BorshDeserialize)]
+struct ServerSettings {
+    gateway_urls: Vec<String>,
+    gateway_token: String,
+    node_urls: Vec<String>,
+    node_token: String,
+    signer: Option<(SignerIndex, [u8; 32])>,
+    key_namespace: String,
+    ca_file: Option<Vec<u8>>,
+    /// In DER.
+    ca_certificates: Option<Vec<Vec<u8>>>,
+}
+
+pub struct Session {
+    verifier: Arc<ProofVerifier>,
+    connection: Option<Connection>,
+}
+
+struct Connection {
+    client: Client,
+    runtime: Handle,
+    /// Delivered with the next completion.
+    log_records: Arc<Mutex<Vec<Vec<u8>>>>,
+    process_id: u32,
+}
+
+impl Session {
+    /// `settings` hold the genesis as JSON, and for a client its verified height and `ServerSettings`. The error is
+    /// a response.
+    pub fn open(settings: &[u8]) -> Result<Self, Vec<u8>> {
+        catch_errors(|| {
+            let (genesis, arguments) = split_request::<String>(settings)?;
+            let genesis = Arc::new(Genesis::from_json(&genesis).map_err(create_invalid_error)?);
+            let Some((verified_height, settings)) = arguments.decode()? else {
+                return Ok(Self { verifier: Arc::new(ProofVerifier::new(genesis)), connection: None });
+            };
+            let connection = Connection::open(genesis, verified_height, settings)?;
+            Ok(Self { verifier: connection.client.get_verifier().clone(), connection: Some(connection) })
+        })
+    }
+
+    pub fn open_with_queue(settings: &[u8]) -> Result<(Self, CompletionQueue), Vec<u8>> {
+        let describe_error =
+            |error| ClientError::Unavailable(format!("cannot open an event descriptor: {error}"));
+        Ok((Self::open(settings)?, catch_errors(|| CompletionQueue::new().map_err(describe_error))?))
+    }
+
+    /// Runs a method that does no I/O. `get_verified_height` also works in a child of `fork`.
+    pub fn call_method(&self, request: &[u8]) -> Vec<u8> {
+        let response = catch_errors(|| {
+            let (method, arguments) = split_request::<String>(request)?;
+            match (method.as_str(), &self.connection) {
+                ("get_verified_height", Some(connection)) => {
+                    respond_with(connection.client.get_verified_height())
+                }
+                _ => run_verification(&self.verifier, &method, arguments),
+            }
+        });
+        response.unwrap_or_else(|error| error)
+    }
+
+    /// Starts a method of the client. Unless it is cancelled, `queue` gets exactly one completion with `call_id`,
+    /// even if this session is dropped.
+    pub fn start_call(&self, queue: &CompletionQueue, call_id: u64, request: Vec<u8>) {
+        let result = catch_errors(|| {
+            let connection = self.connection.as_ref();
+            let Connection { client, runtime, log_records, .. } =
+                connection.ok_or_else(|| create_invalid_error("the session has no servers"))?;
+            let call = AssertUnwindSafe(run_call(client.clone(), request)).catch_unwind();
+            let (log_records, log_queue) = (log_records.clone(), queue.clone());
+            queue.spawn_call(runtime, call_id, async move {
+                let response = encode_errors(call.await).unwrap_or_else(|error| error);
+                let records = std::mem::take(&mut *log_records.lock().expect("no holder panics"));
+                records
+                    .into_iter()
+                    .for_each(|record| log_queue.add_completion(CompletionQueue::LOG_RECORD_ID, record));
+                response
+            });
+            Ok(())
+        });
+        result.unwrap_or_else(|response| queue.add_completion(call_id, response));
+    }
+}
+
+impl Drop for Session {
+    /// In a child of `fork`, closing the connections would remove the parent's from the epoll instance that both
+    /// share, and could wait for a lock that no thread releases.
+    fn drop(&mut self) {
+        std::mem::forget(self.connection.take_if(|connection| connection.process_id != std::process::id()));
+    }
+}
+
+impl Connection {
+    fn open(
+        genesis: Arc<Genesis>,
+        verified_height: u64,
+        settings: ServerSettings,
+    ) -> Result<Self, ClientError> {
+        let ServerSettings { gateway_urls, gateway_token, node_urls, node_token, .. } = settings;
+        let authorities = match (settings.ca_file, settings.ca_certificates) {
+            (Some(path), _) => Authorities::PemFile(OsString::from_vec(path).into()),
+            (None, Some(certificates)) => Authorities::Certificates(certificates),
+            (None, None) => Authorities::System,
+        };
+        let log_records = Arc::new(Mutex::new(Vec::new()));
+        let logged_records = log_records.clone();
+        let log_failure = move |is_false_reply: bool, description: String| {
+            let mut records = logged_records.lock().expect("no holder panics");
+            if records.len() < MAX_LOG_RECORDS {
+                records.push(encode_value(&(is_false_reply, description)));
+            }
+        };
+        let config = ClientConfig {
+            gateway_urls,
+            gateway_token,
+            node_urls,
+            node_token,
+            signer: settings.signer.map(|(index, seed)| (index, SigningKey::from_seed(seed))),
+            key_namespace: Some(settings.key_namespace),
+            verified_height,
+            authorities,
+            failure_logger: Some(Arc::new(log_failure)),
+        };
+        let runtime = get_runtime().map_err(|error| {
+            ClientError::Unavailable(format!("cannot start the client's threads: {error}"))
+        })?;
+        Ok(Self {
+            client: Client::new(genesis, config)?,
+            runtime,
+            log_records,
+            process_id: std::process::id(),
+        })
+    }
+}

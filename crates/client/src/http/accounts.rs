@@ -1,0 +1,120 @@
+//! Balance reads.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex};
+
+use attestlog_types::account_denial::DenialRequest;
+use attestlog_types::state::BalanceProof;
+use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query};
+use attestlog_types::{Account, NodeIndex};
+
+use super::batcher::{Batcher, SharedRequest, send_shared};
+use super::error::{ServerError, check_min_height};
+use super::server::Server;
+use super::{Client, ClientError, read_random_bytes};
+
+/// The state of an account after the block of `proof`.
+#[derive(Clone, Debug)]
+pub struct ProvenAccount {
+    pub account: Account,
+    pub proof: BalanceProof,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct AccountRequest {
+    is_fresh: bool,
+    /// Above the verified height, or 0. Only requests with 0 are shared, so that no call waits for another's height.
+    min_height: u64,
+}
+
+impl SharedRequest for AccountRequest {
+    type Item = u64;
+    type Reply = HashMap<u64, ProvenAccount>;
+    const MAX_ITEMS: usize = MAX_ACCOUNT_IDS;
+
+    fn get_batcher(self, server: &Server) -> &Batcher<Self> {
+        &server.account_reads[usize::from(self.is_fresh)]
+    }
+
+    async fn send_items(self, server: &Server, mut ids: Vec<u64>) -> Result<Self::Reply, ServerError> {
+        ids.sort_unstable();
+        ids.dedup();
+        // Loaded after each of the reads began, so it covers every receipt that their callers had seen.
+        let min_height = self.min_height.max(server.trust.get_verified_height());
+        let query = Query::Accounts { ids: ids.clone(), certificate: None };
+        let Answer::Accounts { proof, finality: Some(mut finality) } =
+            server.send_query(min_height, self.is_fresh, query).await?
+        else {
+            return Err(ServerError::new_mismatch());
+        };
+        check_min_height(finality.header.height, min_height)?;
+        server.verify_finality(&mut finality).await?;
+        let Some(proof) = proof else { return Ok(HashMap::new()) };
+        if proof.slots.len() > ids.len() {
+            return Err(ServerError::new_mismatch());
+        }
+        let accounts = proof.check_inclusion(&finality.header)?;
+        let prove_account = |id| {
+            let proof = BalanceProof { finality: (*finality).clone(), account: accounts.extract_proof(id)? };
+            Some((id, ProvenAccount { account: *proof.account.get_account(), proof }))
+        };
+        Ok(ids.into_iter().filter_map(prove_account).collect())
+    }
+}
+
+/// The signed denials of one account, from any number of servers.
+struct Denials {
+    request: DenialRequest,
+    min_height: u64,
+    stakes: Mutex<BTreeMap<NodeIndex, u64>>,
+}
+
+impl Denials {
+    /// Fails unless a blocking set has now denied the account.
+    async fn ask_server(&self, server: &Server, is_fresh: bool) -> Result<(), ServerError> {
+        let query = Query::AccountDenials(self.request);
+        let Answer::AccountDenials(denials) = server.send_query(self.min_height, is_fresh, query).await?
+        else {
+            return Err(ServerError::new_mismatch());
+        };
+        let genesis = server.trust.verifier.get_genesis();
+        let mut stakes = self.stakes.lock().expect("no holder panics");
+        for denial in denials {
+            check_min_height(denial.height, self.min_height)?;
+            if let Entry::Vacant(vacancy) = stakes.entry(denial.verifier) {
+                denial.verify(genesis, &self.request)?;
+                vacancy.insert(genesis.get_stake(denial.verifier));
+            }
+        }
+        if genesis.is_blocking(stakes.values().sum()) {
+            return Ok(());
+        }
+        let account = self.request.account;
+        Err(ServerError::Inconclusive(format!("less than a third of the stake has denied account {account}")))
+    }
+}
+
+impl Client {
+    /// Returns `None` only if verifiers with a third of the stake have signed that the account does not exist.
+    pub async fn read_account(&self, id: u64) -> Result<Option<ProvenAccount>, ClientError> {
+        let min_height = self.min_height.filter(|height| *height > self.get_verified_height()).unwrap_or(0);
+        let request = AccountRequest { is_fresh: self.is_fresh(), min_height };
+        let denials = &Denials {
+            request: DenialRequest { account: id, nonce: read_random_bytes() },
+            min_height: self.get_floor_height(),
+            stakes: Mutex::default(),
+        };
+        let read = |server, _| async move {
+            let accounts = match min_height {
+                0 => send_shared(server, request, vec![id]).await?,
+                _ => Arc::new(request.send_items(server, vec![id]).await?),
+            };
+            match accounts.get(&id) {
+                Some(account) => Ok(Some(account.clone())),
+                None => denials.ask_server(server, request.is_fresh).await.map(|()| None),
+            }
+        };
+        self.shared.readers.run_read(self.create_deadline(), read).await
+    }
+}

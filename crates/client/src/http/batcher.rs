@@ -1,0 +1,139 @@
+//! Merges the requests that concurrent calls send to one server. Each call keeps its own deadline and retries.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, join};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::error::ServerError;
+use super::server::Server;
+
+/// The shortest time between two requests. A call that finds the batcher idle does not wait.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// HTTP/1.1 needs a connection for each request in flight, so the interval grows by itself for each this many.
+const REQUESTS_PER_INTERVAL: usize = 16;
+const MAX_REQUESTS_IN_FLIGHT: usize = 256;
+
+/// A kind of request whose items can come from several calls.
+pub(super) trait SharedRequest: Copy + Send + Sync + 'static {
+    type Item: Clone + Send + Sync;
+    /// The verified reply, in which each call finds its own part.
+    type Reply: Send + Sync;
+    const MAX_ITEMS: usize;
+
+    fn get_batcher(self, server: &Server) -> &Batcher<Self>;
+
+    fn send_items(
+        self,
+        server: &Server,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<Self::Reply, ServerError>> + Send;
+}
+
+struct Call<R: SharedRequest> {
+    items: Vec<R::Item>,
+    reply: oneshot::Sender<Result<Arc<R::Reply>, ServerError>>,
+}
+
+pub(super) struct Batcher<R: SharedRequest> {
+    /// `Some` while a task is sending it.
+    queue: Mutex<Option<VecDeque<Call<R>>>>,
+    in_flight: Arc<Semaphore>,
+}
+
+impl<R: SharedRequest> Default for Batcher<R> {
+    fn default() -> Self {
+        Self { queue: Mutex::default(), in_flight: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)) }
+    }
+}
+
+impl<R: SharedRequest> Batcher<R> {
+    /// Returns the calls of the next request, and whether it is full. Without any, the task must end.
+    fn take_calls(&self) -> Option<(Vec<Call<R>>, bool)> {
+        let mut guard = self.queue.lock().expect("no holder panics");
+        let queue = guard.as_mut()?;
+        let (mut calls, mut item_count) = (Vec::new(), 0);
+        while let Some(call) = queue.pop_front_if(|call| item_count + call.items.len() <= R::MAX_ITEMS) {
+            if !call.reply.is_closed() {
+                item_count += call.items.len();
+                calls.push(call);
+            }
+        }
+        if calls.is_empty() {
+            *guard = None;
+            return None;
+        }
+        Some((calls, !queue.is_empty()))
+    }
+}
+
+/// Sends 1 to `R::MAX_ITEMS` `items` in one request, which may hold those of other calls too.
+pub(super) async fn send_shared<R: SharedRequest>(
+    server: &Arc<Server>,
+    request: R,
+    items: Vec<R::Item>,
+) -> Result<Arc<R::Reply>, ServerError> {
+    assert!(items.len() <= R::MAX_ITEMS, "{} items exceed the limit of a request", items.len());
+    let (reply, receiver) = oneshot::channel();
+    {
+        let mut queue = request.get_batcher(server).queue.lock().expect("no holder panics");
+        let queue = queue.get_or_insert_with(|| {
+            tokio::spawn(send_queue(server.clone(), request));
+            VecDeque::new()
+        });
+        queue.push_back(Call { items, reply });
+    }
+    receiver.await.unwrap_or_else(|_| Err(ServerError::new_unavailable("the request's task has ended")))
+}
+
+async fn send_queue<R: SharedRequest>(server: Arc<Server>, request: R) {
+    let batcher = request.get_batcher(&server);
+    while let Ok(permit) = batcher.in_flight.clone().acquire_owned().await {
+        let Some((calls, is_full)) = batcher.take_calls() else { return };
+        let sending = send_calls(server.clone(), request, calls);
+        tokio::spawn(async move {
+            sending.await;
+            drop(permit);
+        });
+        if !is_full {
+            let in_flight_count = MAX_REQUESTS_IN_FLIGHT - batcher.in_flight.available_permits();
+            let interval_count = 1 + in_flight_count / REQUESTS_PER_INTERVAL;
+            sleep_until(Instant::now() + BATCH_INTERVAL * interval_count as u32).await;
+        }
+    }
+}
+
+fn send_calls<R: SharedRequest>(
+    server: Arc<Server>,
+    request: R,
+    mut calls: Vec<Call<R>>,
+) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let mut items = Vec::new();
+        calls.iter().for_each(|call| items.extend_from_slice(&call.items));
+        let wait_until_abandoned = async {
+            for call in &mut calls {
+                call.reply.closed().await;
+            }
+        };
+        let result = tokio::select! {
+            result = request.send_items(&server, items) => result,
+            () = wait_until_abandoned => return,
+        };
+        match result {
+            // One call's items must not cause the refusal of another's. A 401 or 404 does not depend on them.
+            Err(ServerError::Refused { status: 400 | 403 | 413 | 422, .. }) if calls.len() > 1 => {
+                let second_half = calls.split_off(calls.len() / 2);
+                join(send_calls(server.clone(), request, calls), send_calls(server, request, second_half))
+                    .await;
+            }
+            result => {
+                let result = result.map(Arc::new);
+                calls.into_iter().for_each(|call| drop(call.reply.send(result.clone())));
+            }
+        }
+    })
+}

@@ -1,0 +1,211 @@
+//! Derives the outcomes of one call from the evidence of any number of replies.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use attestlog_types::{AbsenceStatement, Operation, ResultCode, TransferId};
+use bytes::Bytes;
+
+use super::evidence::{Evidence, ProvenOutcome};
+use super::lookup::LookupItem;
+use super::server::Server;
+use super::{ProofVerifier, Shared};
+use crate::submitter::reconcile_group;
+use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_cluster_time_us};
+
+/// An outcome with the proofs that a third party can check.
+#[derive(Clone, Debug)]
+pub struct OutcomeReport {
+    pub id: TransferId,
+    pub outcome: Outcome,
+    /// The canonical `RangeReceipt` of the entry in `outcome`.
+    pub portable_receipt: Option<Bytes>,
+    /// The statements that prove `Expired`.
+    pub absence: Vec<Arc<AbsenceStatement>>,
+    /// Whether the log holds an id of this linked group in a group with other members.
+    pub group_differs: bool,
+    /// The diagnosis of `Pending`.
+    pub detail: Option<String>,
+}
+
+impl OutcomeReport {
+    pub(super) fn new(id: TransferId, outcome: Outcome) -> Self {
+        Self { id, outcome, portable_receipt: None, absence: Vec::new(), group_differs: false, detail: None }
+    }
+}
+
+/// What is known about one id.
+struct Member {
+    item: LookupItem,
+    proven: Option<ProvenOutcome>,
+    statements: Vec<Arc<AbsenceStatement>>,
+    /// The URLs of the servers that claim that the id's part of the log is pruned.
+    pruned_urls: Vec<String>,
+    is_pruned: bool,
+}
+
+impl Member {
+    fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
+        let id = self.item.get_id();
+        if let Some(proven) = evidence.outcomes.get(&id)
+            && (self.proven.is_none() || proven.receipt.get_linked_predecessor().is_some())
+        {
+            self.proven = Some(proven.clone());
+            return;
+        }
+        for statement in evidence.statements.get(&id).into_iter().flatten() {
+            self.statements.retain(|known| known.verifier != statement.verifier);
+            self.statements.push(statement.clone());
+        }
+        if evidence.pruned_ids.contains(&id) && !self.pruned_urls.contains(&server.url) {
+            self.pruned_urls.push(server.url.clone());
+        }
+    }
+
+    fn get_outcome(&self, verifier: &ProofVerifier) -> Outcome {
+        let id = self.item.get_id();
+        if let Some(ProvenOutcome { receipt, .. }) = &self.proven {
+            let expected = self.item.get_operation().unwrap_or(&receipt.get_entry().operation);
+            return Outcome::from_receipt(expected, receipt.clone());
+        }
+        if !self.statements.is_empty()
+            && verifier.is_blocking_set(self.statements.iter().map(|statement| &**statement))
+        {
+            let reason = UnknownReason::for_absent_id(verifier.get_genesis(), &id);
+            return reason.map_or(Outcome::Expired, Outcome::Unknown);
+        }
+        if self.is_pruned { Outcome::Unknown(UnknownReason::HistoryPruned) } else { PENDING }
+    }
+}
+
+const PENDING: Outcome = Outcome::Pending(PendingCause::NoReceipt);
+
+pub(super) struct Collector<'a> {
+    shared: &'a Shared,
+    members: Vec<Member>,
+    /// By member, after the rules for groups.
+    outcomes: Vec<Outcome>,
+    /// The linked groups that have a pending member.
+    open_groups: Vec<Range<usize>>,
+    /// A lookup may name one member of a group by itself.
+    is_submission: bool,
+    pub detail: Option<String>,
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(
+        shared: &'a Shared,
+        items: &[LookupItem],
+        groups: Vec<Range<usize>>,
+        is_submission: bool,
+    ) -> Self {
+        let create_member = |&item| Member {
+            item,
+            proven: None,
+            statements: Vec::new(),
+            pruned_urls: Vec::new(),
+            is_pruned: false,
+        };
+        let (members, outcomes) = (items.iter().map(create_member).collect(), vec![PENDING; items.len()]);
+        Self { shared, members, outcomes, open_groups: groups, is_submission, detail: None }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.open_groups.is_empty()
+    }
+
+    /// Returns whole groups, because a part of a group could commit by itself.
+    pub fn iter_open_items(&self) -> impl Iterator<Item = &LookupItem> {
+        self.open_groups.iter().flat_map(|group| &self.members[group.clone()]).map(|member| &member.item)
+    }
+
+    pub fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
+        self.update_members(|member| member.add_evidence(server, evidence));
+    }
+
+    /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must claim it,
+    /// among them a gateway, which speaks for all nodes, or else every node.
+    pub fn accept_pruned_claims(&mut self) {
+        let Shared { gateways, nodes, readers, trust, .. } = self.shared;
+        self.update_members(|member| {
+            let has_claimed = |server: &Arc<Server>| member.pruned_urls.contains(&server.url);
+            let window_us = trust.verifier.get_genesis().get_id_window_us(&member.item.get_id());
+            member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
+                && (gateways.servers.iter().any(has_claimed) || nodes.servers.iter().all(has_claimed))
+                && *window_us.end() < get_cluster_time_us();
+        });
+    }
+
+    fn update_members(&mut self, mut update: impl FnMut(&mut Member)) {
+        self.open_groups.retain(|group| {
+            let (members, outcomes) = (&mut self.members[group.clone()], &mut self.outcomes[group.clone()]);
+            for (member, outcome) in members.iter_mut().zip(&mut *outcomes) {
+                update(member);
+                *outcome = member.get_outcome(&self.shared.trust.verifier);
+            }
+            if self.is_submission || members.len() > 1 {
+                let group = members.iter().filter_map(|member| member.item.get_operation().copied());
+                reconcile_partial_group(&Vec::from_iter(group), outcomes);
+            }
+            outcomes.iter().any(|outcome| matches!(outcome, Outcome::Pending(_)))
+        });
+    }
+
+    pub fn into_reports(self) -> impl Iterator<Item = OutcomeReport> {
+        let Self { members, outcomes, detail, is_submission, .. } = self;
+        let (mut is_group_start, mut group_differs) = (true, false);
+        members.into_iter().zip(outcomes).map(move |(member, outcome)| {
+            let is_linked = member.item.get_operation().is_some_and(|operation| operation.linked);
+            if is_group_start {
+                let is_suffix = outcome.get_receipt().and_then(Receipt::get_linked_predecessor).is_some();
+                group_differs = (is_submission && is_suffix) || (is_linked && outcome.is_conflict());
+            }
+            is_group_start = !is_linked;
+            let outcome = match outcome {
+                // Another id may have paid, which `Rejected` would deny.
+                Outcome::Rejected { reason: ResultCode::DuplicateKey, receipt } if !is_submission => {
+                    Outcome::Conflict(receipt)
+                }
+                outcome => outcome,
+            };
+            let is_pending = matches!(outcome, Outcome::Pending(_));
+            OutcomeReport {
+                id: member.item.get_id(),
+                portable_receipt: outcome
+                    .get_receipt()
+                    .and(member.proven)
+                    .map(|proven| proven.portable_receipt),
+                absence: if matches!(outcome, Outcome::Expired) { member.statements } else { Vec::new() },
+                group_differs: group_differs || matches!(outcome, Outcome::GroupConflict(_)),
+                detail: is_pending.then(|| {
+                    detail.clone().unwrap_or_else(|| "no request was sent before the timeout".into())
+                }),
+                outcome,
+            }
+        })
+    }
+}
+
+/// Applies `reconcile_group` to receipts that may lack their predecessor. A gateway omits an unlinked one, which may
+/// be another customer's entry, so a faulty server can omit a linked one.
+fn reconcile_partial_group(group: &[Operation], outcomes: &mut [Outcome]) {
+    // A missing predecessor shows a conflict only once the previous member is known to be elsewhere.
+    for index in 1..outcomes.len() {
+        let lacks_predecessor = !outcomes[index].is_conflict()
+            && outcomes[index]
+                .get_receipt()
+                .is_some_and(|receipt| receipt.get_linked_predecessor().is_none());
+        if lacks_predecessor && matches!(outcomes[index - 1], Outcome::Pending(_)) {
+            outcomes[index] = PENDING;
+        }
+    }
+    reconcile_group(group, outcomes);
+    // A whole group that failed also holds the member that stopped it, so these are the end of a longer one.
+    let is_linked_failure =
+        |outcome: &Outcome| matches!(outcome, Outcome::Rejected { reason: ResultCode::LinkedFailed, .. });
+    if outcomes.iter().all(is_linked_failure) {
+        outcomes
+            .iter_mut()
+            .for_each(|outcome| *outcome = Outcome::GroupConflict(outcome.get_receipt().cloned()));
+    }
+}

@@ -1,0 +1,205 @@
+//! Opens connections: TLS, and proxies as in curl, except that none ever sees a token.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use attestlog_network::create_tls_provider;
+use hyper::Uri;
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::rt::TokioIo;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio::net::TcpStream;
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, ServiceExt};
+
+use super::ClientError;
+
+const DEFAULT_PROXY_PORT: u16 = 1080;
+const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
+
+pub(super) type Connector = HttpsConnector<BoxCloneSyncService<Uri, TokioIo<TcpStream>, BoxError>>;
+
+/// The certificate authorities that `https` servers are checked against.
+#[derive(Clone, Debug, Default)]
+pub enum Authorities {
+    /// Those of the system, which `SSL_CERT_FILE` and `SSL_CERT_DIR` override.
+    #[default]
+    System,
+    PemFile(PathBuf),
+    /// Each is in DER.
+    Certificates(Vec<Vec<u8>>),
+}
+
+impl Authorities {
+    fn load_certificates(&self) -> Result<Vec<CertificateDer<'static>>, String> {
+        match self {
+            Self::System => Ok(rustls_native_certs::load_native_certs().certs),
+            Self::PemFile(path) => CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect)
+                .map_err(|error| format!("cannot read the certificates in {}: {error}", path.display())),
+            Self::Certificates(list) => Ok(list.iter().cloned().map(CertificateDer::from).collect()),
+        }
+    }
+}
+
+/// Loads `authorities` only if one of `urls` needs them.
+pub(super) fn create_tls_config<'a>(
+    authorities: &Authorities,
+    mut urls: impl Iterator<Item = &'a String>,
+) -> Result<Arc<ClientConfig>, ClientError> {
+    let builder = ClientConfig::builder_with_provider(create_tls_provider())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports TLS 1.3");
+    let mut roots = RootCertStore::empty();
+    if !urls.any(|url| url.trim().to_ascii_lowercase().starts_with("https")) {
+        return Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()));
+    }
+    let certificates = authorities.load_certificates().map_err(ClientError::Invalid)?;
+    roots.add_parsable_certificates(certificates.iter().cloned());
+    let chain_verifier =
+        WebPkiServerVerifier::builder_with_provider(roots.into(), create_tls_provider()).build().map_err(
+            |_| ClientError::Invalid("an https URL needs a certificate authority, and none was found".into()),
+        )?;
+    let verifier = Arc::new(SelfSignedVerifier { chain_verifier, certificates });
+    Ok(Arc::new(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth()))
+}
+
+/// Like OpenSSL, also accepts a server whose own certificate is trusted and is marked as an authority, as those of
+/// `openssl req -x509` are.
+#[derive(Debug)]
+struct SelfSignedVerifier {
+    chain_verifier: Arc<WebPkiServerVerifier>,
+    certificates: Vec<CertificateDer<'static>>,
+}
+
+impl ServerCertVerifier for SelfSignedVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        match self.chain_verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, now) {
+            // That mark is reported as `Other`, after the validity period has been checked.
+            Err(rustls::Error::InvalidCertificate(CertificateError::Other(_)))
+                if self.certificates.iter().any(|trusted| trusted == certificate) =>
+            {
+                verify_server_name(&certificate.try_into()?, name).map(|()| ServerCertVerified::assertion())
+            }
+            result => result,
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.chain_verifier.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.chain_verifier.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.chain_verifier.supported_verify_schemes()
+    }
+}
+
+pub(super) fn create_connector(uri: &Uri, tls_config: &Arc<ClientConfig>) -> Result<Connector, ClientError> {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    let transport = match select_proxy(uri, |name| std::env::var(name).ok())? {
+        None => BoxCloneSyncService::new(tcp.map_err(BoxError::from)),
+        Some((proxy_uri, intercept)) => {
+            let mut tunnel = Tunnel::new(proxy_uri, tcp);
+            if let Some(credentials) = intercept.basic_auth() {
+                tunnel = tunnel.with_auth(credentials.clone());
+            }
+            BoxCloneSyncService::new(tunnel.map_err(BoxError::from))
+        }
+    };
+    Ok((transport, tls_config.clone()).into())
+}
+
+/// Only an `https` URL beyond loopback uses a proxy, through a CONNECT tunnel.
+fn select_proxy(
+    uri: &Uri,
+    get_variable: impl Fn(&str) -> Option<String>,
+) -> Result<Option<(Uri, Intercept)>, ClientError> {
+    let find_variable =
+        |names: &[&str]| names.iter().find_map(|name| get_variable(name).filter(|value| !value.is_empty()));
+    let Some(setting) = find_variable(&["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"]) else {
+        return Ok(None);
+    };
+    let exclusions = find_variable(&["no_proxy", "NO_PROXY"]).unwrap_or_default().replace(' ', ",");
+    let intercept_with = |proxy: String| {
+        Matcher::builder()
+            .https(proxy)
+            .no(format!("{LOOPBACK_HOSTS},{exclusions}"))
+            .build_lossy()
+            .intercept(uri)
+    };
+    // An invalid setting matters only for a URL that would use it.
+    if intercept_with("http://proxy".into()).is_none() {
+        return Ok(None);
+    }
+    let intercept =
+        intercept_with(if setting.contains("://") { setting } else { format!("http://{setting}") });
+    let proxy =
+        intercept.filter(|intercept| intercept.uri().scheme_str() == Some("http")).and_then(|intercept| {
+            let port = intercept.uri().port_u16().unwrap_or(DEFAULT_PROXY_PORT);
+            Some((format!("http://{}:{port}", intercept.uri().host()?).parse().ok()?, intercept))
+        });
+    proxy.map(Some).ok_or_else(|| {
+        let host = uri.host().unwrap_or_default();
+        ClientError::Invalid(format!(
+            "https_proxy or all_proxy must be http://HOST:PORT, or no_proxy must list {host}"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_https_beyond_loopback_uses_a_proxy() {
+        for (url, variables, expected) in [
+            ("https://a.test", "HTTPS_PROXY=http://upper;https_proxy=lower:3128", Ok(Some("lower:3128"))),
+            ("https://gateway.test", "all_proxy=user:secret@all;no_proxy=way.test", Ok(Some("all:1080"))),
+            ("https://gateway.test", "https_proxy=proxy;NO_PROXY=example.test, .test", Ok(None)),
+            ("https://192.0.2.7", "https_proxy=proxy;no_proxy=192.0.2.0/24", Ok(None)),
+            ("https://a.test", "https_proxy=proxy;no_proxy=*", Ok(None)),
+            ("https://a.test", "http_proxy=proxy", Ok(None)),
+            ("http://a.test", "http_proxy=proxy;all_proxy=proxy", Ok(None)),
+            ("https://127.0.0.1", "https_proxy=proxy", Ok(None)),
+            ("https://[::1]", "https_proxy=socks5://proxy", Ok(None)),
+            ("https://a.test", "https_proxy=socks5://proxy", Err(())),
+        ] {
+            let get_variable = |name: &str| {
+                variables.split(';').find_map(|pair| Some(pair.strip_prefix(name)?.strip_prefix('=')?.into()))
+            };
+            let proxy = select_proxy(&url.parse().unwrap(), get_variable).map_err(drop);
+            let authority = proxy.map(|proxy| proxy.map(|(uri, _)| uri.authority().unwrap().to_string()));
+            assert_eq!(authority, expected.map(|proxy| proxy.map(String::from)), "{url} {variables}");
+        }
+    }
+}

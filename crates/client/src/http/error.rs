@@ -1,0 +1,112 @@
+//! Errors of calls, and of single requests.
+
+use std::time::Duration;
+
+use attestlog_types::wire::QueryError;
+use attestlog_types::{DecodeError, VerifyError};
+
+use crate::{NodeError, SubmitError};
+
+/// No error is an outcome: none shows that an id did not move money.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// An invalid argument. Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+    /// Servers answered with a 4xx status that a retry does not change. This is not a proof.
+    #[error("{message}")]
+    Refused { status: u16, message: String },
+    /// A read got no verified reply within the timeout.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A certified block contradicts what a follower has delivered.
+    #[error("{0}")]
+    LogDiverged(String),
+    /// An offline proof is invalid, or the chain does not descend from a given header.
+    #[error("{0}")]
+    Verification(String),
+}
+
+impl From<SubmitError> for ClientError {
+    fn from(error: SubmitError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<VerifyError> for ClientError {
+    fn from(error: VerifyError) -> Self {
+        Self::Verification(error.to_string())
+    }
+}
+
+/// Why one server gave no usable reply.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum ServerError {
+    #[error("HTTP {status}: {detail}")]
+    Refused { status: u16, detail: String },
+    #[error("{message}")]
+    Unavailable { message: String, retry_after: Duration },
+    /// The server is faulty.
+    #[error("invalid reply: {0}")]
+    InvalidReply(String),
+    /// The reply was valid, but did not decide one call.
+    #[error("nothing was proven: {0}")]
+    Inconclusive(String),
+    #[error("the request timed out")]
+    Timeout,
+}
+
+impl ServerError {
+    pub fn new_unavailable(message: impl Into<String>) -> Self {
+        Self::Unavailable { message: message.into(), retry_after: Duration::ZERO }
+    }
+
+    pub fn new_mismatch() -> Self {
+        Self::InvalidReply("the answer does not match the query".into())
+    }
+
+    pub fn to_refusal(&self) -> Option<ClientError> {
+        let Self::Refused { status, .. } = *self else { return None };
+        Some(ClientError::Refused { status, message: self.to_string() })
+    }
+}
+
+impl From<QueryError> for ServerError {
+    fn from(error: QueryError) -> Self {
+        Self::new_unavailable(quote_text(&error.to_string()))
+    }
+}
+
+impl From<NodeError> for ServerError {
+    fn from(error: NodeError) -> Self {
+        match error {
+            NodeError::InvalidReply(message) => Self::InvalidReply(message),
+            other => Self::new_unavailable(other.to_string()),
+        }
+    }
+}
+
+impl From<VerifyError> for ServerError {
+    fn from(error: VerifyError) -> Self {
+        Self::InvalidReply(error.to_string())
+    }
+}
+
+impl From<DecodeError> for ServerError {
+    fn from(error: DecodeError) -> Self {
+        Self::InvalidReply(error.to_string())
+    }
+}
+
+/// Returns a server's text for a message or a log: at most 500 characters, on one line.
+pub(super) fn quote_text(text: &str) -> String {
+    text.chars().take(500).map(|character| if character.is_control() { ' ' } else { character }).collect()
+}
+
+pub(super) fn check_min_height(height: u64, min_height: u64) -> Result<(), ServerError> {
+    if height >= min_height {
+        return Ok(());
+    }
+    let message = format!("the proof is for height {height}, below the verified height {min_height}");
+    Err(ServerError::InvalidReply(message))
+}

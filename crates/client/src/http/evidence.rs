@@ -1,0 +1,94 @@
+//! What one reply to a submission or a lookup proves.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use attestlog_types::wire::{RelayedAnswer, encode_frame};
+use attestlog_types::{AbsenceStatement, BlockReceipt, TransferId};
+use bytes::Bytes;
+
+use super::error::{ServerError, quote_text};
+use super::server::Server;
+use crate::Receipt;
+
+/// An outcome with its receipt in both forms.
+#[derive(Clone)]
+pub(super) struct ProvenOutcome {
+    pub receipt: Receipt,
+    /// The canonical `RangeReceipt` of this entry alone.
+    pub portable_receipt: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct Evidence {
+    pub outcomes: HashMap<TransferId, ProvenOutcome>,
+    /// The ids of those outcomes that have an idempotency key, by position.
+    keyed_ids: HashMap<u64, TransferId>,
+    /// The verified statements that list each id.
+    pub statements: HashMap<TransferId, Vec<Arc<AbsenceStatement>>>,
+    /// The server's claim that retention has removed these ids' part of the log.
+    pub pruned_ids: HashSet<TransferId>,
+    /// The server's explanation of the ids without a proof.
+    pub detail: String,
+}
+
+impl Evidence {
+    /// Fails unless every proof in `answer` is valid. `id_count` ids were requested.
+    pub async fn verify_answer(
+        server: &Server,
+        RelayedAnswer { answer, expiry_proof, detail }: RelayedAnswer,
+        id_count: usize,
+    ) -> Result<Self, ServerError> {
+        // Each entry becomes a receipt of kilobytes, so a server must not choose their number. An id has its own
+        // entry and two neighbors, and with an idempotency key as many again.
+        if answer.receipts.iter().map(|receipt| receipt.entries.len().max(1)).sum::<usize>() > 6 * id_count {
+            return Err(ServerError::InvalidReply(format!("too many entries for {id_count} ids")));
+        }
+        let pruned_ids = answer.pruned.into_iter().collect();
+        let mut evidence = Self { pruned_ids, detail: quote_text(&detail), ..Self::default() };
+        for mut receipt in answer.receipts {
+            receipt.check_inclusion()?;
+            server.verify_finality(&mut receipt.finality).await?;
+            evidence.add_receipt(Arc::new(receipt)).await;
+        }
+        for statement in answer.absence.into_iter().chain(expiry_proof).map(Arc::new) {
+            server.trust.verifier.verify_absence(&statement)?;
+            for id in &statement.ids {
+                evidence.statements.entry(*id).or_default().push(statement.clone());
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(evidence)
+    }
+
+    /// Returns the keyed group at `position`, or its first `max_count` members.
+    pub fn find_group(&self, position: u64, max_count: usize) -> Option<Vec<ProvenOutcome>> {
+        let first = self.outcomes[self.keyed_ids.get(&position)?].receipt.clone();
+        let receipts = std::iter::successors(Some(first), Receipt::get_linked_successor).take(max_count);
+        let find_outcome = |receipt: Receipt| {
+            let proven = self.outcomes.get(&receipt.get_entry().operation.id);
+            proven.filter(|proven| proven.receipt.get_position() == receipt.get_position()).cloned()
+        };
+        receipts.map(find_outcome).collect()
+    }
+
+    /// A linked entry without its successor is left out, or a server could hide that a linked group differs.
+    async fn add_receipt(&mut self, block_receipt: Arc<BlockReceipt>) {
+        let splitter = block_receipt.create_splitter().expect("the proof was verified");
+        for (index, entry) in block_receipt.entries.iter().enumerate() {
+            let id = entry.operation.id;
+            let lacks_successor =
+                entry.operation.linked && block_receipt.find_linked_successor(index).is_none();
+            let is_better =
+                !self.outcomes.contains_key(&id) || block_receipt.find_linked_predecessor(index).is_some();
+            if entry.result.is_outcome() && !lacks_successor && is_better {
+                let portable_receipt =
+                    encode_frame(&splitter.extract_entry(index).expect("the index is in range"));
+                let receipt = Receipt::new(block_receipt.clone(), index);
+                self.keyed_ids.extend(entry.operation.idempotency_key.map(|_| (receipt.get_position(), id)));
+                self.outcomes.insert(id, ProvenOutcome { receipt, portable_receipt });
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Follows the log, and stops if it no longer extends what was delivered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::wire::{BlockSelector, LoggedEntry};
+use attestlog_types::{Block, Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, sleep_until};
+
+use super::blocks::RUN_BYTES;
+use super::error::ServerError;
+use super::server::Server;
+use super::{Client, ClientError};
+
+/// The shortest duration of a poll without blocks.
+const MIN_POLL_DURATION: Duration = Duration::from_millis(50);
+
+/// The next position, and the block of the last delivered entry. `height` is 0 before the first entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    pub position: u64,
+    pub height: u64,
+    pub timestamp_us: u64,
+    pub block_hash: Hash,
+}
+
+/// The text of the Python and Java clients.
+impl std::fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}:{}:{}:{}", self.position, self.height, self.timestamp_us, self.block_hash)
+    }
+}
+
+impl std::str::FromStr for Cursor {
+    type Err = ClientError;
+
+    fn from_str(text: &str) -> Result<Self, ClientError> {
+        let parse_fields = || {
+            let [position, height, timestamp_us, hash] =
+                Vec::from_iter(text.trim().split(':')).try_into().ok()?;
+            let [position, height, timestamp_us] =
+                [position, height, timestamp_us].map(|field| field.parse().ok());
+            Some(Self {
+                position: position?,
+                height: height?,
+                timestamp_us: timestamp_us?,
+                block_hash: hash.parse().ok()?,
+            })
+        };
+        parse_fields().ok_or_else(|| {
+            ClientError::Invalid(format!("cursor must be POSITION:HEIGHT:TIMESTAMP:HASH, got {text:?}"))
+        })
+    }
+}
+
+/// Where [`Client::poll_log`] continues. Only `cursor` needs to be stored.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FollowerState {
+    pub cursor: Cursor,
+    /// The end of the verified hash chain that starts at the cursor's block. It has no undelivered entry.
+    tip: Option<Header>,
+}
+
+impl From<Cursor> for FollowerState {
+    fn from(cursor: Cursor) -> Self {
+        Self { cursor, tip: None }
+    }
+}
+
+/// Consecutive entries, possibly none.
+#[derive(Debug, Default)]
+pub struct EntryBatch {
+    /// Those that have one of the entries.
+    pub blocks: Vec<Arc<Block>>,
+    pub first_position: u64,
+}
+
+impl EntryBatch {
+    pub fn iter_entries(&self) -> impl Iterator<Item = LoggedEntry> {
+        let entries = self.blocks.iter().flat_map(|block| block.iter_logged_entries());
+        entries.skip_while(|entry| entry.position < self.first_position)
+    }
+}
+
+enum Poll {
+    Blocks(Vec<Arc<Block>>),
+    /// The server has no further block. This is its head after a freshness round.
+    Head(Header),
+    /// The log ends at this header, at or before the first position to deliver.
+    Start(Header),
+}
+
+impl Client {
+    /// Returns the entries after `state` and advances it, or waits about 2 s and returns none. After an error
+    /// `state` is still valid, but [`ClientError::LogDiverged`] repeats.
+    pub async fn poll_log(&self, state: &mut FollowerState) -> Result<EntryBatch, ClientError> {
+        let (start_time, current) = (Instant::now(), *state);
+        let poll = |server, duration| current.poll_server(Arc::as_ref(server), self.is_fresh(), duration);
+        match self.shared.readers.run_read(self.create_deadline(), poll).await? {
+            Poll::Blocks(blocks) => return state.add_blocks(blocks),
+            Poll::Start(header) => state.tip = Some(header),
+            Poll::Head(head) => {
+                // Timestamps rise with height, so a lagging server has older ones, and a restored log has newer ones.
+                if head.height < state.cursor.height && head.timestamp_us >= state.cursor.timestamp_us {
+                    let evidence = format!("its block at height {} is newer than that block", head.height);
+                    return Err(state.create_divergence_error(&evidence));
+                }
+                // A restore may have removed only empty blocks, which the log would take long to replace.
+                state.tip.take_if(|tip| head.height <= tip.height && head.timestamp_us > tip.timestamp_us);
+                sleep_until(start_time + MIN_POLL_DURATION).await;
+            }
+        }
+        Ok(EntryBatch::default())
+    }
+}
+
+impl FollowerState {
+    async fn poll_server(
+        self,
+        server: &Server,
+        is_fresh: bool,
+        duration: Duration,
+    ) -> Result<Poll, ServerError> {
+        let position = self.cursor.position;
+        let from_height = match (self.tip, self.cursor.height) {
+            (Some(tip), _) => tip.height.saturating_add(1),
+            (None, 0) => {
+                let head = server.fetch_header(0, false, BlockSelector::Latest).await?;
+                if head.get_end_position() <= position {
+                    return Ok(Poll::Start(head));
+                }
+                let header = server.fetch_header(0, false, BlockSelector::Position(position)).await?;
+                if !(header.first_position..header.get_end_position()).contains(&position) {
+                    let message =
+                        format!("the block at height {} does not hold position {position}", header.height);
+                    return Err(ServerError::InvalidReply(message));
+                }
+                header.height
+            }
+            (None, height) => height,
+        };
+        let blocks = server.fetch_blocks(from_height, RUN_BYTES, duration).await?;
+        if !blocks.is_empty() {
+            return Ok(Poll::Blocks(blocks));
+        }
+        // Nothing proves the end of the log, so the next poll asks another server. One that is cut off would seem
+        // idle for ever, and fails the freshness round.
+        server.lower_priority();
+        server.fetch_header(0, is_fresh, BlockSelector::Latest).await.map(Poll::Head)
+    }
+
+    fn add_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> Result<EntryBatch, ClientError> {
+        let (Cursor { position, height, block_hash, .. }, first) = (self.cursor, &blocks[0]);
+        match self.tip {
+            // The lost blocks may all be empty, so the check starts again at the cursor's block.
+            Some(tip) if first.get_header().parent_hash != tip.compute_hash() => {
+                self.tip = None;
+                return Ok(EntryBatch::default());
+            }
+            None if height > 0 && first.get_hash() != block_hash => {
+                let evidence = format!("its block at that height has hash {}", first.get_hash());
+                return Err(self.create_divergence_error(&evidence));
+            }
+            None if height > 0
+                && (position <= first.get_header().first_position
+                    || position > first.get_header().get_end_position()) =>
+            {
+                let message = format!("cursor position {position} is outside its block at height {height}");
+                return Err(ClientError::Invalid(message));
+            }
+            _ => {}
+        }
+        self.tip = blocks.last().map(|block| *block.get_header());
+        blocks.retain(|block| {
+            block.get_header().entry_count > 0 && block.get_header().get_end_position() > position
+        });
+        if let Some(block) = blocks.last() {
+            let (header, block_hash) = (block.get_header(), block.get_hash());
+            let Header { height, timestamp_us, .. } = *header;
+            self.cursor = Cursor { position: header.get_end_position(), height, timestamp_us, block_hash };
+        }
+        Ok(EntryBatch { blocks, first_position: position })
+    }
+
+    fn create_divergence_error(&self, evidence: &str) -> ClientError {
+        let Cursor { position, height, block_hash, .. } = self.cursor;
+        ClientError::LogDiverged(format!(
+            "the log no longer extends position {}, delivered from the block at height {height} with hash \
+             {block_hash}: {evidence}",
+            position.saturating_sub(1)
+        ))
+    }
+}

@@ -1,0 +1,204 @@
+//! Requests to one untrusted server, and its backoff.
+
+use std::error::Error;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use attestlog_types::FinalityProof;
+use attestlog_types::wire::{Answer, MAX_REPLY_BYTES, Query, QueryError, QueryReply, encode_frame};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::{Request, Uri};
+use hyper_util::client::legacy;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::time::Instant;
+
+use super::accounts::AccountRequest;
+use super::batcher::Batcher;
+use super::connector::{Connector, create_connector};
+use super::error::{ServerError, quote_text};
+use super::lookup::LookupRequest;
+use super::submit::SubmitRequest;
+use super::{ClientError, Trust};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_RETRY_AFTER_SECONDS: u64 = 60;
+/// Below the idle timeouts of common load balancers.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A proxy may send other 4xx codes, such as 408 or 499, after it has forwarded the request.
+const REFUSAL_CODES: [u16; 7] = [400, 401, 403, 404, 405, 413, 422];
+
+pub(super) struct Server {
+    /// Without a trailing slash.
+    pub url: String,
+    pub trust: Arc<Trust>,
+    /// Each has one batcher for either value of the request's flag.
+    pub submissions: [Batcher<SubmitRequest>; 2],
+    pub lookups: [Batcher<LookupRequest>; 2],
+    pub account_reads: [Batcher<AccountRequest>; 2],
+    connections: legacy::Client<Connector, Full<Bytes>>,
+    authorization: HeaderValue,
+    health: Mutex<Health>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Health {
+    /// No request is sent before this time.
+    pub retry_time: Option<Instant>,
+    pub demotion_time: Option<Instant>,
+    /// The calls that shared a request all report its failure. Until this time, those count as one.
+    repeat_time: Option<Instant>,
+    failure_count: u32,
+}
+
+impl Server {
+    pub fn new(
+        url: &str,
+        token: &str,
+        tls_config: &Arc<rustls::ClientConfig>,
+        trust: Arc<Trust>,
+    ) -> Result<Self, ClientError> {
+        let url = url.trim().trim_end_matches('/');
+        if url.contains('@') {
+            return Err(ClientError::Invalid("a server URL must not hold a user name or password".into()));
+        }
+        let is_supported = |uri: &Uri| {
+            matches!(uri.scheme_str(), Some("http" | "https"))
+                && uri.host().is_some_and(|host| !host.is_empty())
+        };
+        let uri = url.parse().ok().filter(|uri| is_supported(uri) && !url.contains(['?', '#'])).ok_or_else(
+            || {
+                ClientError::Invalid(format!(
+                    "a server URL must have the form http[s]://HOST[:PORT][/PATH], got {url:?}"
+                ))
+            },
+        )?;
+        let authorization = HeaderValue::try_from(format!("Bearer {token}")).ok();
+        let authorization =
+            authorization.filter(|_| !token.is_empty() && token.is_ascii()).ok_or_else(|| {
+                ClientError::Invalid(format!(
+                    "{url} needs a gateway_token or node_token of printable ASCII, without a newline"
+                ))
+            })?;
+        let connections = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .build(create_connector(&uri, tls_config)?);
+        Ok(Self {
+            url: url.into(),
+            trust,
+            submissions: Default::default(),
+            lookups: Default::default(),
+            account_reads: Default::default(),
+            connections,
+            authorization,
+            health: Mutex::default(),
+        })
+    }
+
+    /// Returns the unverified reply to a POST of `body`. It has no timeout, and follows no redirect.
+    pub async fn post_request<T: BorshDeserialize>(&self, path: &str, body: Bytes) -> Result<T, ServerError> {
+        let request = Request::post(format!("{}{path}", self.url))
+            .header(AUTHORIZATION, &self.authorization)
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .body(Full::new(body))
+            .map_err(|error| describe_transport_error(&error))?;
+        let response =
+            self.connections.request(request).await.map_err(|error| describe_transport_error(&error))?;
+        let (parts, body) = response.into_parts();
+        let body = Limited::new(body, MAX_REPLY_BYTES).collect().await;
+        let body = body.map_err(|error| describe_transport_error(&*error))?.to_bytes();
+        let status = parts.status.as_u16();
+        if status == 200 {
+            return borsh::from_slice(&body).map_err(|error| ServerError::InvalidReply(error.to_string()));
+        }
+        let detail = quote_text(&String::from_utf8_lossy(&body));
+        if REFUSAL_CODES.contains(&status) {
+            return Err(ServerError::Refused { status, detail });
+        }
+        let seconds = parts.headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = Duration::from_secs(seconds.unwrap_or(0).min(MAX_RETRY_AFTER_SECONDS));
+        Err(ServerError::Unavailable { message: format!("HTTP {status}: {detail}"), retry_after })
+    }
+
+    /// Returns the unverified answer. With `is_fresh`, the server first runs a freshness round.
+    pub async fn send_query(
+        &self,
+        min_height: u64,
+        is_fresh: bool,
+        query: Query,
+    ) -> Result<Answer, ServerError> {
+        let path = if is_fresh { "/v1/query?fresh=true" } else { "/v1/query" };
+        let reply =
+            self.post_request::<Result<QueryReply, QueryError>>(path, encode_frame(&(min_height, query)));
+        match reply.await {
+            // That comes from a wrong URL or a proxy, and must not read as an unknown account.
+            Err(error @ ServerError::Refused { status: 404, .. }) => {
+                Err(ServerError::new_unavailable(error.to_string()))
+            }
+            reply => Ok(reply??.answer),
+        }
+    }
+
+    /// Verifies `proof`, which this server sent, and raises the verified height to its header.
+    pub async fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), ServerError> {
+        self.trust.verifier.verify_finality(proof)?;
+        self.trust.raise_verified_height(proof.header.height);
+        Ok(())
+    }
+
+    pub fn get_health(&self) -> Health {
+        *self.health.lock().expect("no holder panics")
+    }
+
+    pub fn record_success(&self) {
+        self.health.lock().expect("no holder panics").failure_count = 0;
+    }
+
+    pub fn lower_priority(&self) {
+        self.health.lock().expect("no holder panics").demotion_time = Some(Instant::now());
+    }
+
+    /// Moves this server to the end of its pool, and delays the next request. Returns a description of `error`.
+    pub fn record_failure(&self, error: &ServerError) -> String {
+        let (now, description) = (Instant::now(), format!("{}: {error}", self.url));
+        let mut health = self.health.lock().expect("no holder panics");
+        let is_repeated = health.repeat_time.is_some_and(|time| now < time);
+        if !is_repeated {
+            let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << health.failure_count.min(8)));
+            health.repeat_time = Some(now + backoff.mul_f64(rand::random_range(0.5..1.0)));
+            health.failure_count = health.failure_count.saturating_add(1);
+        }
+        health.demotion_time = Some(now);
+        let retry_time = match error {
+            // These can be particular to one call, which must not delay the others.
+            ServerError::Timeout | ServerError::Inconclusive(_) | ServerError::Refused { .. } => None,
+            ServerError::Unavailable { retry_after, .. } => {
+                health.repeat_time.map(|time| time + *retry_after)
+            }
+            ServerError::InvalidReply(_) => health.repeat_time,
+        };
+        health.retry_time = health.retry_time.max(retry_time);
+        drop(health);
+        if !is_repeated {
+            self.log_failure(matches!(error, ServerError::InvalidReply(_)), description.clone());
+        }
+        description
+    }
+
+    fn log_failure(&self, is_false_reply: bool, description: String) {
+        match &self.trust.failure_logger {
+            Some(logger) => logger(is_false_reply, description),
+            None if is_false_reply => tracing::warn!("{description}"),
+            None => tracing::info!("{description}"),
+        }
+    }
+}
+
+fn describe_transport_error(error: &(dyn Error + 'static)) -> ServerError {
+    let causes = std::iter::successors(Some(error), |error| (*error).source());
+    ServerError::new_unavailable(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+}

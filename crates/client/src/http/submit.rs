@@ -1,0 +1,184 @@
+//! Submission with safe retries. Once an operation may have entered the log, nothing is an error.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::wire::encode_frame;
+use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind};
+use tokio::time::{Instant, sleep_until};
+
+use super::batcher::{Batcher, SharedRequest, send_shared};
+use super::collector::Collector;
+use super::error::ServerError;
+use super::evidence::Evidence;
+use super::lookup::{LookupRequest, check_distinct_ids, split_batches};
+use super::server::Server;
+use super::{Client, ClientError, LookupItem, OutcomeReport, Shared};
+use crate::get_cluster_time_us;
+use crate::submitter::check_operations;
+
+/// A larger call is sent in order, one batch at a time.
+const BATCH_SIZE: usize = 4096;
+/// A gateway answers `pending` after 10 s.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(12);
+/// Unresponsive nodes must not delay the next submission for longer.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(6);
+/// The shortest time between the rounds of one call, which doubles.
+pub(super) const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How far from the current time the ids of a new call are.
+const RECENT_ID_MS: u64 = 2_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct SubmitRequest {
+    /// A gateway answers a request once all of its operations are resolved, which for an old or future id can take
+    /// seconds. So those share requests only with each other.
+    has_recent_ids: bool,
+}
+
+impl SharedRequest for SubmitRequest {
+    /// With the text of its idempotency key, which a gateway checks against the token's namespace.
+    type Item = (Operation, Option<Arc<str>>);
+    type Reply = Evidence;
+    const MAX_ITEMS: usize = MAX_ENVELOPE_OPERATIONS;
+
+    fn get_batcher(self, server: &Server) -> &Batcher<Self> {
+        &server.submissions[usize::from(self.has_recent_ids)]
+    }
+
+    async fn send_items(self, server: &Server, items: Vec<Self::Item>) -> Result<Evidence, ServerError> {
+        let (path, body) = match &server.trust.signer {
+            Some((index, key)) => {
+                let operations = items.iter().map(|(operation, _)| *operation).collect();
+                let envelope = Envelope::sign(server.trust.verifier.get_genesis(), *index, key, operations);
+                let envelope =
+                    envelope.map_err(|error| ServerError::Refused { status: 422, detail: error.0 })?;
+                ("/v1/submit/envelope", envelope.as_bytes().clone())
+            }
+            None => ("/v1/submit/operations", encode_frame(&items)),
+        };
+        Evidence::verify_answer(server, server.post_request(path, body).await?, items.len()).await
+    }
+}
+
+/// The attempts of one call.
+pub(super) struct Submission<'a> {
+    shared: &'a Shared,
+    key: Option<Arc<str>>,
+    pub deadline: Instant,
+    /// Of the last valid reply from a gateway.
+    pub last_evidence: Option<Arc<Evidence>>,
+    may_have_submitted: bool,
+}
+
+impl Client {
+    /// Returns a report for each operation, `Pending` if no outcome is proven within the timeout. Safe to repeat.
+    /// It fails before sending anything, or if the gateways refused every attempt.
+    pub async fn submit(&self, operations: &[Operation]) -> Result<Vec<OutcomeReport>, ClientError> {
+        if let Some(keyed) = operations.iter().find(|operation| operation.idempotency_key.is_some()) {
+            return Err(ClientError::Invalid(format!(
+                "operation {} has a key; use submit_with_key",
+                keyed.id
+            )));
+        }
+        let (items, mut submission) = (self.check_submission(operations)?, Submission::new(self, None));
+        let mut reports = Vec::with_capacity(items.len());
+        for (items, groups) in split_batches(&items, BATCH_SIZE) {
+            let mut collector = Collector::new(&self.shared, items, groups, true);
+            submission.submit_batch(&mut collector).await?;
+            reports.extend(collector.into_reports());
+        }
+        Ok(reports)
+    }
+
+    pub(super) fn check_submission(&self, operations: &[Operation]) -> Result<Vec<LookupItem>, ClientError> {
+        if self.shared.gateways.servers.is_empty() {
+            return Err(ClientError::Invalid("a submission requires a client with gateway_urls".into()));
+        }
+        check_operations(operations)?;
+        for Operation { kind, .. } in operations {
+            let requirement = match kind {
+                _ if kind.has_attachment() => "the command `attestlog epoch`",
+                Kind::AddSigner
+                | Kind::RevokeSigner
+                | Kind::SetPermissions
+                | Kind::RecordBatch
+                | Kind::CancelEpoch
+                    if self.shared.trust.signer.is_none() =>
+                {
+                    "a client with a signer"
+                }
+                _ => continue,
+            };
+            return Err(ClientError::Invalid(format!(
+                "a {} operation requires {requirement}",
+                kind.get_name()
+            )));
+        }
+        let items = Vec::from_iter(operations.iter().copied().map(LookupItem::Operation));
+        check_distinct_ids(&items).map(|()| items)
+    }
+}
+
+impl<'a> Submission<'a> {
+    pub fn new(client: &'a Client, key: Option<Arc<str>>) -> Self {
+        let deadline = client.create_deadline();
+        Self { shared: &client.shared, key, deadline, last_evidence: None, may_have_submitted: false }
+    }
+
+    pub async fn submit_batch(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while !collector.is_complete() && Instant::now() < self.deadline {
+            let retry_time = Instant::now() + retry_delay;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            self.shared.gateways.wait_for_server(self.deadline).await;
+            self.try_gateways(collector).await?;
+            if !collector.is_complete() {
+                // Nodes hold the outcomes whose reply was lost. Boxed, to keep the future of a healthy call small.
+                let deadline = self.deadline.min(Instant::now() + RECOVERY_TIMEOUT);
+                Box::pin(LookupRequest::default().ask_servers(&self.shared.nodes, collector, deadline)).await;
+                collector.accept_pruned_claims();
+            }
+            if !collector.is_complete() {
+                sleep_until(retry_time.min(self.deadline)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_gateways(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
+        let (mut refusal, fallback_count) = (None, self.shared.nodes.servers.len().min(1));
+        for attempt in self.shared.gateways.iter_attempts(self.deadline, SUBMIT_TIMEOUT, fallback_count) {
+            let operations = collector.iter_open_items().filter_map(LookupItem::get_operation);
+            let attach_key =
+                |operation: &Operation| (*operation, operation.idempotency_key.and(self.key.clone()));
+            let (items, now_ms) = (Vec::from_iter(operations.map(attach_key)), get_cluster_time_us() / 1000);
+            let has_recent_ids =
+                items.iter().all(|(operation, _)| operation.id.get_time_ms().abs_diff(now_ms) < RECENT_ID_MS);
+            let reply = send_shared(attempt.server, SubmitRequest { has_recent_ids }, items);
+            let error = match attempt.run_request(reply).await {
+                Ok(evidence) => {
+                    collector.add_evidence(attempt.server, &evidence);
+                    self.last_evidence = Some(evidence.clone());
+                    if collector.is_complete() {
+                        self.may_have_submitted = true;
+                        attempt.server.record_success();
+                        return Ok(());
+                    }
+                    ServerError::Inconclusive(evidence.detail.clone())
+                }
+                Err(error) => error,
+            };
+            match error.to_refusal() {
+                Some(error) => refusal = Some(error),
+                None => self.may_have_submitted = true,
+            }
+            let description = attempt.server.record_failure(&error);
+            // A request that its deadline interrupted diagnoses less than the one before it.
+            if !matches!(error, ServerError::Timeout) || collector.detail.is_none() {
+                collector.detail = Some(description);
+            }
+        }
+        refusal.filter(|_| !self.may_have_submitted).map_or(Ok(()), Err)
+    }
+}
