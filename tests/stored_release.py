@@ -52,6 +52,9 @@ def unpack_release(cluster, archive_path):
     initialize_directory(cluster, "--replacement")
     with tarfile.open(archive_path) as archive:
         archive.extractall(cluster.directory)
+    # Release 0.1.0 derived the same secrets, and gave its tokens another prefix.
+    for path in cluster.directory.glob("*/token"):
+        path.write_text("attestlog_" + path.read_text().rpartition("_")[2])
 
 
 def has_files_above(cluster, height):

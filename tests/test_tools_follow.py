@@ -69,7 +69,10 @@ def test_feed_file_survives_kills_of_the_feed_and_its_sources(start_local_cluste
     wait_until(lambda: path.read_text().count("\n") >= len(expected), "the feed has the whole log")
     assert feed.poll() is None
     entries = [json.loads(line) for line in path.read_text().splitlines()[: len(expected)]]
-    assert [{name: format_json_value(value) for name, value in entry.items()} for entry in entries] == expected
+    # JSON omits the optional columns that are null.
+    empty_row = dict.fromkeys(list(expected[0])[15:], "")
+    rows = [empty_row | {name: format_json_value(value) for name, value in entry.items()} for entry in entries]
+    assert rows == expected
     resumed = cluster.run_command("feed", "--once", "--from", len(expected) // 2).splitlines()
     assert [json.loads(line) for line in resumed[:100]] == entries[len(expected) // 2 :][:100]
 
