@@ -6,8 +6,8 @@ use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig, StateBuilder, comput
 use attestlog_types::state::{StateChunk, generate_accounts};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{
-    Account, AccountState, Block, Envelope, Genesis, KeyHash, Operation, Permissions, ResultCode, Signer,
-    SignerIndex, SigningKey, TransferId,
+    Account, AccountState, Action, Block, Envelope, Genesis, KeyHash, Operation, Permissions, ResultCode,
+    Signer, SignerIndex, SigningKey, TransferId,
 };
 use rayon::ThreadPool;
 
@@ -96,6 +96,10 @@ impl Fixture {
 
     pub fn create_transfer(&mut self, debit: u64, credit: u64, amount: u64) -> Operation {
         Operation::new_transfer(self.create_id(), debit, credit, amount)
+    }
+
+    pub fn create_operation(&mut self, action: Action) -> Operation {
+        Operation::new(self.create_id(), action)
     }
 
     pub fn sign_envelope(&self, signer: SignerIndex, operations: &[Operation]) -> Envelope {
