@@ -255,3 +255,20 @@ tests:
           - {labels: '{alertname="AttestlogNoFinality"}', value: 1}
           - {labels: '{alertname="AttestlogNoMetrics"}', value: 1}
           - {labels: '{alertname="AttestlogGatewayUnavailable"}', value: 1}
+
+  - name: a capacity warns at 80% and is critical at 95%, also when only one signer's share is that full
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_capacity_used{instance="a",resource="keys",scope="signer"}', values: 96x20}
+      - {series: 'attestlog_capacity_limit{instance="a",resource="keys",scope="signer"}', values: 100x20}
+      - {series: 'attestlog_capacity_used{instance="a",resource="holds",scope="total"}', values: 81x20}
+      - {series: 'attestlog_capacity_limit{instance="a",resource="holds",scope="total"}', values: 100x20}
+      - {series: 'attestlog_capacity_used{instance="a",resource="accounts",scope="total"}', values: 79x20}
+      - {series: 'attestlog_capacity_limit{instance="a",resource="accounts",scope="total"}', values: 100x20}
+    promql_expr_test:
+      - expr: 'count by (alertname, resource) (ALERTS{alertstate="firing",alertname=~"AttestlogCapacity.*"})'
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AttestlogCapacityLow",resource="holds"}', value: 1}
+          - {labels: '{alertname="AttestlogCapacityLow",resource="keys"}', value: 1}
+          - {labels: '{alertname="AttestlogCapacityAlmostFull",resource="keys"}', value: 1}

@@ -162,6 +162,21 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} keeps exceeding its budget at {{ $labels.instance }}."
 
+      - alert: AttestlogCapacityLow
+        expr: max by (job, resource, scope) (attestlog_capacity_used / attestlog_capacity_limit) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the {{ $labels.scope }} capacity for {{ $labels.resource }} is in use."
+
+      # The ledger rejects an operation that needs a full capacity.
+      - alert: AttestlogCapacityAlmostFull
+        expr: max by (job, resource, scope) (attestlog_capacity_used / attestlog_capacity_limit) > 0.95
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the {{ $labels.scope }} capacity for {{ $labels.resource }} is in use."
+
       - alert: AttestlogDiskLow
         expr: min by (job, instance) (attestlog_disk_available_ratio) < 0.15
         for: 5m

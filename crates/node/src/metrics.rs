@@ -1,5 +1,6 @@
 //! Prometheus metrics. `docs/operations.md` lists them.
 
+mod capacity;
 mod skipped_sequencers;
 
 use std::sync::atomic::AtomicU64;
@@ -13,6 +14,7 @@ use prometheus_client::registry::{Metric, Registry};
 
 use crate::peer_metrics::PeerMetrics;
 
+use self::capacity::CapacityMetrics;
 use self::skipped_sequencers::SkippedSequencers;
 
 type Labels = [(&'static str, &'static str); 1];
@@ -79,6 +81,7 @@ pub struct Metrics {
     pub diverged: Gauge,
     pub forked: Gauge,
     pub liveness: Option<LivenessMetrics>,
+    pub capacity: CapacityMetrics,
     pub skipped_sequencers: SkippedSequencers,
     pub log_missing_blocks: Gauge,
     pub pool_operations: Gauge,
@@ -117,6 +120,7 @@ impl Metrics {
         REPORT_KINDS.iter().for_each(|kind| drop(reports.get_or_create(&[("kind", kind)])));
         Self {
             stage_seconds,
+            capacity: CapacityMetrics::new(registry),
             skipped_sequencers: SkippedSequencers::new(registry),
             reports,
             final_height: register_metric(registry, "final_height", "Height of the last published block"),

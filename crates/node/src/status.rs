@@ -99,6 +99,7 @@ impl Shared {
             self.refresh_liveness(liveness_metrics);
         }
 
+        metrics.capacity.refresh_gauges(&self.replica);
         if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
             metrics.disk_available_ratio.set(disk.f_bavail as f64 / disk.f_blocks.max(1) as f64);
         }
