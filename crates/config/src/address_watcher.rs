@@ -63,12 +63,8 @@ impl ClusterDirectory {
         }
         for (name, current) in &addresses.nodes {
             if previous.nodes.get(name) != Some(current) {
-                tracing::info!(
-                    name,
-                    peer = current.peer,
-                    client = current.client,
-                    "a node has new addresses"
-                );
+let event = if previous.nodes.contains_key(name) { "a node has moved" } else { "a node is listed" };
+tracing::info!(name, peer = current.peer, client = current.client, "{event}");
                 apply_change(name, current);
             }
         }
