@@ -63,8 +63,9 @@ impl ClusterDirectory {
         }
         for (name, current) in &addresses.nodes {
             if previous.nodes.get(name) != Some(current) {
-let event = if previous.nodes.contains_key(name) { "a node has moved" } else { "a node is listed" };
-tracing::info!(name, peer = current.peer, client = current.client, "{event}");
+                let event =
+                    if previous.nodes.contains_key(name) { "a node has moved" } else { "a node is listed" };
+                tracing::info!(name, peer = current.peer, client = current.client, "{event}");
                 apply_change(name, current);
             }
         }

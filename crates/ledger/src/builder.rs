@@ -199,7 +199,7 @@ impl StateBuilder {
             account_count: manifest.account_count as usize,
             roots: manifest.compute_table_roots(),
             keys: state.keys.commit_keys(state.key_range).0,
-            registry: Registry::from_manifest(&manifest, &genesis),
+            registry: Registry::from_manifest(&manifest, &genesis)?,
         };
         Ok(Ledger {
             state,

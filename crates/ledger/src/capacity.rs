@@ -1,9 +1,7 @@
 //! The limits on what every node keeps.
 
-use attestlog_types::Genesis;
+use attestlog_types::epoch::EpochLimits;
 use attestlog_types::tables::{Resource, Usage};
-
-use crate::MAX_ACCOUNTS;
 
 /// The limits that apply to the children of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,13 +13,11 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    /// Returns the limits of epoch 0.
-    pub fn from_genesis(genesis: &Genesis) -> Self {
-        let max_accounts = (genesis.account_count + 40_000_000).min(MAX_ACCOUNTS as u64);
+    pub fn from_limits(limits: &EpochLimits) -> Self {
         Self {
-            totals: [max_accounts, 8_000_000, 160_000_000, 1_000_000],
-            signer_share_percent: 75,
-            key_period_seconds: 86_400,
+            totals: [limits.max_accounts, limits.max_holds, limits.max_keys, limits.max_batch_records],
+            signer_share_percent: limits.signer_share_percent,
+            key_period_seconds: limits.key_period_seconds,
         }
     }
 

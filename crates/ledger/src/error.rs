@@ -70,6 +70,8 @@ pub enum StateError {
          leave vm.overcommit_memory at 0 or 1"
     )]
     Memory(#[from] std::io::Error),
+    #[error(transparent)]
+    Malformed(#[from] attestlog_types::DecodeError),
     #[error("{0} accounts exceed the limit of {MAX_ACCOUNTS}")]
     TooManyAccounts(u64),
     #[error("the accounts do not number {expected}, the genesis account_count")]

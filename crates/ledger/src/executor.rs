@@ -45,7 +45,17 @@ pub(crate) struct Commitment {
 impl BlockContext {
     pub fn new(parent: &Version, format_version: u16, timestamp_us: u64) -> Self {
         let (first_position, capacity) = (parent.header.get_end_position(), parent.registry.get_capacity());
-        Self { format_version, time_ms: timestamp_us / 1000, first_position, capacity }
+        let (epoch, opening_boundary_hash) =
+            (parent.header.get_child_epoch(), parent.header.is_boundary().then_some(parent.hash));
+        Self {
+            format_version,
+            time_ms: timestamp_us / 1000,
+            timestamp_us,
+            epoch,
+            opening_boundary_hash,
+            first_position,
+            capacity,
+        }
     }
 }
 
@@ -71,8 +81,14 @@ impl Ledger {
             self.state.find_hints(operations, hints, self.config.get_pool());
         }
         let context = BlockContext::new(parent, format_version, timestamp_us);
-        let mut interpreter =
-            Interpreter::begin_block(&mut self.state, parent.registry.clone(), context, &self.config, path);
+        let mut interpreter = Interpreter::begin_block(
+            &mut self.state,
+            parent.registry.clone(),
+            context,
+            (&self.genesis, body),
+            &self.config,
+            path,
+        );
         while results.len() < operations.len() {
             let start = results.len();
             let end = find_group_end(operations, operations.len().min(start + BATCH_SIZE) - 1);
@@ -147,7 +163,7 @@ impl Ledger {
         let tables = &self.state.tables;
         let get_root =
             |id| TableRoot { cell_count: tables.get_cells(id).len() as u64, root: tables.get_root(id) };
-        let membership_hash = registry.compute_membership_hash();
+        let membership_hash = registry.get_membership_hash();
         (keys, TableRoots { side_tables: TableId::SIDE.map(get_root), keys_hash, membership_hash })
     }
 

@@ -62,7 +62,11 @@ impl Ledger {
             || self.commit_body(&registry, path),
             || BlockContents::with_effects(body, results, effects),
         );
-        let options = HeaderOptions { tables_hash: roots.compute_header_field(), ..HeaderOptions::default() };
+        let options = HeaderOptions {
+            next_epoch_hash: registry.get_epoch_state().compute_next_epoch_hash(parent.get_child_epoch()),
+            tables_hash: roots.compute_header_field(),
+            ..HeaderOptions::default()
+        };
         let block = contents.into_block_with_options(&parent, timestamp_us, delta_hash, state_root, options);
         self.history.push_version(self.create_version(&block, registry, keys, roots), undo);
         Ok(block)
@@ -250,7 +254,9 @@ impl Ledger {
         }
         let AppliedBody { registry, effects } =
             self.apply_body(body, header.version, header.timestamp_us, path)?;
-        check_entries(block, &self.scratch.results, &effects).inspect_err(|_| self.revert_body())?;
+        check_entries(block, &self.scratch.results, &effects)
+            .and_then(|()| check_boundary(header, &registry))
+            .inspect_err(|_| self.revert_body())?;
         Ok(registry)
     }
 }
@@ -272,6 +278,14 @@ fn check_entries(
         [block.get_effects(), effects].into_iter().filter_map(|effects| effects.get(equal_count));
     let entry_index = first_differences.map(|(index, _)| *index).min();
     entry_index.map_or(Ok(()), |entry_index| Err(ExecutionError::EffectMismatch { height, entry_index }))
+}
+
+/// The entries have been reproduced, so a mismatch is a malformed block and no divergence.
+fn check_boundary(header: &Header, registry: &Registry) -> Result<(), ExecutionError> {
+    if header.next_epoch_hash != registry.get_epoch_state().compute_next_epoch_hash(header.epoch) {
+        return Err(VerifyError::BrokenChain { height: header.height, field: "next_epoch_hash" }.into());
+    }
+    Ok(())
 }
 
 fn check_roots(header: &Header, state_root: Hash, roots: &TableRoots) -> Result<(), ExecutionError> {

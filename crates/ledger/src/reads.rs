@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::chunk::ChunkId;
+use attestlog_types::epoch::EpochState;
 use attestlog_types::state::{
     AccountProof, CHUNK_ACCOUNTS, LEAF_ACCOUNTS, NODE_ARITY, StateChunk, StateManifest, get_tree_depth,
 };
@@ -62,6 +63,11 @@ impl Ledger {
     /// Returns the header of a retained or pinned height.
     pub fn get_header(&self, height: u64) -> Option<Header> {
         self.find_view(height).map(|view| view.get_version().header)
+    }
+
+    /// Returns the current and the scheduled configuration at a retained or pinned height, final or not.
+    pub fn get_epoch_state(&self, height: u64) -> Option<Arc<EpochState>> {
+        self.find_view(height).map(|view| view.get_version().registry.get_epoch_state().clone())
     }
 
     /// Returns the signers at a retained or pinned height.

@@ -59,8 +59,14 @@ impl Ledger {
             Overlay::new(&view).map_err(|_| ReadError::HeightNotRetained { height: parent.header.height })?;
         let due_expiries = list_expiries(&overlay, parent, header.timestamp_us);
         let context = BlockContext::new(parent, header.version, header.timestamp_us);
-        let mut interpreter =
-            Interpreter::begin_block(&mut overlay, parent.registry.clone(), context, &self.config, path);
+        let mut interpreter = Interpreter::begin_block(
+            &mut overlay,
+            parent.registry.clone(),
+            context,
+            (&self.genesis, body),
+            &self.config,
+            path,
+        );
         let mut entry_digests = Vec::with_capacity(operations.len());
         while entry_digests.len() < operations.len() {
             let range = entry_digests.len()..find_group_end(operations, entry_digests.len());
@@ -83,7 +89,7 @@ impl Ledger {
         let roots = TableRoots {
             side_tables: TableId::SIDE.map(|table| overlay.compute_root(table)),
             keys_hash: overlay.compute_keys_hash(),
-            membership_hash: registry.compute_membership_hash(),
+            membership_hash: registry.get_membership_hash(),
         };
         let mut delta_hash = delta.finish(parent, &registry.signers, &roots);
         if due_expiries != body.get_expiries() {

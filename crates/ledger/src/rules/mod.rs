@@ -1,16 +1,20 @@
 //! The ledger rules of `docs/ledger.md`. The tuned path, the plain path and tracing all run this code.
 
 mod administration;
+mod epochs;
 mod holds;
 mod payments;
 mod usage;
 
+use std::sync::Arc;
+
+use attestlog_types::epoch::EpochState;
 use attestlog_types::tables::{
     Cell, KeyFingerprint, KeyRecord, LINKS_PER_CELL, Links, Resource, TableId, TableRecord, Terms,
 };
 use attestlog_types::{
-    Account, AccountKind, Action, Effect, IndexedEffect, Operation, OperationKind, Permissions, ResultCode,
-    Signer, SignerIndex,
+    Account, AccountKind, Action, BlockBody, Effect, Genesis, Hash, IndexedEffect, Operation, OperationKind,
+    Permissions, ResultCode, Signer, SignerIndex,
 };
 
 pub(crate) use holds::{list_expiries, list_expiring_slots};
@@ -28,6 +32,10 @@ const MAX_REMOVED_KEYS: usize = attestlog_types::MAX_BLOCK_ENTRIES;
 pub(crate) struct BlockContext {
     pub format_version: u16,
     pub time_ms: u64,
+    pub timestamp_us: u64,
+    pub epoch: u64,
+    /// The hash of the parent, if that is a boundary.
+    pub opening_boundary_hash: Option<Hash>,
     pub first_position: u64,
     pub capacity: Capacity,
 }
@@ -60,6 +68,7 @@ enum GroupUndo {
     AddedEffect,
     AddedSigner,
     Signer(SignerIndex, Signer),
+    EpochState(Arc<EpochState>),
 }
 
 /// Applies the operations of one block to `store` and `registry`.
@@ -69,6 +78,8 @@ pub(crate) struct Interpreter<'a, S> {
     /// By ascending index in the block.
     pub effects: Vec<IndexedEffect>,
     context: BlockContext,
+    genesis: &'a Genesis,
+    body: &'a BlockBody,
     /// The writes of the current group's earlier members.
     group_undo: Vec<GroupUndo>,
     #[cfg(feature = "fault-injection")]
@@ -82,6 +93,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
         store: &'a mut S,
         registry: Registry,
         context: BlockContext,
+        (genesis, body): (&'a Genesis, &'a BlockBody),
         config: &LedgerConfig,
         path: ExecutionPath,
     ) -> Self {
@@ -91,6 +103,8 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
             registry,
             effects: Vec::new(),
             context,
+            genesis,
+            body,
             group_undo: Vec::new(),
             #[cfg(feature = "fault-injection")]
             fault: config.fault.clone().map(|fault| (fault, path)),
@@ -98,6 +112,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
         for keys in due_keys.chunk_by(|left, right| left.signer == right.signer) {
             interpreter.add_usage(Resource::Keys, keys[0].signer, -(keys.len() as i64));
         }
+        interpreter.record_opening_boundary();
         interpreter.group_undo.clear();
         interpreter
     }
@@ -192,6 +207,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
                 GroupUndo::AddedAccount => self.store.pop_account(),
                 GroupUndo::Cell(table, index, cell) => _ = self.store.replace_cell(table, index, cell),
                 GroupUndo::AddedEffect => _ = self.effects.pop(),
+                GroupUndo::EpochState(epochs) => _ = self.registry.replace_epoch_state(epochs),
                 GroupUndo::AddedSigner => self.registry.edit_signers().pop_signer(),
                 GroupUndo::Signer(index, signer) => {
                     self.registry.edit_signers().replace_signer(index, signer)
@@ -240,7 +256,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
                 self.set_permissions(request, signer, permissions)
             }
             Action::ScheduleEpoch { .. } | Action::ActivateEpoch { .. } | Action::CancelEpoch { .. } => {
-                Err(ResultCode::Unauthorized)
+                self.change_epoch(request, &action)
             }
         }
     }
@@ -301,8 +317,9 @@ fn get_required_permissions(action: &Action) -> Permissions {
         Freeze { .. } | Unfreeze { .. } => Permissions::FREEZE,
         SetLimits { .. } => Permissions::LIMITS,
         AddSigner { .. } | RevokeSigner { .. } | SetPermissions { .. } => Permissions::ADMINISTER,
-        ScheduleEpoch { .. } | ActivateEpoch { .. } | CancelEpoch { .. } => Permissions::ADMINISTER,
-        ExpireHold { .. } => Permissions(0),
+        ScheduleEpoch { .. } | CancelEpoch { .. } => Permissions::ADMINISTER,
+        // The approvals and the statements in its attachment authorize an activation.
+        ActivateEpoch { .. } | ExpireHold { .. } => Permissions(0),
     }
 }
 

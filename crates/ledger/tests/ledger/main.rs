@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 
 mod determinism;
+mod epochs;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod fixture;

@@ -1,5 +1,5 @@
-//! A naive model of `docs/ledger.md` that shares no code with the ledger. It copies the state for every group, and
-//! recomputes every sum.
+//! A naive model of `docs/ledger.md` that shares no code with the ledger but `EpochState`. It copies the state for
+//! every group, and recomputes every sum.
 
 #[path = "model_hashes.rs"]
 mod hashes;
@@ -7,6 +7,7 @@ mod hashes;
 use std::collections::BTreeMap;
 
 use attestlog_types::ResultCode::{self, *};
+use attestlog_types::epoch::EpochState;
 use attestlog_types::{
     Account, AccountKind, AccountState, Action, BatchRecord, Domain, Effect, Envelope, FreezeDirection,
     Genesis, Header, Hold, Operation, Signer, SignerIndex, TransferId,
@@ -27,7 +28,11 @@ pub struct Key {
 }
 
 #[derive(Clone, Copy)]
-struct Context {
+struct Context<'a> {
+    genesis: &'a Genesis,
+    /// The epoch and the timestamp.
+    block: (u64, u64),
+    attachment: &'a [u8],
     time_ms: u64,
     signer: SignerIndex,
     permissions: u8,
@@ -55,6 +60,8 @@ pub struct Model {
     pub table_lengths: [usize; 3],
     /// The position of every outcome. Nothing is ever released, so the copies share their structure.
     pub outcomes: RedBlackTreeMap<TransferId, u64>,
+    /// The encoded `EpochState`.
+    pub membership: Vec<u8>,
     next_position: u64,
 }
 
@@ -91,13 +98,23 @@ impl Model {
         let (time_ms, parent_signers) = (timestamp_us / 1000, self.signers.clone());
         self.first_key +=
             self.keys.iter().skip(self.first_key).take_while(|key| key.deadline_ms <= time_ms).count();
+        if parent.is_boundary() {
+            let previous_boundary_hash = parent.compute_hash();
+            self.membership = EpochState { previous_boundary_hash, ..self.get_epoch_state(genesis) }.encode();
+        }
         let mut entries = self.expire_holds(genesis, parent, timestamp_us);
         for envelope in envelopes {
             let signer = envelope.get_signer();
             let permissions = parent_signers[usize::from(signer)].permissions.0;
             let permissions = if permissions & 8 != 0 { permissions | 16 } else { permissions };
             for group in envelope.get_operations().split_inclusive(|operation| !operation.linked) {
-                let outcomes = self.execute_group(genesis, group, Context { time_ms, signer, permissions });
+                let (block, attachment) =
+                    ((parent.get_child_epoch(), timestamp_us), envelope.get_attachment().unwrap_or_default());
+                let outcomes = self.execute_group(
+                    genesis,
+                    group,
+                    Context { genesis, block, attachment, time_ms, signer, permissions },
+                );
                 entries.extend(
                     group
                         .iter()
@@ -108,6 +125,10 @@ impl Model {
         }
         self.update_table_lengths();
         entries
+    }
+
+    pub fn get_epoch_state(&self, genesis: &Genesis) -> EpochState {
+        EpochState::decode(genesis, &self.membership).unwrap()
     }
 
     fn expire_holds(&mut self, genesis: &Genesis, parent: &Header, timestamp_us: u64) -> Vec<ModelEntry> {
@@ -191,16 +212,24 @@ impl Model {
     }
 
     fn execute_operation(&mut self, operation: &Operation, position: u64, context: Context) -> Outcome {
-        let (action, Context { time_ms, signer, permissions }) = (operation.get_action(), context);
+        let (action, Context { time_ms, signer, permissions, .. }) = (operation.get_action(), context);
         let required = match action {
             Action::OpenAccount { kind: AccountKind::Issuer, .. } => 8,
             Action::AddSigner { .. } | Action::RevokeSigner { .. } | Action::SetPermissions { .. } => 8,
             Action::Freeze { .. } | Action::Unfreeze { .. } => 4,
             Action::SetLimits { .. } => 16,
+            Action::ScheduleEpoch { .. } | Action::CancelEpoch { .. } => 8,
+            Action::ActivateEpoch { .. } => 0,
             _ => 1,
         };
-        reject_first(&[(permissions & required == 0, Unauthorized)])?;
+        reject_first(&[(permissions & required != required, Unauthorized)])?;
         match action {
+            Action::ScheduleEpoch { .. } | Action::ActivateEpoch { .. } | Action::CancelEpoch { .. } => {
+                let mut state = self.get_epoch_state(context.genesis);
+                let result = state.apply_action(context.genesis, context.block, &action, context.attachment);
+                result.map_err(|error| error.get_result_code())?;
+                self.membership = state.encode();
+            }
             Action::Transfer { debit, credit, amount, up_to } => {
                 let room =
                     self.check_payment(debit, credit, amount, if up_to { 1 } else { amount }, permissions)?;

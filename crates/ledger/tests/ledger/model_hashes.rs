@@ -84,6 +84,7 @@ impl Model {
             .keys
             .iter()
             .flat_map(|key| encode((key.prefix, key.signer, 0u16, key.position, key.deadline_ms)));
+        manifest.tables.membership.clone_from(&self.membership);
         manifest.tables.keys = KeyRange { first: self.first_key as u64, end: self.keys.len() as u64 };
         manifest.tables.key_run_roots =
             compute_chunk_roots(&keys.collect::<Vec<_>>()).split_off(self.first_key / CHUNK_ACCOUNTS);

@@ -165,6 +165,9 @@ impl ReferenceChain {
         );
         let (delta_hash, manifest) = (state.compute_delta_hash(parent_state), state.compute_manifest());
         let options = HeaderOptions {
+            next_epoch_hash: state
+                .get_epoch_state(&self.genesis)
+                .compute_next_epoch_hash(parent.get_child_epoch()),
             tables_hash: manifest.compute_table_roots().compute_header_field(),
             ..HeaderOptions::default()
         };

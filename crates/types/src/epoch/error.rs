@@ -1,5 +1,7 @@
 //! Why a change of the epoch is refused.
 
+use crate::ResultCode;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EpochError {
     #[error("invalid configuration: {0}")]
@@ -14,4 +16,17 @@ pub enum EpochError {
     NoScheduledChange,
     #[error("the new members are not ready: {0}")]
     MembersNotReady(String),
+}
+
+impl EpochError {
+    pub fn get_result_code(&self) -> ResultCode {
+        match self {
+            Self::InvalidConfig(_) => ResultCode::InvalidEpochConfig,
+            Self::MissingApproval(_) => ResultCode::MissingApproval,
+            Self::StaleEpoch(_) => ResultCode::StaleEpoch,
+            Self::ChangePending { .. } => ResultCode::ChangePending,
+            Self::NoScheduledChange => ResultCode::NoScheduledChange,
+            Self::MembersNotReady(_) => ResultCode::MembersNotReady,
+        }
+    }
 }

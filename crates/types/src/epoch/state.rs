@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{EpochConfig, EpochError, EpochProposal, Readiness, SignedProposal, check_readiness};
-use crate::{DecodeError, Domain, Genesis, Hash};
+use crate::{Action, DecodeError, Domain, Genesis, Hash};
 
 const NEXT_EPOCH_DOMAIN: Domain = Domain::new("attestlog/2/next-epoch");
 
@@ -49,9 +49,36 @@ impl EpochState {
         borsh::from_slice(bytes).map_err(|error| DecodeError::new(format!("invalid epoch state: {error}")))
     }
 
-    /// Returns the `next_epoch_hash` of the boundary block that this state follows.
-    pub fn compute_next_epoch_hash(&self) -> Hash {
-        compute_next_epoch_hash(&self.current, &self.previous_boundary_hash)
+    /// Returns the `next_epoch_hash` of the block of `block_epoch` that this state follows.
+    pub fn compute_next_epoch_hash(&self, block_epoch: u64) -> Option<Hash> {
+        (self.current.epoch > block_epoch)
+            .then(|| compute_next_epoch_hash(&self.current, &self.previous_boundary_hash))
+    }
+
+    /// Executes one of the three epoch operations in a block with `block_epoch` and `timestamp_us`.
+    pub fn apply_action(
+        &mut self,
+        genesis: &Genesis,
+        (block_epoch, timestamp_us): (u64, u64),
+        action: &Action,
+        attachment: &[u8],
+    ) -> Result<(), EpochError> {
+        if self.current.epoch != block_epoch {
+            return Err(EpochError::StaleEpoch(format!("an earlier entry has ended epoch {block_epoch}")));
+        }
+        let describe_error =
+            |error| EpochError::InvalidConfig(format!("the attachment is malformed: {error}"));
+        match action {
+            Action::ScheduleEpoch { .. } => {
+                self.schedule_change(genesis, borsh::from_slice(attachment).map_err(describe_error)?)
+            }
+            Action::ActivateEpoch { .. } => {
+                let statements: Vec<_> = borsh::from_slice(attachment).map_err(describe_error)?;
+                self.activate_change(&statements, timestamp_us)
+            }
+            Action::CancelEpoch { config_hash } => self.cancel_change(config_hash),
+            _ => Ok(()),
+        }
     }
 
     pub fn create_proposal(&self, genesis: &Genesis, config: EpochConfig) -> EpochProposal {

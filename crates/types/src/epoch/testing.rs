@@ -6,7 +6,11 @@ use std::sync::Arc;
 use super::state::compute_next_epoch_hash;
 use super::{EpochChain, EpochConfig, EpochProof, EpochProposal, Readiness, SignedProposal};
 use crate::testing::{TestCluster, build_unexecuted_block, derive_test_key};
-use crate::{Certificate, Committee, FinalityProof, Hash, Header, Phase, PublicKey, Role, SigningKey, Vote};
+use crate::wire::encode_frame;
+use crate::{
+    Action, Certificate, Committee, Envelope, FinalityProof, Hash, Header, Operation, Phase, PublicKey, Role,
+    SigningKey, TransferId, Vote, compute_attachment_hash,
+};
 
 /// The private keys of a `TestCluster` and of the members that a test adds.
 #[derive(Clone, Default)]
@@ -85,5 +89,30 @@ impl TestKeys {
         };
         let certificate = self.certify_header(committee, &boundary);
         EpochProof { boundary, certificate, next_config: Arc::new(next_config) }
+    }
+}
+
+impl TestCluster {
+    pub fn sign_schedule_envelope(&self, id: TransferId, signed: &SignedProposal) -> Envelope {
+        self.sign_attachment(id, &encode_frame(signed), |attachment_hash| Action::ScheduleEpoch {
+            attachment_hash,
+        })
+    }
+
+    pub fn sign_activation_envelope(&self, id: TransferId, statements: &[Readiness]) -> Envelope {
+        self.sign_attachment(id, &encode_frame(&statements), |attachment_hash| Action::ActivateEpoch {
+            attachment_hash,
+        })
+    }
+
+    fn sign_attachment(
+        &self,
+        id: TransferId,
+        attachment: &[u8],
+        create_action: fn(Hash) -> Action,
+    ) -> Envelope {
+        let operation = Operation::new(id, create_action(compute_attachment_hash(attachment)));
+        Envelope::sign_with_attachment(&self.genesis, 0, &self.signer_key, operation, attachment)
+            .expect("a valid attachment")
     }
 }
