@@ -103,6 +103,16 @@ impl Outcome {
         }
     }
 
+    /// Returns `None` unless `result`, which is for `operation.id`, is final.
+    pub(crate) fn from_lookup(operation: &Operation, result: LookupResult) -> Option<Self> {
+        match result {
+            LookupResult::Found(receipt) => Some(Self::from_receipt(operation, receipt)),
+            LookupResult::Expired => Some(Self::Expired),
+            LookupResult::Unknown(reason) => Some(Self::Unknown(reason)),
+            LookupResult::Pending | LookupResult::Unconfirmed => None,
+        }
+    }
+
     /// Returns `committed`, `rejected`, `conflict`, `expired`, `unknown` or `pending`.
     pub fn get_status(&self) -> &'static str {
         match self {

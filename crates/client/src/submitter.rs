@@ -5,6 +5,7 @@ mod engine;
 mod event;
 mod groups;
 pub(crate) mod keyed;
+mod old_operations;
 mod partition;
 mod recovery;
 mod router;

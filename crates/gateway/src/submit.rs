@@ -6,12 +6,14 @@ use std::time::Instant;
 use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{JsonBody, QueryParameters};
 use attestlog_api::json::SubmitResults;
-use attestlog_api::{ApiState, Problem, render_submitted_reply};
-use attestlog_client::{Outcome, PendingCause, SubmitError, Submitter};
+use attestlog_api::scheduling::{Party, run_in_background};
+use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
+use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
 use attestlog_types::Operation;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures_util::TryFutureExt;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -29,6 +31,7 @@ struct SubmitState(Arc<SharedState>);
 struct SharedState {
     api_state: ApiState,
     submitter: Submitter,
+    background_reader: Reader,
     metrics: Arc<Metrics>,
 }
 
@@ -43,11 +46,12 @@ pub(crate) fn create_submit_routes(
     submitter: Submitter,
     metrics: Arc<Metrics>,
 ) -> OpenApiRouter {
+    let background_reader = submitter.get_reader().create_isolated_reader();
     OpenApiRouter::new()
         .routes(routes!(submit_transfers))
         .routes(routes!(submit_operations))
         .routes(routes!(submit_envelope))
-        .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, metrics })))
+        .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, background_reader, metrics })))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -69,7 +73,7 @@ async fn submit_transfers(
     key: KeyHeader,
     JsonBody(request): JsonBody<TransferRequest>,
 ) -> Result<Response, Problem> {
-    state.sign_and_submit(request.into_operations(&grant, key)?, parameters).await
+    state.sign_and_submit(grant.origin, request.into_operations(&grant, key)?, parameters).await
 }
 
 /// Like `POST /v1/transfers`, for operations of any kind. Each kind needs its token scope.
@@ -82,7 +86,7 @@ async fn submit_operations(
     key: KeyHeader,
     JsonBody(request): JsonBody<OperationRequest>,
 ) -> Result<Response, Problem> {
-    state.sign_and_submit(request.into_operations(&grant, key)?, parameters).await
+    state.sign_and_submit(grant.origin, request.into_operations(&grant, key)?, parameters).await
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
@@ -106,17 +110,41 @@ async fn submit_envelope(
         }
         Ok(outcomes)
     };
-    state.run_submission(operations, with_receipts, submission).await
+    state.run_submission(operations, with_receipts, submission.map_err(convert_submit_error)).await
 }
 
 impl SharedState {
     async fn sign_and_submit(
         &self,
+        party: Party,
         operations: Vec<Operation>,
         parameters: SubmitParameters,
     ) -> Result<Response, Problem> {
         let with_receipts = parameters.receipts.unwrap_or(false);
-        self.run_submission(operations.clone(), with_receipts, self.submitter.submit(operations)).await
+        if self.submitter.get_reader().are_operations_old(&operations) {
+            let retry = Box::pin(self.answer_old_retry(party, operations.clone()));
+            return self.run_submission(operations, with_receipts, retry).await;
+        }
+        self.run_submission(
+            operations.clone(),
+            with_receipts,
+            self.submitter.submit(operations).map_err(convert_submit_error),
+        )
+        .await
+    }
+
+    /// Such a retry is a read of the sealed log, and must not delay payments.
+    async fn answer_old_retry(
+        &self,
+        party: Party,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Outcome>, Problem> {
+        let reader = self.background_reader.clone();
+        let retry = async move {
+            let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
+            reader.read_old_outcomes(&operations).await.map_err(convert_submit_error)
+        };
+        run_in_background(party, retry).await?
     }
 
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
@@ -124,11 +152,11 @@ impl SharedState {
         &self,
         operations: Vec<Operation>,
         with_receipts: bool,
-        submission: impl Future<Output = Result<Vec<Outcome>, SubmitError>>,
+        submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
     ) -> Result<Response, Problem> {
         check_receipt_count(with_receipts, operations.len())?;
         let start_time = Instant::now();
-        let outcomes = submission.await.map_err(convert_submit_error)?;
+        let outcomes = submission.await?;
         self.metrics.record_submission(&outcomes, start_time.elapsed());
         let is_large = SubmitResults::count_receipts(&outcomes, with_receipts) > MAX_INLINE_RECEIPTS;
         Ok(render_submitted_reply(is_large, move || {

@@ -193,19 +193,13 @@ impl Recovery {
             request.origins.into_iter().zip(results)
         {
             let is_revoked = suspected_signer.is_some_and(|signer| revoked_signers.contains(&signer));
-            submissions.update(submission_id, |submission| match result {
-                LookupResult::Found(receipt) => {
-                    let outcome = Outcome::from_receipt(&submission.content.get_operations()[index], receipt);
+            let revocation = (is_revoked && matches!(result, LookupResult::Pending))
+                .then_some(Outcome::Pending(PendingCause::RevokedSigner));
+            submissions.update(submission_id, |submission| {
+                let operation = &submission.content.get_operations()[index];
+                if let Some(outcome) = Outcome::from_lookup(operation, result).or(revocation) {
                     submission.resolve_operation(index, outcome);
                 }
-                LookupResult::Expired => submission.resolve_operation(index, Outcome::Expired),
-                LookupResult::Unknown(reason) => {
-                    submission.resolve_operation(index, Outcome::Unknown(reason))
-                }
-                LookupResult::Pending if is_revoked => {
-                    submission.resolve_operation(index, Outcome::Pending(PendingCause::RevokedSigner))
-                }
-                LookupResult::Pending | LookupResult::Unconfirmed => {}
             });
         }
         let mut resolved_envelopes = Vec::new();
