@@ -80,8 +80,7 @@ pub const STATE_SYNC: Target = Target {
 pub const FORWARDING: Target = Target {
     name: "forwarding",
     create_seeds: || {
-        let pooled =
-            create_envelopes(1).map(|envelope| PooledEnvelope { hash: envelope.compute_hash(), envelope });
+        let pooled = create_envelopes(1).map(PooledEnvelope::new);
         let refusals = vec![(pooled[0].hash, Refusal::PartlyLogged { is_logged: vec![true, false] })];
         vec![encode_value(&ForwardedBatch { envelopes: (1..).zip(pooled).collect(), refusals })]
     },

@@ -201,7 +201,8 @@ impl Driver {
         if previous.map(get_admission) != Some(get_admission(status)) {
             let mut submissions = self.replica.submissions.lock();
             submissions.set_forwarding_target(status.forwarding_target);
-            submissions.set_accepting(status.accepting);
+            // In a scheduled handover, the next sequencer accepts while the previous one still leads.
+            submissions.change_accepting(status.accepting, status.accepting != status.leading);
         }
         let summarize = |status: &CoreStatus| {
             (status.ready, status.voting, status.stall_reason.as_ref().map(std::mem::discriminant))

@@ -10,6 +10,7 @@ use attestlog_network::{ClientConnection, ClientListener, FrameReader, FrameSend
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions, SubmitterRecord};
 use attestlog_types::wire::{ClientRequest, Query, QueryError, Refusal, Scopes, ServerMessage, encode_frame};
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
@@ -83,11 +84,23 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
     }
 }
 
-/// Returns what a request of `frame_bytes` counts for in its party's budget. An accepted query is free here.
-fn estimate_cost(frame_bytes: usize, is_screened: bool, refusal: Option<&ServerMessage>) -> Duration {
-    let cost = REQUEST_COST + BYTE_COST * frame_bytes as u32 + SCREENING_COST * u32::from(is_screened);
+/// Whether a request's signature was verified on arrival.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Screening {
+    Unneeded,
+    /// The envelope is refused or joins an earlier copy, whatever its signature.
+    Skipped,
+    Done,
+}
+
+/// Returns what a request of `frame_bytes` counts for in its party's budget. An accepted query is free here, and an
+/// accepted envelope counts only if it is refused later.
+fn estimate_cost(frame_bytes: usize, screening: Screening, refusal: Option<&ServerMessage>) -> Duration {
+    let cost = REQUEST_COST
+        + BYTE_COST * frame_bytes as u32
+        + SCREENING_COST * u32::from(screening == Screening::Done);
     match refusal {
-        None if !is_screened => Duration::ZERO,
+        None if screening != Screening::Skipped => Duration::ZERO,
         None
         | Some(ServerMessage::Refused {
             refusal: Refusal::NotSequencer | Refusal::Overloaded { .. }, ..
@@ -101,18 +114,19 @@ impl Session {
     /// Returns when the connection closes, or with the error of a malformed request.
     async fn serve_requests(&self, mut reader: FrameReader) -> std::io::Result<()> {
         while let Ok(frame) = reader.read_frame().await {
-            let submit_id = ClientRequest::find_submit_id(&frame);
-            let mut is_screened =
-                submit_id.is_some() && self.scopes.relay && self.budget.record.needs_screening();
-            let refusal = match submit_id.filter(|_| !self.scopes.relay) {
-                Some(request_id) => Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
-                None => self.handle_request(&frame, &mut is_screened)?,
-            };
-            let cost = estimate_cost(frame.len(), is_screened, refusal.as_ref());
+            let (screening, refusal) =
+                match ClientRequest::find_submit_id(&frame).filter(|_| !self.scopes.relay) {
+                    Some(request_id) => (
+                        Screening::Unneeded,
+                        Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
+                    ),
+                    None => self.handle_request(&frame)?,
+                };
+            let cost = estimate_cost(frame.len(), screening, refusal.as_ref());
             if let Some(refusal) = refusal {
                 self.sink.send_frames(vec![self.budget.charge_refusal(encode_frame(&refusal)).await]);
             }
-            if !cost.is_zero()
+            if (!cost.is_zero() || screening == Screening::Done)
                 && let delay = self.budget.charge_waste(cost, self.shared.get_monotonic_us())
                 && !delay.is_zero()
             {
@@ -126,55 +140,56 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the refusal, if there is one. Clears `is_screened` if it refuses an envelope without screening it.
-    fn handle_request(&self, frame: &[u8], is_screened: &mut bool) -> std::io::Result<Option<ServerMessage>> {
+    /// Returns the refusal, if there is one.
+    fn handle_request(&self, frame: &[u8]) -> std::io::Result<(Screening, Option<ServerMessage>)> {
         Ok(match borsh::from_slice(frame)? {
             ClientRequest::Submit { request_id, may_forward, envelope } => {
-                let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
-                let screening =
-                    if *is_screened { self.screen_envelope(&pooled, is_screened) } else { Ok(()) };
-                let refusal =
-                    screening.and_then(|()| self.submit_envelope(request_id, may_forward, pooled)).err();
-                if let Some(Refusal::Overloaded { .. }) = refusal {
-                    self.shared.metrics.refusals.inc();
+                let (screening, admission) =
+                    self.submit_envelope(request_id, may_forward, PooledEnvelope::new(envelope));
+                match admission {
+                    Ok(true) => self.shared.send_event(Event::PoolGrew),
+                    Err(Refusal::Overloaded { .. }) => drop(self.shared.metrics.refusals.inc()),
+                    _ => {}
                 }
-                refusal.map(|refusal| ServerMessage::Refused { request_id, refusal })
+                self.shared.replica.verify_pooled_envelopes();
+                (screening, admission.err().map(|refusal| ServerMessage::Refused { request_id, refusal }))
             }
             ClientRequest::Query { request_id, min_height, query } => {
                 let error = self.start_query(request_id, min_height, query, frame.len()).err();
-                error.map(|error| ServerMessage::Reply { request_id, reply: Err(error) })
+                (
+                    Screening::Unneeded,
+                    error.map(|error| ServerMessage::Reply { request_id, reply: Err(error) }),
+                )
             }
         })
-    }
-
-    fn screen_envelope(&self, pooled: &PooledEnvelope, is_screened: &mut bool) -> Result<(), Refusal> {
-        let replica = &self.shared.replica;
-        replica
-            .submissions
-            .lock()
-            .check_capacity(self.client, &pooled.hash)
-            .inspect_err(|_| *is_screened = false)?;
-        let invalid = replica.screen_envelopes(&self.budget.record, &[&pooled.envelope]).pop();
-        invalid.map_or(Ok(()), |(_, refusal)| Err(refusal))
     }
 
     fn submit_envelope(
         &self,
         request_id: u64,
         may_forward: bool,
-        pooled: PooledEnvelope,
-    ) -> Result<(), Refusal> {
+        mut pooled: PooledEnvelope,
+    ) -> (Screening, Result<bool, Refusal>) {
         #[cfg(feature = "fault-injection")]
         if crate::faults::is_censored(&pooled.envelope) {
-            return Ok(());
+            return (Screening::Unneeded, Ok(false));
+        }
+        let (replica, record) = (&self.shared.replica, &self.budget.record);
+        let mut submissions = replica.submissions.lock();
+        let screening = match record.needs_screening() {
+            false => Screening::Unneeded,
+            true if submissions.would_add_envelope(self.client, &pooled.hash, may_forward) => Screening::Done,
+            true => Screening::Skipped,
+        };
+        if screening == Screening::Done {
+            let screen = || replica.screen_envelopes(record, &mut [&mut pooled]).pop();
+            if let Some((_, refusal)) = MutexGuard::unlocked(&mut submissions, screen) {
+                return (screening, Err(refusal));
+            }
         }
         let submit =
             if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
-        let admission = submit(&mut self.shared.replica.submissions.lock(), self.client, request_id, pooled);
-        if admission == Ok(true) {
-            self.shared.send_event(Event::PoolGrew);
-        }
-        admission.map(drop)
+        (screening, submit(&mut submissions, self.client, request_id, pooled))
     }
 
     /// `query_bytes` is the size of the request, which counts against the budget until the reply does.

@@ -77,6 +77,13 @@ impl PeerReceiver {
                 if admission.has_pool_grown {
                     shared.send_event(Event::PoolGrew);
                 }
+                // In a task of its own, so that the standby's budget does not pay for it.
+                let replica = shared.replica.clone();
+                tokio::spawn(async move {
+                    while replica.verify_pooled_envelopes() {
+                        tokio::task::yield_now().await;
+                    }
+                });
             }
         }
     }

@@ -4,17 +4,25 @@ use std::collections::BTreeSet;
 
 use attestlog_consensus::{EnvelopeState, MAX_BLOCK_ENVELOPES};
 use attestlog_ledger::Ledger;
-use attestlog_types::{Block, Envelope, Operation};
+use attestlog_types::{Block, Envelope, Operation, TransferId};
 
-use crate::Replica;
 use crate::screening::find_invalid_envelopes;
+use crate::{PooledEnvelope, Replica};
 
-/// Whether one of `operations` would get an outcome in a child of the ledger's tip that has `timestamp_us`.
+/// Returns the ids of `operations` that would get an outcome in a child of the ledger's tip that has `timestamp_us`.
+pub(crate) fn iter_new_ids(
+    ledger: &Ledger,
+    timestamp_us: u64,
+    operations: &[Operation],
+) -> impl Iterator<Item = TransferId> {
+    let admitted_times = ledger.get_genesis().get_admitted_id_times(timestamp_us);
+    let ids = operations.iter().map(|operation| operation.id);
+    ids.filter(move |id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(*id).is_none())
+}
+
 /// Anybody who reads the log can send its envelopes again. Including those would fill the disks.
 pub(crate) fn has_new_id(ledger: &Ledger, timestamp_us: u64, operations: &[Operation]) -> bool {
-    let admitted_times = ledger.get_genesis().get_admitted_id_times(timestamp_us);
-    let mut ids = operations.iter().map(|operation| operation.id);
-    ids.any(|id| admitted_times.contains(&id.get_time_ms()) && ledger.find_id(id).is_none())
+    iter_new_ids(ledger, timestamp_us, operations).next().is_some()
 }
 
 /// Whether one of `operations` has an outcome at `published_end` or above.
@@ -36,7 +44,8 @@ pub(crate) fn check_envelope(replica: &Replica, envelope: &Envelope, min_timesta
     let signers = ledger.get_signers();
     drop(ledger_guard);
     let is_valid = signers.get_signer(envelope.get_signer()).is_some_and(|signer| !signer.revoked)
-        && find_invalid_envelopes(&replica.genesis, &signers, 1, |_| envelope, None).is_empty();
+        && find_invalid_envelopes(&replica.genesis, &signers, &[PooledEnvelope::new(envelope.clone())], None)
+            .is_empty();
     if is_valid { EnvelopeState::Admissible } else { EnvelopeState::Inadmissible }
 }
 
@@ -63,7 +72,6 @@ pub(crate) fn find_admission_fault(ledger: &Ledger, block: &Block) -> Option<Str
 #[cfg(test)]
 mod tests {
     use attestlog_ledger::{ExecutionPath, LedgerConfig};
-    use attestlog_types::TransferId;
     use attestlog_types::state::generate_accounts;
     use attestlog_types::testing::{TestCluster, build_unexecuted_block};
 

@@ -6,15 +6,17 @@ use attestlog_ledger::{Ledger, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash};
 
-use crate::admission::{has_new_id, has_unpublished_id};
-use crate::duplicate_filter::DuplicateFilter;
-use crate::screening::find_invalid_envelopes;
+use crate::admission::{has_new_id, has_unpublished_id, iter_new_ids};
+use crate::duplicate_filter::{DuplicateFilter, find_superseded_envelopes};
+use crate::screening::{find_invalid_envelopes, needs_verification};
 use crate::{Executor, PooledEnvelope, Replica};
 
 /// With fewer pooled operations a block has capacity for duplicates, and returning them would only add latency.
 const MIN_BACKLOG_OPERATIONS: usize = 8192;
 /// Bounds how long a flood of retries can delay one block.
 const MAX_SELECTION_ROUNDS: usize = 8;
+/// Verifying fewer signatures takes less time than waking a thread.
+const MIN_CONCURRENT_SIGNATURES: usize = 32;
 
 pub(crate) struct BlockRequest {
     pub parent_hash: Hash,
@@ -30,6 +32,8 @@ struct Selection {
     refused: Vec<(Hash, Refusal)>,
     /// Envelopes without a new id that repeat an id of an unfinalized ancestor, usually because of a carry-over.
     in_ancestors: Vec<Hash>,
+    /// Envelopes whose new ids are all in an included one.
+    superseded: Vec<Hash>,
 }
 
 impl Executor {
@@ -44,20 +48,13 @@ impl Executor {
 
         // Forgeries are rare, so execution does not wait for the signatures, and is repeated if one is invalid.
         let included = &selection.included;
-        let get_envelope = |index: usize| &included[index].envelope;
+        let signature_count = included.iter().filter(|pooled| needs_verification(&signers, pooled)).count();
+        let pool = self.thread_pool.as_deref().filter(|_| signature_count >= MIN_CONCURRENT_SIGNATURES);
         let (mut block, invalid) = run_concurrently(
-            self.thread_pool.as_deref(),
+            pool,
             included.iter().map(|pooled| pooled.envelope.get_operations().len()).sum(),
             || self.execute_selection(request, &selection),
-            || {
-                find_invalid_envelopes(
-                    &replica.genesis,
-                    &signers,
-                    included.len(),
-                    get_envelope,
-                    self.thread_pool.as_deref(),
-                )
-            },
+            || find_invalid_envelopes(&replica.genesis, &signers, included, pool),
         );
         if !invalid.is_empty() {
             for (index, refusal) in invalid.into_iter().rev() {
@@ -69,6 +66,7 @@ impl Executor {
         let mut submissions = replica.submissions.lock();
         selection.refused.into_iter().for_each(|(hash, refusal)| submissions.refuse_envelope(&hash, refusal));
         submissions.expect_envelopes(height - 1, selection.in_ancestors);
+        submissions.expect_envelopes(height, selection.superseded);
         submissions.expect_envelopes(height, selection.included.iter().map(|pooled| pooled.hash).collect());
         block
     }
@@ -100,10 +98,7 @@ fn fill_block(
     let max_operations = request.max_operations.min(ledger.count_free_entries(request.timestamp_us));
     let mut selection = Selection::default();
     let mut required_hashes = BTreeSet::new();
-    let required = request
-        .required_envelopes
-        .iter()
-        .map(|envelope| PooledEnvelope { hash: envelope.compute_hash(), envelope: envelope.clone() });
+    let required = request.required_envelopes.iter().cloned().map(PooledEnvelope::new);
     let required = required.filter(|pooled| required_hashes.insert(pooled.hash)).collect();
     select_envelopes(ledger, required, request, published_end, None, &mut selection);
     for _ in 0..MAX_SELECTION_ROUNDS {
@@ -123,10 +118,14 @@ fn fill_block(
             break;
         }
     }
+    let list_new_ids = |operations| iter_new_ids(ledger, request.timestamp_us, operations);
+    for index in find_superseded_envelopes(&selection.included, list_new_ids).into_iter().rev() {
+        selection.superseded.push(selection.included.remove(index).hash);
+    }
     selection
 }
 
-/// Makes every check but the signature, so that a flood of retries costs no verification.
+/// Makes every check but the signature, so that a retry costs the builder no verification.
 fn select_envelopes(
     ledger: &Ledger,
     candidates: Vec<PooledEnvelope>,
@@ -195,7 +194,7 @@ mod tests {
         };
         let count_verdicts = |operations: &[Operation], published_end| {
             let envelope = keys.sign_envelope(operations.to_vec());
-            let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+            let pooled = PooledEnvelope::new(envelope);
             let mut selection = Selection::default();
             select_envelopes(&ledger, vec![pooled], &request, published_end, None, &mut selection);
             (selection.included.len(), selection.in_ancestors.len(), selection.refused.len())

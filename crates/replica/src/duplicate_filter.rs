@@ -1,8 +1,10 @@
 //! Returns envelopes that mix many logged ids with new ones, so that retries do not displace a backlog from
 //! blocks. Only the signer can remove operations from an envelope. See `journal/retry-floods.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use attestlog_storage::Cache;
-use attestlog_types::{Hash, TransferId};
+use attestlog_types::{Hash, Operation, TransferId};
 
 use crate::PooledEnvelope;
 
@@ -46,9 +48,35 @@ impl DuplicateFilter {
     }
 }
 
+/// Returns the ascending indexes of the `envelopes` whose new ids are all in an earlier one.
+///
+/// A hedged copy of a returned envelope passes the filter, and can meet its replacement in one block. The two have
+/// the same signer and the same first new id, so no other pairs are compared.
+pub(crate) fn find_superseded_envelopes<'a, I: Iterator<Item = TransferId>>(
+    envelopes: &'a [PooledEnvelope],
+    list_new_ids: impl Fn(&'a [Operation]) -> I,
+) -> Vec<usize> {
+    let get_operations = |index: usize| envelopes[index].envelope.get_operations();
+    let is_returnable = |index: usize| get_operations(index).len() >= MIN_ENVELOPE_OPERATIONS;
+    if !(0..envelopes.len()).any(is_returnable) {
+        return Vec::new();
+    }
+    // By signer and first new id: the first such envelope, and its ids once they are needed.
+    let mut firsts = BTreeMap::<_, (usize, Option<BTreeSet<TransferId>>)>::new();
+    let is_superseded = |&index: &usize| {
+        let key = (envelopes[index].envelope.get_signer(), list_new_ids(get_operations(index)).next());
+        let (first_index, ids) = firsts.entry(key).or_insert((index, None));
+        if *first_index == index || !(is_returnable(*first_index) || is_returnable(index)) {
+            return false;
+        }
+        let ids = ids.get_or_insert_with(|| get_operations(*first_index).iter().map(|it| it.id).collect());
+        list_new_ids(get_operations(index)).all(|id| ids.contains(&id))
+    };
+    (0..envelopes.len()).filter(is_superseded).collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use attestlog_types::Operation;
     use attestlog_types::testing::TestCluster;
 
     use super::*;
@@ -58,7 +86,7 @@ mod tests {
         let operations =
             (0..operation_count).map(|index| Operation::new_transfer(TransferId::new(index, 0), 1, 2, 3));
         let envelope = TestCluster::new(&[1], 1, 0).sign_envelope(operations.collect());
-        PooledEnvelope { hash: envelope.compute_hash(), envelope }
+        PooledEnvelope::new(envelope)
     }
 
     fn is_even(id: TransferId) -> bool {
@@ -71,6 +99,25 @@ mod tests {
         let flags = filter.find_duplicates(&pooled, is_even);
         assert_eq!(flags, Some([true, false].repeat(50)));
         assert_eq!(filter.find_duplicates(&pooled, is_even), None);
+    }
+
+    #[test]
+    fn returned_envelope_and_its_replacement_do_not_share_a_block() {
+        let cluster = TestCluster::new(&[1], 1, 0);
+        let sign_transfers = |times: &mut dyn Iterator<Item = u64>| {
+            let transfers = times.map(|time| Operation::new_transfer(TransferId::new(time, 0), 1, 2, 3));
+            PooledEnvelope::new(cluster.sign_envelope(transfers.collect()))
+        };
+        let (returned, replacement) = (create_envelope(100), sign_transfers(&mut (1..100).step_by(2)));
+        let longer = sign_transfers(&mut (1..102));
+        let find_superseded = |envelopes: [&PooledEnvelope; 3]| {
+            let list_new_ids = |operations: &[Operation]| {
+                Vec::from_iter(operations.iter().map(|it| it.id).filter(|id| !is_even(*id))).into_iter()
+            };
+            find_superseded_envelopes(&envelopes.map(Clone::clone), list_new_ids)
+        };
+        assert_eq!(find_superseded([&returned, &replacement, &longer]), [1]);
+        assert_eq!(find_superseded([&replacement, &longer, &returned]), [2]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What sequencers send each other so that a standby can take submissions. See `journal/forwarding.md`.
 //!
-//! A standby forwards an envelope once and does not keep it. It sends the receipt from its own copy of the
-//! block and relays any refusal. Every retry is the client's, so a lost frame costs only a timeout.
+//! A standby sends the receipt from its own copy of the block. It passes an envelope that missed the end of a term to
+//! the next leader, and relays any other refusal. All other retries are the client's, so a lost frame costs only a timeout.
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
@@ -85,10 +85,14 @@ impl Outbox {
         Poll::Ready(std::mem::take(&mut self.batches))
     }
 
-    fn open_batch(&mut self, to: NodeIndex) -> &mut ForwardedBatch {
+    pub fn wake_consumer(&mut self) {
         if let Some(consumer) = self.consumer.take() {
             consumer.wake();
         }
+    }
+
+    fn open_batch(&mut self, to: NodeIndex) -> &mut ForwardedBatch {
+        self.wake_consumer();
         self.batches.entry(to).or_default()
     }
 }

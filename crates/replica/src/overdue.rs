@@ -161,7 +161,7 @@ impl Executor {
             }
             watched.times_us = watched.times_us.map(|(first_us, _)| (first_us, search.now_us));
             if !is_at_leader {
-                submissions.forward_again(search.leader, WATCHLIST_CLIENT, PooledEnvelope { hash, envelope });
+                submissions.forward_again(search.leader, WATCHLIST_CLIENT, PooledEnvelope::new(envelope));
             }
         }
         found

@@ -1,10 +1,11 @@
 //! Envelopes that wait for a block, queued so that no submitter can starve another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 
 use attestlog_consensus::MAX_BLOCK_ENVELOPES;
-use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
+use attestlog_types::{Envelope, Hash, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Identifies one client connection.
@@ -34,16 +35,24 @@ pub struct PooledEnvelope {
     #[borsh(skip)]
     pub hash: Hash,
     pub envelope: Envelope,
+    /// The key under which this node has verified the signature. A signer's index would not do: it can name another
+    /// key after a rollback.
+    #[borsh(skip)]
+    pub(crate) verified_key: Option<PublicKey>,
 }
 
 /// A peer's hash would not be believed, so decoding computes it.
 impl BorshDeserialize for PooledEnvelope {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Envelope::deserialize_reader(reader).map(|envelope| Self { hash: envelope.compute_hash(), envelope })
+        Envelope::deserialize_reader(reader).map(Self::new)
     }
 }
 
 impl PooledEnvelope {
+    pub fn new(envelope: Envelope) -> Self {
+        Self { hash: envelope.compute_hash(), envelope, verified_key: None }
+    }
+
     pub(crate) fn get_weight(&self) -> usize {
         self.envelope.get_operations().len().max(MIN_ENVELOPE_WEIGHT)
     }
@@ -76,12 +85,15 @@ pub struct EnvelopePool {
     virtual_time: u64,
     weight: usize,
     operation_count: usize,
+    /// The latest envelopes that were pooled without a `verified_key`. Some may have left the pool.
+    unverified: VecDeque<PoolKey>,
 }
 
 impl EnvelopePool {
     /// `capacity` counts operations. Clients that are within their shares may exceed it; see `has_capacity_for`.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, sources: BTreeMap::new(), virtual_time: 0, weight: 0, operation_count: 0 }
+        let (sources, unverified) = Default::default();
+        Self { capacity, sources, virtual_time: 0, weight: 0, operation_count: 0, unverified }
     }
 
     pub fn get_capacity(&self) -> usize {
@@ -115,14 +127,39 @@ impl EnvelopePool {
         source.weight += pooled.get_weight();
         self.weight += pooled.get_weight();
         self.operation_count += pooled.envelope.get_operations().len();
+        if pooled.verified_key.is_none() {
+            self.unverified.truncate(MAX_BLOCK_ENVELOPES - 1);
+            self.unverified.push_front(key);
+        }
         source.envelopes.insert(key, pooled);
         key
     }
 
+    /// Returns copies of envelopes that nobody has begun to verify: none, or a number within `counts`, unless some have
+    /// left the pool.
+    pub(crate) fn take_unverified(
+        &mut self,
+        counts: RangeInclusive<usize>,
+    ) -> Vec<(PoolKey, PooledEnvelope)> {
+        let count = if self.unverified.len() < *counts.start() { 0 } else { *counts.end() };
+        let keys = self.unverified.split_off(self.unverified.len().saturating_sub(count));
+        keys.into_iter().filter_map(|key| Some((key, self.find_envelope(key)?.clone()))).collect()
+    }
+
+    /// Copies the `verified_key` of `verified` to the pooled envelope, if that still waits at `key`.
+    pub(crate) fn record_verification(&mut self, key: PoolKey, verified: &PooledEnvelope) {
+        if let Some(pooled) = self.find_envelope(key).filter(|pooled| pooled.hash == verified.hash) {
+            pooled.verified_key = verified.verified_key;
+        }
+    }
+
+    fn find_envelope(&mut self, key: PoolKey) -> Option<&mut PooledEnvelope> {
+        self.sources.get_mut(&key.origin.forwarder)?.envelopes.get_mut(&key)
+    }
+
     /// Requeues the envelope `hash` for `origin`, if it still waits at `key`.
     pub fn move_envelope(&mut self, key: PoolKey, hash: Hash, origin: Origin) {
-        let queued = self.sources.get(&key.origin.forwarder).and_then(|source| source.envelopes.get(&key));
-        if queued.is_some_and(|pooled| pooled.hash == hash)
+        if self.find_envelope(key).is_some_and(|pooled| pooled.hash == hash)
             && let Some(pooled) = self.remove_envelope(key)
         {
             self.push_envelope(origin, pooled);
@@ -160,6 +197,9 @@ impl EnvelopePool {
                 break;
             }
             taken.extend(self.pop_envelope());
+        }
+        if self.weight == 0 {
+            self.unverified.clear();
         }
         taken.append(&mut expired);
         taken
@@ -207,7 +247,7 @@ mod tests {
     fn create_envelope(cluster: &TestCluster, debit: u64, operation_count: usize) -> PooledEnvelope {
         let operation = Operation::new_transfer(TransferId::new(1, 1), debit, 0, 1);
         let envelope = cluster.sign_envelope(vec![operation; operation_count]);
-        PooledEnvelope { hash: envelope.compute_hash(), envelope }
+        PooledEnvelope::new(envelope)
     }
 
     fn list_debits(block: &[PooledEnvelope]) -> Vec<u64> {
@@ -221,7 +261,7 @@ mod tests {
         for (debit, id_time_ms) in (0..).zip([9, 9, 10, 9, 10, 10]) {
             let operation = Operation::new_transfer(TransferId::new(id_time_ms, 1), debit, 0, 1);
             let envelope = cluster.sign_envelope(vec![operation]);
-            pool.push_envelope(FIRST_CLIENT, PooledEnvelope { hash: envelope.compute_hash(), envelope });
+            pool.push_envelope(FIRST_CLIENT, PooledEnvelope::new(envelope));
         }
         assert_eq!(list_debits(&pool.take_block(&[], 2, 10)), [2, 4, 0, 1, 3]);
     }

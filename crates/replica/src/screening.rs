@@ -1,18 +1,20 @@
 //! Keeps forged envelopes out of the pool, where one costs the block a second execution and a search for it.
 //!
-//! The builder verifies signatures in batches beside the execution. That suffices for submitters whose last
-//! envelope reached the log. The envelopes of any other are verified on arrival, on the receiving thread.
+//! The envelopes of a submitter whose last one reached the log are pooled at once. Receiving threads verify them in
+//! batches while they wait, and the builder verifies the rest. Those of any other submitter are verified first.
 
+use std::borrow::Borrow;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use attestlog_ledger::{SignerTable, find_invalid_signatures};
 use attestlog_types::wire::Refusal;
-use attestlog_types::{Envelope, Genesis, NodeIndex};
+use attestlog_types::{Genesis, NodeIndex};
 use rayon::ThreadPool;
 
-use crate::{BatchAdmission, ForwardedBatch, Replica};
+use crate::{BatchAdmission, ForwardedBatch, PooledEnvelope, Replica};
 
 /// After a forgery has reached the builder, this many envelopes of its party must pass the screening.
 const PROBATION_ENVELOPE_COUNT: u64 = 100_000;
@@ -23,6 +25,10 @@ const CREDITS_PER_RECEIPT: usize = 2 * MIN_WASTED_OPERATIONS;
 const MAX_CREDITS: usize = 32 * CREDITS_PER_RECEIPT;
 /// An operation takes the builder about 100 ns, and counts eightfold because every payment waits for that thread.
 const WASTED_NS_PER_OPERATION: u64 = 800;
+/// The screening of one envelope, at that rate.
+const SCREENING_OPERATIONS: usize = 88;
+/// Fewer envelopes would leave lanes of the verification unused, and more would keep a thread for over a millisecond.
+const EARLY_VERIFICATION_COUNTS: RangeInclusive<usize> = 16..=256;
 /// Four times its verification. An honest standby screens too, so it forwards few.
 const FORWARDED_FORGERY_COST: Duration = Duration::from_micros(240);
 
@@ -64,7 +70,11 @@ impl SubmitterRecord {
         let _ = self.credits.fetch_update(Relaxed, Relaxed, add_credits);
     }
 
+    /// The screening of an envelope is waste only if the envelope is refused after all.
     pub(crate) fn record_refusal(&self, refusal: &Refusal, operation_count: usize) {
+        if !self.is_productive() {
+            self.party.wasted_operations.fetch_add(SCREENING_OPERATIONS as u64, Relaxed);
+        }
         let cost = operation_count.max(MIN_WASTED_OPERATIONS);
         let spend_credits = |credits: usize| credits.checked_sub(cost);
         match refusal {
@@ -82,19 +92,24 @@ impl SubmitterRecord {
     }
 }
 
-/// Returns, in ascending order, the indexes below `count` whose envelopes no block may hold, each with the reason.
-/// `signers` holds the signer of every envelope.
-pub(crate) fn find_invalid_envelopes<'a>(
+/// Returns, in ascending order, the indexes of the `envelopes` that no block may hold, each with the reason. It passes
+/// an envelope whose signer `signers` lacks, and verifies no signature twice.
+pub(crate) fn find_invalid_envelopes(
     genesis: &Genesis,
     signers: &SignerTable,
-    count: usize,
-    get_envelope: impl Fn(usize) -> &'a Envelope + Sync,
+    envelopes: &[impl Borrow<PooledEnvelope> + Sync],
     pool: Option<&ThreadPool>,
 ) -> Vec<(usize, Refusal)> {
-    let get_signature =
-        |index| (get_envelope(index).get_signer(), get_envelope(index).get_signed_digest(genesis));
-    let mut forged_indexes =
-        find_invalid_signatures(signers, count, get_signature, pool).into_iter().peekable();
+    let get_envelope = |index: usize| &envelopes[index].borrow().envelope;
+    let indexes: Vec<_> = (0..envelopes.len())
+        .filter(|index| needs_verification(signers, envelopes[*index].borrow()))
+        .collect();
+    let get_signature = |offset: usize| {
+        let envelope = get_envelope(indexes[offset]);
+        (envelope.get_signer(), envelope.get_signed_digest(genesis))
+    };
+    let forged_offsets = find_invalid_signatures(signers, indexes.len(), get_signature, pool);
+    let mut forged_indexes = forged_offsets.into_iter().map(|offset| indexes[offset]).peekable();
     let find_refusal = |index| {
         if forged_indexes.next_if_eq(&index).is_some() {
             return Some((index, Refusal::InvalidSignature));
@@ -103,32 +118,59 @@ pub(crate) fn find_invalid_envelopes<'a>(
         let permissions = signers.get_signer(envelope.get_signer())?.permissions;
         envelope.check_added_signers(permissions).err().map(|_| (index, Refusal::InvalidAddSigner))
     };
-    (0..count).filter_map(find_refusal).collect()
+    (0..envelopes.len()).filter_map(find_refusal).collect()
+}
+
+pub(crate) fn needs_verification(signers: &SignerTable, pooled: &PooledEnvelope) -> bool {
+    let signer = signers.get_signer(pooled.envelope.get_signer());
+    signer.is_some_and(|signer| pooled.verified_key != Some(signer.public_key))
 }
 
 impl Replica {
-    /// Verifies `envelopes`, which `submitter` sent, and returns the invalid ones like `find_invalid_envelopes`.
-    /// It never waits for the ledger, and leaves an unknown signer to the builder, whose table may be newer.
-    pub fn screen_envelopes(
-        &self,
-        submitter: &SubmitterRecord,
-        envelopes: &[&Envelope],
-    ) -> Vec<(usize, Refusal)> {
+    /// Sets the `verified_key` of the valid `envelopes`, and returns the others like `find_invalid_envelopes`. It never
+    /// waits for the ledger, and leaves an unknown signer to the builder, whose table may be newer.
+    fn verify_envelopes(&self, envelopes: &mut [&mut PooledEnvelope]) -> Vec<(usize, Refusal)> {
         if let Some(signers) = self.ledger.try_read().and_then(|ledger| Some(ledger.as_ref()?.get_signers()))
         {
             *self.screening_signers.lock() = signers;
         }
         let signers = self.screening_signers.lock().clone();
-        let is_known = |index: &usize| signers.get_signer(envelopes[*index].get_signer()).is_some();
-        let indexes: Vec<_> = (0..envelopes.len()).filter(is_known).collect();
-        let get_envelope = |index: usize| envelopes[indexes[index]];
-        let invalid = find_invalid_envelopes(&self.genesis, &signers, indexes.len(), get_envelope, None);
-        let count_down = |count: u64| Some(count.saturating_sub((indexes.len() - invalid.len()) as u64));
+        let invalid = find_invalid_envelopes(&self.genesis, &signers, envelopes, None);
+        for (index, pooled) in envelopes.iter_mut().enumerate() {
+            let is_valid = invalid.binary_search_by_key(&index, |(index, _)| *index).is_err();
+            let signer = signers.get_signer(pooled.envelope.get_signer()).filter(|_| is_valid);
+            pooled.verified_key = signer.map(|signer| signer.public_key);
+        }
+        invalid
+    }
+
+    /// Verifies `envelopes`, which `submitter` sent, and returns the invalid ones like `find_invalid_envelopes`.
+    pub fn screen_envelopes(
+        &self,
+        submitter: &SubmitterRecord,
+        envelopes: &mut [&mut PooledEnvelope],
+    ) -> Vec<(usize, Refusal)> {
+        let invalid = self.verify_envelopes(envelopes);
+        let valid_count = envelopes.iter().filter(|pooled| pooled.verified_key.is_some()).count();
+        let count_down = |count: u64| Some(count.saturating_sub(valid_count as u64));
         let _ = submitter.party.probation_envelope_count.fetch_update(Relaxed, Relaxed, count_down);
         if !invalid.is_empty() {
             submitter.credits.store(0, Relaxed);
         }
-        invalid.into_iter().map(|(index, refusal)| (indexes[index], refusal)).collect()
+        invalid
+    }
+
+    /// Verifies one batch of pooled envelopes, so that the builder need not. Returns false if too few wait. An invalid
+    /// envelope stays in the pool, and the builder refuses it. See `journal/staged-builder.md`.
+    pub fn verify_pooled_envelopes(&self) -> bool {
+        let mut batch = self.submissions.lock().pool.take_unverified(EARLY_VERIFICATION_COUNTS);
+        if batch.is_empty() {
+            return false;
+        }
+        self.verify_envelopes(&mut batch.iter_mut().map(|(_, pooled)| pooled).collect::<Vec<_>>());
+        let mut submissions = self.submissions.lock();
+        batch.iter().for_each(|(key, verified)| submissions.pool.record_verification(*key, verified));
+        true
     }
 
     /// Screens and pools what the sequencer `from` forwarded.
@@ -136,8 +178,8 @@ impl Replica {
         let submitter = self.submissions.lock().get_forwarder_record(from);
         let mut invalid = Vec::new();
         if submitter.needs_screening() {
-            let envelopes: Vec<_> = batch.envelopes.iter().map(|(_, pooled)| &pooled.envelope).collect();
-            invalid = self.screen_envelopes(&submitter, &envelopes);
+            let mut envelopes: Vec<_> = batch.envelopes.iter_mut().map(|(_, pooled)| pooled).collect();
+            invalid = self.screen_envelopes(&submitter, &mut envelopes);
         }
         let forgery_cost = FORWARDED_FORGERY_COST * invalid.len() as u32;
         let remove_envelope = |(index, refusal)| (batch.envelopes.remove(index).1.hash, refusal);

@@ -1,5 +1,8 @@
 //! A sequencer's side of the client protocol: admission, forwarding, and one answer for every submitted envelope.
 
+mod connections;
+mod standby;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -7,30 +10,19 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
-use bytes::Bytes;
 
 use crate::SubmitterRecord;
 use crate::forwarding::{ForwardedBatch, Outbox};
 use crate::overdue::Watchlist;
 use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
+pub use connections::ClientSink;
+use connections::Connections;
+use standby::ForwardedRequests;
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
 const REPORT_STEP_OPERATIONS: usize = 2048;
 /// Bounds the memory of a client that sends one envelope again and again.
 const MAX_WAITERS_PER_ENVELOPE: usize = 8;
-/// Forwarded envelopes without an answer. Each takes about 100 bytes.
-const MAX_FORWARDED_ENVELOPES: usize = 1 << 16;
-
-/// The sending half of a client connection. It must not block.
-pub trait ClientSink: Send + Sync {
-    /// Queues `frames` together, so that they leave in one write.
-    fn send_frames(&self, frames: Vec<Bytes>);
-
-    /// Returns where the outcomes of this connection's envelopes are recorded.
-    fn get_record(&self) -> Option<Arc<SubmitterRecord>> {
-        None
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Request {
@@ -64,15 +56,6 @@ struct PendingEnvelope {
     forwarded_key: Option<PoolKey>,
 }
 
-struct ForwardedRequest {
-    source: Source,
-    request: Request,
-    recipient: NodeIndex,
-    weight: usize,
-    /// The next `expire_forwarded` refuses it.
-    is_old: bool,
-}
-
 /// What `Submissions::admit_batch` did.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct BatchAdmission {
@@ -84,21 +67,18 @@ pub struct BatchAdmission {
 }
 
 pub struct Submissions {
-    is_accepting: bool,
     /// This node is close enough to the head to send timely receipts.
     can_forward: bool,
-    offers_forwarding: bool,
     /// Another sequencer that is believed to accept.
     forwarding_target: Option<NodeIndex>,
-    pool: EnvelopePool,
-    clients: BTreeMap<ClientId, Arc<dyn ClientSink>>,
-    next_client_id: ClientId,
+    pub(crate) pool: EnvelopePool,
+    connections: Connections,
     /// By envelope hash: everything that is pooled, or in a block that is not final.
     pending: BTreeMap<Hash, PendingEnvelope>,
     /// The envelopes that should be final once the log reaches each height.
     expected_by_height: BTreeMap<u64, Vec<Hash>>,
     /// Separate from `pending`, so that an envelope that another sequencer dropped can still be pooled here.
-    forwarded: BTreeMap<Hash, ForwardedRequest>,
+    forwarded: ForwardedRequests,
     pub(crate) watchlist: Watchlist,
     forwarder_records: BTreeMap<NodeIndex, Arc<SubmitterRecord>>,
     outbox: Outbox,
@@ -107,16 +87,13 @@ pub struct Submissions {
 impl Submissions {
     pub fn new(pool_capacity: usize) -> Self {
         Self {
-            is_accepting: false,
             can_forward: false,
-            offers_forwarding: false,
             forwarding_target: None,
             pool: EnvelopePool::new(pool_capacity),
-            clients: BTreeMap::new(),
-            next_client_id: 0,
+            connections: Connections::default(),
             pending: BTreeMap::new(),
             expected_by_height: BTreeMap::new(),
-            forwarded: BTreeMap::new(),
+            forwarded: ForwardedRequests::default(),
             watchlist: Watchlist::default(),
             forwarder_records: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -124,27 +101,22 @@ impl Submissions {
     }
 
     pub fn add_client(&mut self, sink: Arc<dyn ClientSink>) -> ClientId {
-        let offer = self.offers_forwarding.then_some(ServerMessage::Forwarding(true));
-        let messages = offer.into_iter().chain([ServerMessage::Accepting(self.is_accepting)]);
-        sink.send_frames(messages.map(|message| encode_frame(&message)).collect());
-        self.next_client_id += 1;
-        self.clients.insert(self.next_client_id, sink);
-        self.next_client_id
+        self.connections.add_client(sink)
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        self.clients.remove(&client);
+        self.connections.remove_client(client);
     }
 
     pub fn get_client_count(&self) -> usize {
-        self.clients.len()
+        self.connections.get_count()
     }
 
     pub fn get_pending_operation_count(&self) -> usize {
         self.pool.get_operation_count()
     }
 
-    /// Pools an envelope, whose signature is verified when a block is built. Returns whether the core should be
+    /// Pools an envelope, whose signature need not be verified yet. Returns whether the core should be
     /// told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
     pub fn submit_envelope(
         &mut self,
@@ -152,8 +124,8 @@ impl Submissions {
         request_id: u64,
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
-        let waiter = Waiter::Client(Request { client, request_id });
-        self.pool_envelope(Origin { forwarder: None, client }, waiter, pooled)
+        self.connections.record_direct_envelope(client);
+        self.pool_request(Request { client, request_id }, pooled)
     }
 
     /// Like `submit_envelope`, but a standby forwards the envelope to the accepting sequencer.
@@ -163,20 +135,29 @@ impl Submissions {
         request_id: u64,
         pooled: PooledEnvelope,
     ) -> Result<bool, Refusal> {
-        if self.is_accepting || self.pending.contains_key(&pooled.hash) {
-            return self.submit_envelope(client, request_id, pooled);
+        let request = Request { client, request_id };
+        if self.connections.is_accepting() || self.pending.contains_key(&pooled.hash) {
+            return self.pool_request(request, pooled);
         }
-        self.forward_envelope(Request { client, request_id }, pooled).map(|()| false)
+        self.forward_envelope(request, pooled).map(|()| false)
     }
 
-    /// Fails if this node accepts, but has no room for a new envelope of `client`. It is cheaper than screening one.
-    pub fn check_capacity(&self, client: ClientId, hash: &Hash) -> Result<(), Refusal> {
-        let is_new = self.is_accepting && !self.pending.contains_key(hash);
-        if is_new && !self.pool.has_capacity_for(Origin { forwarder: None, client }) {
-            Err(OVERLOADED)
-        } else {
-            Ok(())
-        }
+    /// Returns whether a submission of `client` would add the envelope `hash` to the pool or to a batch. Any other is
+    /// refused or joins an earlier copy, and needs no screening.
+    pub fn would_add_envelope(&self, client: ClientId, hash: &Hash, may_forward: bool) -> bool {
+        let is_admissible = match self.connections.is_accepting() {
+            true => self.pool.has_capacity_for(Origin { forwarder: None, client }),
+            false => may_forward && !self.forwarded.contains_hash(hash),
+        };
+        is_admissible && !self.pending.contains_key(hash)
+    }
+
+    fn pool_request(&mut self, request: Request, pooled: PooledEnvelope) -> Result<bool, Refusal> {
+        self.pool_envelope(
+            Origin { forwarder: None, client: request.client },
+            Waiter::Client(request),
+            pooled,
+        )
     }
 
     fn pool_envelope(
@@ -198,7 +179,7 @@ impl Submissions {
             // A client sends an unanswered envelope again in each term, which is no overload.
             waiters.retain(|other| match other {
                 _ if *other == waiter => false,
-                Waiter::Client(request) => self.clients.contains_key(&request.client),
+                Waiter::Client(request) => self.connections.has_client(request.client),
                 Waiter::Forwarder(_) => true,
             });
             if waiters.len() == MAX_WAITERS_PER_ENVELOPE {
@@ -207,7 +188,7 @@ impl Submissions {
             waiters.push(waiter);
             return Ok(false);
         }
-        if !self.is_accepting {
+        if !self.connections.is_accepting() {
             return Err(Refusal::NotSequencer);
         }
         if !self.pool.has_capacity_for(origin) {
@@ -222,32 +203,10 @@ impl Submissions {
         Ok(count_steps(&self.pool) > previous_steps)
     }
 
-    fn forward_envelope(&mut self, request: Request, pooled: PooledEnvelope) -> Result<(), Refusal> {
-        let hash = pooled.hash;
-        let is_eligible = self.can_forward && !self.forwarded.contains_key(&hash);
-        let recipient = self.forwarding_target.filter(|_| is_eligible);
-        // A leader that keeps this node too far behind to forward must not escape the watch.
-        self.watchlist.watch_envelope(request.client, &pooled, recipient);
-        let (recipient, weight) = (recipient.ok_or(Refusal::NotSequencer)?, pooled.get_weight());
-        let source = self.describe_source(Origin { forwarder: None, client: request.client }, &pooled);
-        if self.forwarded.len() == MAX_FORWARDED_ENVELOPES
-            || !self.outbox.push_envelope(recipient, request.client, pooled)
-        {
-            return Err(OVERLOADED);
-        }
-        self.forwarded.insert(hash, ForwardedRequest { source, request, recipient, weight, is_old: false });
-        Ok(())
-    }
-
-    /// Gives a watched envelope to a later leader. No client waits for the answer.
-    pub(crate) fn forward_again(&mut self, recipient: NodeIndex, client: ClientId, pooled: PooledEnvelope) {
-        self.outbox.push_envelope(recipient, client, pooled);
-    }
-
     fn describe_source(&mut self, origin: Origin, pooled: &PooledEnvelope) -> Source {
         let record = match origin.forwarder {
             Some(forwarder) => Some(self.get_forwarder_record(forwarder)),
-            None => self.clients.get(&origin.client).and_then(|sink| sink.get_record()),
+            None => self.connections.get_record(origin.client),
         };
         Source { record, operation_count: pooled.envelope.get_operations().len() }
     }
@@ -261,7 +220,7 @@ impl Submissions {
         refusals.into_iter().for_each(|(hash, refusal)| self.outbox.push_refusal(from, hash, refusal));
     }
 
-    /// Pools the envelopes that the sequencer `from` forwarded, and relays its refusals. Nothing is forwarded twice.
+    /// Pools the envelopes that the sequencer `from` forwarded, and handles its refusals. No envelope takes a second hop.
     pub fn admit_batch(&mut self, from: NodeIndex, batch: ForwardedBatch) -> BatchAdmission {
         let mut admission = BatchAdmission::default();
         for (client, pooled) in batch.envelopes {
@@ -274,42 +233,28 @@ impl Submissions {
                 }
             }
         }
-        let is_overload_plausible = !batch.refusals.is_empty() && self.can_have_filled_share();
-        for (hash, refusal) in batch.refusals {
-            self.watchlist.record_refusal(&hash, from);
-            if matches!(refusal, Refusal::Overloaded { .. }) && !is_overload_plausible {
-                continue;
-            }
-            let forwarded =
-                self.forwarded.extract_if(hash..=hash, |_, forwarded| forwarded.recipient == from).next();
-            if let Some((_, forwarded)) = forwarded {
-                forwarded.source.record_refusal(&refusal);
-                self.refuse_request(forwarded.request, refusal);
-            }
-        }
+        admission.has_pool_grown |= self.handle_refusals(from, batch.refusals);
         admission
     }
 
-    /// Even a full pool has a share for each standby. A client throttles on `Overloaded`, so a leader could use a false
-    /// one to keep that client's envelopes from the watchlist.
-    fn can_have_filled_share(&self) -> bool {
-        let mut weight = 0;
-        self.forwarded.values().any(|forwarded| {
-            weight += forwarded.weight;
-            weight >= self.pool.get_capacity() / 16
-        })
-    }
-
-    /// Takes the batches that wait for other sequencers. Only one task may poll.
+    /// Takes the batches that wait for other sequencers, which may be none while an announcement is in progress. Only
+    /// one task may poll, and it pauses after each result.
     pub fn poll_batches(&mut self, context: &Context) -> Poll<BTreeMap<NodeIndex, ForwardedBatch>> {
-        self.outbox.poll_batches(context)
+        match (self.connections.announce_next_step(), self.outbox.poll_batches(context)) {
+            (true, Poll::Pending) => Poll::Ready(BTreeMap::new()),
+            (_, batches) => batches,
+        }
     }
 
     /// Tells every client about a change. A sequencer that stops accepting refuses what is still pooled.
     pub fn set_accepting(&mut self, is_accepting: bool) {
-        if std::mem::replace(&mut self.is_accepting, is_accepting) != is_accepting {
-            self.broadcast_message(&ServerMessage::Accepting(is_accepting));
-        }
+        self.change_accepting(is_accepting, false);
+    }
+
+    /// Like `set_accepting`. If the change `is_scheduled`, the clients that forward are told gradually.
+    pub fn change_accepting(&mut self, is_accepting: bool, is_scheduled: bool) {
+        self.connections.set_accepting(is_accepting, is_scheduled);
+        self.outbox.wake_consumer();
         while !is_accepting && let Some(pooled) = self.pool.pop_envelope() {
             self.refuse_envelope(&pooled.hash, Refusal::NotSequencer);
         }
@@ -317,34 +262,7 @@ impl Submissions {
 
     /// Tells every client about a change. What is already forwarded still gets its answer.
     pub fn set_forwarding_offer(&mut self, offers_forwarding: bool) {
-        if std::mem::replace(&mut self.offers_forwarding, offers_forwarding) != offers_forwarding {
-            self.broadcast_message(&ServerMessage::Forwarding(offers_forwarding));
-        }
-    }
-
-    pub fn set_can_forward(&mut self, can_forward: bool) {
-        self.can_forward = can_forward;
-    }
-
-    pub fn set_forwarding_target(&mut self, target: Option<NodeIndex>) {
-        self.forwarding_target = target;
-    }
-
-    /// Makes clients resend what was forwarded to `peer`, whose connection has closed.
-    pub fn handle_disconnect(&mut self, peer: NodeIndex) {
-        self.refuse_forwarded(|forwarded| forwarded.recipient == peer);
-    }
-
-    /// Makes clients resend what was forwarded before the previous call and has no answer.
-    pub fn expire_forwarded(&mut self) {
-        self.refuse_forwarded(|forwarded| std::mem::replace(&mut forwarded.is_old, true));
-    }
-
-    fn refuse_forwarded(&mut self, mut is_lost: impl FnMut(&mut ForwardedRequest) -> bool) {
-        let lost: Vec<_> = self.forwarded.extract_if(.., |_, forwarded| is_lost(forwarded)).collect();
-        for (_, forwarded) in lost {
-            self.refuse_request(forwarded.request, Refusal::NotSequencer);
-        }
+        self.connections.set_forwarding_offer(offers_forwarding);
     }
 
     /// Each returned envelope must be passed to `refuse_envelope` or `expect_envelopes`.
@@ -368,8 +286,9 @@ impl Submissions {
         }
     }
 
-    fn refuse_request(&self, Request { client, request_id }: Request, refusal: Refusal) {
-        self.send_frames(client, vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
+    fn refuse_request(&mut self, Request { client, request_id }: Request, refusal: Refusal) {
+        self.connections
+            .send_frames(client, vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
     }
 
     pub(crate) fn expect_envelopes(&mut self, height: u64, hashes: Vec<Hash>) {
@@ -399,14 +318,16 @@ impl Submissions {
                 }));
             }
         }
-        frames_by_client.into_iter().for_each(|(client, frames)| self.send_frames(client, frames));
+        frames_by_client
+            .into_iter()
+            .for_each(|(client, frames)| self.connections.send_frames(client, frames));
         self.refuse_abandoned(block.get_height());
     }
 
     /// Forgets the envelope `hash`, and returns the requests that need its receipt.
     fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
         self.watchlist.remove_envelope(hash);
-        let (pending, forwarded) = (self.pending.remove(hash), self.forwarded.remove(hash));
+        let (pending, forwarded) = (self.pending.remove(hash), self.forwarded.remove_request(hash));
         let sources = [
             pending.as_ref().map(|pending| &pending.source),
             forwarded.as_ref().map(|forwarded| &forwarded.source),
@@ -429,17 +350,6 @@ impl Submissions {
                 self.refuse_envelope(&hash, Refusal::NotSequencer);
             }
         }
-    }
-
-    fn send_frames(&self, client: ClientId, frames: Vec<Bytes>) {
-        if let Some(sink) = self.clients.get(&client) {
-            sink.send_frames(frames);
-        }
-    }
-
-    fn broadcast_message(&self, message: &ServerMessage) {
-        let frame = encode_frame(message);
-        self.clients.values().for_each(|sink| sink.send_frames(vec![frame.clone()]));
     }
 }
 

@@ -106,7 +106,7 @@ impl Client {
         let open_ids = operations.iter().map(|operation| (operation.id, BTreeSet::new())).collect();
         let has_new_id = operations.iter().any(|it| it.id.get_time_ms() == world.get_wall_us() / 1000);
         let envelope = world.cluster.sign_envelope(operations);
-        let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+        let pooled = PooledEnvelope::new(envelope);
         let index = self.submissions.len();
         self.submissions.push(Submission {
             pooled,

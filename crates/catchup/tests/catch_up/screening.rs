@@ -66,7 +66,7 @@ impl Fixture {
 
     /// Returns the number of operations that entered the pool.
     fn forward_envelopes(&self, envelopes: &[Envelope]) -> usize {
-        let envelopes = envelopes.iter().map(|envelope| (1, pool_envelope(envelope))).collect();
+        let envelopes = envelopes.iter().map(|envelope| (1, PooledEnvelope::new(envelope.clone()))).collect();
         self.get_replica().admit_batch(STANDBY, ForwardedBatch { envelopes, ..Default::default() });
         self.get_replica().submissions.lock().get_pending_operation_count()
     }
@@ -93,10 +93,6 @@ impl Fixture {
     }
 }
 
-fn pool_envelope(envelope: &Envelope) -> PooledEnvelope {
-    PooledEnvelope { hash: envelope.compute_hash(), envelope: envelope.clone() }
-}
-
 #[test]
 fn forgeries_of_a_standby_reach_the_builder_at_most_once() {
     let mut fixture = Fixture::new();
@@ -108,6 +104,21 @@ fn forgeries_of_a_standby_reach_the_builder_at_most_once() {
     });
     // The first receipt earns the standby's envelopes a path without screening, until the builder finds a forgery.
     assert_eq!(pooled_counts, [1, 3, 1, 1, 1]);
+}
+
+#[test]
+fn forgeries_that_are_verified_early_stay_out_of_the_block() {
+    let mut fixture = Fixture::new();
+    let envelope = fixture.sign_transfer("signer-0");
+    fixture.forward_envelopes(&[envelope]);
+    fixture.publish_block();
+    let key_names = ["signer-0", "forger", "signer-0"].repeat(20);
+    let envelopes: Vec<_> = key_names.iter().map(|key_name| fixture.sign_transfer(key_name)).collect();
+    assert_eq!(fixture.forward_envelopes(&envelopes), 60);
+    assert_eq!([(); 2].map(|()| fixture.get_replica().verify_pooled_envelopes()), [true, false]);
+    let expected = envelopes.iter().zip(key_names).filter(|(_, key_name)| *key_name != "forger");
+    let expected: Vec<_> = expected.map(|(envelope, _)| envelope.get_operations()[0]).collect();
+    assert_eq!(fixture.publish_block().get_body().get_operations(), expected);
 }
 
 #[test]
@@ -125,7 +136,12 @@ fn builder_and_verifiers_agree_on_which_add_signer_envelopes_a_block_must_hold()
             .run_request(ExecutionRequest::CheckEnvelope { envelope: envelope.clone(), min_timestamp_us: 0 });
         let is_admissible = matches!(checked, ExecutionResult::Checked(_, EnvelopeState::Admissible));
         assert_eq!(is_admissible, !expected_results.is_empty());
-        fixture.get_replica().submissions.lock().submit_envelope(1, 0, pool_envelope(&envelope)).unwrap();
+        fixture
+            .get_replica()
+            .submissions
+            .lock()
+            .submit_envelope(1, 0, PooledEnvelope::new(envelope))
+            .unwrap();
         assert_eq!(fixture.publish_block().get_results(), expected_results);
     }
 }

@@ -1,5 +1,7 @@
 //! Batches operations, sends envelopes and checks receipts, without I/O or clocks.
 
+mod linger;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
@@ -20,12 +22,10 @@ use super::router::{Path, RefusalKind, RequestId, Router};
 use super::submission::{Content, Part, Submission, SubmissionTable, push_part};
 use super::{SubmitterConfig, SubmitterStatistics};
 use crate::{NodeError, Outcome, PendingCause, Receipt};
+use linger::Linger;
 
-/// Every node verifies every envelope's signature, so a slow cluster gets fewer and larger envelopes: a batch
-/// waits for this fraction of the last receipt's latency. See `journal/local-cluster.md`.
-const LATENCY_PER_LINGER: u32 = 8;
-/// The limit on that wait, in multiples of `SubmitterConfig::linger`.
-const MAX_LINGER_FACTOR: u32 = 8;
+/// Signed envelopes wait for no more once they hold this many operations, which fill several packets.
+const MAX_LINGERING_OPERATIONS: usize = 128;
 
 /// A replacement discards any receipt of the envelope that it replaces, so a lying sequencer must get few.
 const MAX_REPLACEMENT_COUNT: RequestId = 4;
@@ -41,10 +41,10 @@ pub struct Now {
 }
 
 /// The operations of the next envelope.
+#[derive(Default)]
 struct Batch {
     operations: Vec<Operation>,
     parts: Vec<Part>,
-    seal_time: Instant,
 }
 
 struct RoutedEnvelope {
@@ -90,8 +90,11 @@ pub struct Engine {
     now: Now,
     submissions: SubmissionTable,
     batch: Option<Batch>,
-    last_seal_time: Option<Instant>,
-    linger: Duration,
+    /// Full envelopes that wait for `send_time`.
+    lingering: Vec<(Envelope, Vec<Part>)>,
+    /// Set while there is a `batch` or a `lingering` envelope.
+    send_time: Option<Instant>,
+    linger: Linger,
     envelopes: BTreeMap<RequestId, RoutedEnvelope>,
     next_request_id: RequestId,
     router: Router,
@@ -108,12 +111,10 @@ impl Engine {
         forwarder_order: Vec<usize>,
         now: Now,
     ) -> Self {
+        let block_interval = Duration::from_millis(genesis.block_interval_ms.unwrap_or(0).into());
         Self {
             recovery: Recovery::new(genesis.clone()),
-            router: Router::new(
-                forwarder_order,
-                Duration::from_millis(genesis.block_interval_ms.unwrap_or(0).into()),
-            ),
+            router: Router::new(forwarder_order, block_interval),
             genesis,
             signer,
             key,
@@ -121,8 +122,9 @@ impl Engine {
             now,
             submissions: SubmissionTable::default(),
             batch: None,
-            last_seal_time: None,
-            linger: config.linger,
+            lingering: Vec::new(),
+            send_time: None,
+            linger: Linger::new(config.linger, block_interval),
             envelopes: BTreeMap::new(),
             next_request_id: 0,
             statistics: Arc::default(),
@@ -163,13 +165,14 @@ impl Engine {
         while let Some(part) = self.recovery.pop_due_resend(now) {
             self.admit_part(part);
         }
-        if self.batch.as_ref().is_some_and(|batch| batch.seal_time <= now) {
+        if self.send_time.is_some_and(|time| time <= now) {
             self.seal_batch();
+            self.route_lingering_envelopes();
         }
         self.send_envelopes(send);
         self.queue_probes();
         let deadlines = [
-            self.batch.as_ref().map(|batch| batch.seal_time),
+            self.send_time,
             self.submissions.get_next_deadline(),
             self.router.get_next_deadline(),
             self.recovery.get_next_deadline(),
@@ -235,32 +238,34 @@ impl Engine {
         if self.batch.as_ref().is_some_and(|batch| batch.operations.len() + operations.len() > limit) {
             self.seal_batch();
         }
-        let batch = self.batch.get_or_insert_with(|| {
-            let (now, linger) = (self.now.instant, self.linger);
-            let is_idle = self.last_seal_time.is_none_or(|time| now >= time + linger);
-            Batch {
-                operations: Vec::new(),
-                parts: Vec::new(),
-                seal_time: if is_idle { now } else { now + linger },
-            }
-        });
+        let batch = self.batch.get_or_insert_default();
         batch.operations.extend_from_slice(operations);
         push_part(&mut batch.parts, group);
-        if batch.operations.len() >= limit {
+        let is_full = batch.operations.len() >= limit;
+        let send_time = self.linger.get_send_time(self.now.instant, self.envelopes.len(), is_full);
+        self.send_time = Some(self.send_time.map_or(send_time, |time| time.min(send_time)));
+        if is_full {
             self.seal_batch();
         }
     }
 
     fn seal_batch(&mut self) {
-        let Some(Batch { operations, parts, .. }) = self.batch.take() else { return };
-        let envelope = self.sign_envelope(operations);
-        self.last_seal_time = Some(self.now.instant);
-        self.route_new_envelope(RoutedEnvelope::new(
-            envelope,
-            parts,
-            MAX_REPLACEMENT_COUNT,
-            self.now.instant,
-        ));
+        let Some(Batch { operations, parts }) = self.batch.take() else { return };
+        self.lingering.push((self.sign_envelope(operations), parts));
+        let operation_counts = self.lingering.iter().map(|(envelope, _)| envelope.get_operations().len());
+        if operation_counts.sum::<usize>() >= MAX_LINGERING_OPERATIONS {
+            self.route_lingering_envelopes();
+        }
+    }
+
+    /// Call it after `seal_batch`.
+    fn route_lingering_envelopes(&mut self) {
+        self.send_time = None;
+        self.linger.record_send(self.now.instant);
+        for (envelope, parts) in mem::take(&mut self.lingering) {
+            let routed = RoutedEnvelope::new(envelope, parts, MAX_REPLACEMENT_COUNT, self.now.instant);
+            self.route_new_envelope(routed);
+        }
     }
 
     fn sign_envelope(&self, operations: Vec<Operation>) -> Envelope {
@@ -403,8 +408,7 @@ impl Engine {
         let Some(routed) = self.envelopes.get(&request_id) else { return Ok(()) };
         let receipt = Arc::new(claim.verify(&routed.envelope)?.into());
         self.router.handle_receipt(index, request_id, self.now.instant);
-        self.linger = ((self.now.instant - routed.route_time) / LATENCY_PER_LINGER)
-            .clamp(self.config.linger, self.config.linger.saturating_mul(MAX_LINGER_FACTOR));
+        self.linger.record_receipt(self.now.instant - routed.route_time);
         let mut first_entry_index = 0;
         for part in self.remove_envelope(request_id).into_iter().flat_map(|routed| routed.parts) {
             self.resolve_part(&part, &receipt, first_entry_index);

@@ -126,7 +126,7 @@ fn forge_batch(replica: &Replica, time_ms: u64) -> ForwardedBatch {
     let forge_transfer = |client| {
         let transfer = Operation::new_transfer(TransferId::new(time_ms, rand::random()), 1, 2, 1);
         let envelope = forge_envelope(replica, vec![transfer]);
-        (client, PooledEnvelope { hash: envelope.compute_hash(), envelope })
+        (client, PooledEnvelope::new(envelope))
     };
     ForwardedBatch { envelopes: (0..1024).map(forge_transfer).collect(), ..ForwardedBatch::default() }
 }

@@ -2,6 +2,7 @@ use std::task::Waker;
 
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
 use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::*;
@@ -53,7 +54,7 @@ impl Fixture {
     fn create_envelope(&self, debit: u64, operation_count: usize) -> PooledEnvelope {
         let operation = Operation::new_transfer(TransferId::new(1, 1), debit, 0, 1);
         let envelope = self.cluster.sign_envelope(vec![operation; operation_count]);
-        PooledEnvelope { hash: envelope.compute_hash(), envelope }
+        PooledEnvelope::new(envelope)
     }
 
     /// Submits to the standby. `request_id` is also the debit account.
@@ -119,6 +120,42 @@ fn refusals_of_the_recipient_reach_the_client_and_others_are_ignored() {
     fixture.leader.set_accepting(false);
     fixture.exchange_batches();
     assert_eq!(fixture.take_writes(), ["10 NotSequencer"]);
+}
+
+#[test]
+fn envelope_that_misses_a_term_goes_to_the_next_leader_without_its_client() {
+    let mut fixture = Fixture::new(1000);
+    fixture.submit_transfer(1, 10).unwrap();
+    fixture.leader.set_accepting(false);
+    fixture.standby.set_forwarding_target(Some(OTHER_STANDBY));
+    fixture.exchange_batches();
+    let (client, pooled) = take_batch(&mut fixture.standby, OTHER_STANDBY).envelopes.remove(0);
+    assert_eq!((client, pooled.hash), (1, fixture.create_envelope(10, 1).hash));
+
+    fixture.standby.set_forwarding_target(None);
+    fixture.standby.set_accepting(true);
+    let batch =
+        ForwardedBatch { envelopes: Vec::new(), refusals: vec![(pooled.hash, Refusal::NotSequencer)] };
+    assert!(fixture.standby.admit_batch(OTHER_STANDBY, batch).has_pool_grown);
+    assert_eq!(fixture.take_writes(), ["Accepting(true)"; 2]);
+}
+
+#[test]
+fn scheduled_handover_is_announced_at_once_only_to_direct_clients() {
+    let mut fixture = Fixture::new(1000);
+    fixture.standby.add_client(fixture.sink.clone());
+    for request_id in 0..4 {
+        fixture.standby.submit_envelope(2, request_id, fixture.create_envelope(10, 1)).unwrap_err();
+    }
+    fixture.take_writes();
+    fixture.standby.change_accepting(true, true);
+    assert_eq!(fixture.take_writes(), ["Accepting(true)"]);
+    for expected_count in [1, 1, 0] {
+        let poll = fixture.standby.poll_batches(&Context::from_waker(Waker::noop()));
+        assert_eq!((poll.is_ready(), fixture.take_writes().len()), (expected_count > 0, expected_count));
+    }
+    fixture.standby.change_accepting(false, false);
+    assert_eq!(fixture.take_writes(), ["Accepting(false)"; 3]);
 }
 
 #[test]

@@ -187,6 +187,7 @@ impl NodeRuntime {
             Delivery::CatchUp(event) => self.handle_catch_up_event(machine, world, event),
             Delivery::Pool { admission, .. } if admission.has_pool_grown => {
                 world.record_coverage("forwarded envelope");
+                while self.replica.verify_pooled_envelopes() {}
                 self.handle_event(machine, world, DriverEvent::PoolGrew)
             }
             Delivery::Pool { .. } | Delivery::SilentVerifiers(_) => Ok(()),

@@ -213,7 +213,7 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         Treatment::Refuse(refusal) | Treatment::Throttle(refusal) => return refuse(refusal),
         Treatment::Drop => return,
     }
-    let pooled = PooledEnvelope { hash: envelope.compute_hash(), envelope };
+    let pooled = PooledEnvelope::new(envelope);
     let submit =
         if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
     let admission = submit(&mut runtime.replica.submissions.lock(), client, request_id, pooled);

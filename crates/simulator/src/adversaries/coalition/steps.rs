@@ -23,7 +23,7 @@ fn create_envelope(context: &mut Context, operation_count: usize, is_forged: boo
 }
 
 fn forward_to_leader(context: &mut Context, envelope: Envelope) {
-    let envelopes = vec![(0, PooledEnvelope { hash: envelope.compute_hash(), envelope })];
+    let envelopes = vec![(0, PooledEnvelope::new(envelope))];
     let frame = PeerFrame::Forwarded(ForwardedBatch { envelopes, refusals: Vec::new() });
     context.world.send_frame(context.index, context.world.get_coalition_leader(), frame, 0);
 }
