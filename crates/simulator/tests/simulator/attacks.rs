@@ -98,13 +98,14 @@ fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
     let mut healthy = create_short_attack("").run().unwrap().usage;
     for (get_field, max_factor, strategy) in cases {
         let attack = create_short_attack(strategy);
-        for factor in [1, max_factor] {
+        let run_with_limit = |limit| {
             let mut max_usage = Usage::UNLIMITED;
-            *get_field(&mut max_usage) = *get_field(&mut healthy) * factor;
-            let violation = attack.run_with_setup(Setup { max_usage, ..attack.create_setup() }).err();
-            let expected_kind = (factor == 1).then_some(ViolationKind::ExcessiveUsage);
-            assert_eq!(violation.as_ref().map(|it| it.kind), expected_kind, "{max_usage:?}: {violation:?}");
-        }
+            *get_field(&mut max_usage) = limit;
+            attack.run_with_setup(Setup { max_usage, ..attack.create_setup() })
+        };
+        let mut peak = run_with_limit(*get_field(&mut healthy) * max_factor).unwrap().usage;
+        let violation = run_with_limit(*get_field(&mut peak) - 1).err();
+        assert_eq!(violation.map(|it| it.kind), Some(ViolationKind::ExcessiveUsage), "{peak:?}");
     }
 }
 
