@@ -116,7 +116,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
     };
     let answers = [
         Answer::Status(Box::default()),
-        Answer::Account { account: None, proof: prove_balance(1).map(Box::new) },
+        Answer::Account { account: None, proof: prove_balance(1).map(Box::new), terms_proof: None },
         Answer::Accounts { proof: prove_balances(&[1, 2]), finality: None },
         Answer::Lookup(lookup),
         Answer::Finality(prove_finality(2).into()),

@@ -96,11 +96,11 @@ pub trait QueryService: Send + Sync + 'static {
                 let query =
                     Query::Account { id, with_proof: matches!(source, CurrencySource::GenesisAccount(_)) };
                 let reply = self.run_query(min_height, query).await?;
-                let Answer::Account { account, proof } = reply.answer else {
+                let Answer::Account { account, proof, .. } = reply.answer else {
                     return Err(make_mismatch_error());
                 };
                 (currency, slot) =
-                    (account.map(|account| account.currency), proof.map(|proof| proof.account.slot));
+                    (account.map(|state| state.account.currency), proof.map(|proof| proof.account.slot));
                 // A node answers inline, so a long page would otherwise hold this worker.
                 tokio::task::coop::consume_budget().await;
             }

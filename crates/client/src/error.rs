@@ -102,6 +102,10 @@ pub enum ReadError {
     Timeout(Duration),
     #[error("the answer has no proof, and verifiers with a third of the stake did not confirm it")]
     Unconfirmed,
+    #[error(
+        "verifiers with a stake of {stake} of {total_stake} signed the statement, which needs more than two thirds"
+    )]
+    NoStatement { stake: u64, total_stake: u64 },
     /// A blocking set of verifiers, or the pinned node, says that retention has removed the data.
     #[error("{0}")]
     Pruned(String),

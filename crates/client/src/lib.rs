@@ -40,7 +40,9 @@ pub use clock::{generate_id, get_cluster_time_us, get_unix_time_us, set_cluster_
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
 pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
-pub use reader::{AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, Reader, VerifiedManifest};
+pub use reader::{
+    AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader, VerifiedManifest,
+};
 pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
 

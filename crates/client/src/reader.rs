@@ -6,6 +6,7 @@ mod chain;
 mod connection;
 mod denials;
 mod entries;
+mod facts;
 mod failover;
 mod fresh;
 mod history;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout};
 
 pub use accounts::AccountRead;
 pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
+pub use facts::HoldRead;
 pub use history::HistoryPage;
 pub use lookup::iter_outcomes;
 pub use state::VerifiedManifest;

@@ -6,6 +6,7 @@ mod health;
 mod metrics;
 mod reads;
 mod request;
+mod statements;
 mod status;
 mod submit;
 
@@ -30,7 +31,9 @@ pub fn create_gateway_router(
 ) -> Router {
     let genesis = reader.get_genesis().clone();
     let metrics = Arc::new(Metrics::new(submitter.clone()));
-    let api_state = ApiState::new(genesis, VerifiedReads::start(reader, metrics.clone(), health), authorizer);
+    let reads = VerifiedReads::start(reader, metrics.clone(), health);
+    let api_state = ApiState::new(genesis, reads.clone(), authorizer);
     let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, metrics.clone());
-    create_extended_router(api_state, submit_routes, move |status| metrics.count_response(status))
+    let routes = submit_routes.merge(statements::create_statement_routes(api_state.clone(), reads));
+    create_extended_router(api_state, routes, move |status| metrics.count_response(status))
 }

@@ -76,6 +76,15 @@ impl VerifiedReads {
         Ok(())
     }
 
+    /// Returns a reader for one read, which is fresh without `min_height`.
+    pub async fn prepare_reader(&self, min_height: Option<u64>) -> Result<&Reader, QueryError> {
+        match min_height {
+            Some(min_height) => self.admit_read(min_height).await?,
+            None => drop(self.confirm_fresh_height().await?),
+        }
+        Ok(self.get_reader())
+    }
+
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
         let reader = self.get_reader();
         let answer = match query {
@@ -101,6 +110,18 @@ impl VerifiedReads {
             }
             Query::AccountDenials(request) => {
                 Answer::AccountDenials(reader.collect_account_denials(request).await?)
+            }
+            Query::Fact { subject, height: None, with_signature: false } => {
+                let claim = Box::new(reader.read_fact(subject).await?);
+                return Ok(QueryReply {
+                    height: claim.height,
+                    answer: Answer::Fact { claim, signature: None },
+                });
+            }
+            Query::Fact { .. } => {
+                return Err(QueryError::Invalid(
+                    "only nodes sign a fact, or state it at a given height".into(),
+                ));
             }
             Query::Entries { position, count } => {
                 let receipts = reader.read_entries(position, count as usize).await?;
@@ -189,10 +210,13 @@ impl VerifiedReads {
 }
 
 async fn read_account(reader: &Reader, id: u64, with_proof: bool) -> Result<QueryReply, QueryError> {
-    let read = reader.read_account(id).await?;
-    let (height, account) = (read.height, read.get_account().copied());
+    let (read, terms_proof) = match with_proof {
+        true => Box::pin(reader.read_account_with_terms_proof(id)).await?,
+        false => (reader.read_account(id).await?, None),
+    };
+    let (account, terms_proof) = (read.get_state().copied(), terms_proof.map(Box::new));
     let proof = with_proof.then(|| read.build_proof()).flatten().map(Box::new);
-    Ok(QueryReply { height, answer: Answer::Account { account, proof } })
+    Ok(QueryReply { height: read.height, answer: Answer::Account { account, proof, terms_proof } })
 }
 
 fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAnswer {

@@ -8,6 +8,7 @@ mod builder;
 mod chain;
 mod duplicate_filter;
 mod executor;
+mod facts;
 mod forwarding;
 mod lookup;
 mod overdue;

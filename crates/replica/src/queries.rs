@@ -49,6 +49,9 @@ impl Replica {
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
             }
+            Query::Fact { subject, height, with_signature } => {
+                self.state_fact(*subject, *height, *with_signature)?
+            }
             Query::Entries { position, count } => {
                 let receipt = self.read_entries(*position, *count)?;
                 (self.chain.get_head(), Answer::Entries(receipt.map(Box::new)))
@@ -135,13 +138,19 @@ impl Replica {
     }
 
     fn read_account(&self, id: u64, with_proof: bool) -> Result<(Header, Answer), QueryError> {
-        let (head, (account, path)) = self.read_ledger(|ledger, head| {
-            let path = if with_proof { ledger.prove_account(id, head.height)? } else { None };
-            Ok((ledger.read_account(id, head.height)?, path))
+        let (head, (account, path, terms_proof)) = self.read_ledger(|ledger, head| {
+            let account = ledger.read_account_state(id, head.height)?;
+            if !with_proof {
+                return Ok((account, None, None));
+            }
+            let terms_proof = ledger.prove_accounts(&[id], head.height)?.and_then(|proof| proof.terms);
+            Ok((account, ledger.prove_account(id, head.height)?, terms_proof))
         })?;
-        let Some(path) = path else { return Ok((head, Answer::Account { account, proof: None })) };
+        let Some(path) = path else {
+            return Ok((head, Answer::Account { account, proof: None, terms_proof }));
+        };
         let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
-        Ok((head, Answer::Account { account, proof: Some(Box::new(proof)) }))
+        Ok((head, Answer::Account { account, proof: Some(Box::new(proof)), terms_proof }))
     }
 
     fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {

@@ -40,7 +40,7 @@ pub enum ToolCommand {
     Feed(feed::FeedArguments),
     /// Verify the hash chain, blocks and certificates from the genesis on.
     Audit(audit::AuditArguments),
-    /// Verify a receipt, a balance proof or evidence of equivocation, offline.
+    /// Verify a receipt, a balance proof, a statement or evidence of equivocation, offline.
     Verify(verify::VerifyArguments),
     /// Compare the chain heads and state roots of all nodes, and check that enough of them hold every block.
     Compare(compare::CompareArguments),

@@ -19,6 +19,8 @@ pub struct OutputArguments {
 }
 
 impl OutputArguments {
+    pub const JSON: Self = Self { json: true };
+
     pub fn is_json(self) -> bool {
         self.json
     }

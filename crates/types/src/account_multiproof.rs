@@ -156,6 +156,11 @@ impl Level {
 }
 
 impl ProvenAccounts {
+    /// Returns the proof of the terms of all these accounts together, unless the state has no tables.
+    pub fn get_terms_proof(&self) -> Option<&TermsProof> {
+        self.proof.terms.as_deref()
+    }
+
     pub fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
         self.proof.slots.iter().map(|slot| &self.get_leaf(*slot)[(slot % LEAF_ACCOUNTS as u64) as usize])
     }

@@ -47,6 +47,7 @@ mod roster;
 pub mod signature;
 pub mod signer;
 pub mod state;
+pub mod statement;
 pub mod tables;
 pub mod terms_proof;
 pub mod testing;

@@ -6,9 +6,12 @@ use bytes::Bytes;
 use crate::account_denial::{AccountDenial, DenialRequest};
 use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
+use crate::statement::{Claim, Subject};
+use crate::terms_proof::TermsProof;
 use crate::{
-    AbsenceStatement, Account, AccountMultiproof, BlockReceipt, Certificate, Entry, Envelope, FinalityProof,
-    Hash, Header, NodeIndex, PublicKey, ResultCode, Signer, SignerIndex, TransferId,
+    AbsenceStatement, AccountMultiproof, AccountState, BlockReceipt, Certificate, Entry, Envelope,
+    FinalityProof, Hash, Header, NodeIndex, PublicKey, ResultCode, Signature, Signer, SignerIndex,
+    TransferId,
 };
 
 pub const MAX_REQUEST_BYTES: usize = crate::MAX_ENVELOPE_BYTES + 64;
@@ -180,6 +183,12 @@ pub enum Query {
     CommitHeight,
     /// Signed statements that an account does not exist.
     AccountDenials(DenialRequest),
+    /// What the state at a recent `height`, or at the head, says about `subject`.
+    Fact {
+        subject: Subject,
+        height: Option<u64>,
+        with_signature: bool,
+    },
     /// A receipt for `count` entries from `position`, or for those up to the end of its block.
     Entries {
         position: u64,
@@ -210,8 +219,10 @@ pub enum Answer {
     Status(Box<NodeStatus>),
     /// `account` is `None` if there is no such account.
     Account {
-        account: Option<Account>,
+        account: Option<AccountState>,
         proof: Option<Box<BalanceProof>>,
+        /// Accompanies `proof`, unless the state has only accounts and signers.
+        terms_proof: Option<Box<TermsProof>>,
     },
     Lookup(LookupAnswer),
     /// A gateway's answer to `Query::Lookup`.
@@ -248,6 +259,11 @@ pub enum Answer {
     CommitHeight(u64),
     /// A verifier's own if the account does not exist, and from a gateway those of a blocking set.
     AccountDenials(Vec<AccountDenial>),
+    /// Only a verifier of the claim's epoch signs.
+    Fact {
+        claim: Box<Claim>,
+        signature: Option<Signature>,
+    },
     /// `None` if retention has removed the block, or the operator has accepted its loss.
     Entries(Option<Box<BlockReceipt>>),
 }

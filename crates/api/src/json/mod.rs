@@ -4,10 +4,12 @@ mod decimal;
 mod entry;
 mod outcome;
 mod result;
+mod state;
 mod text;
 
 pub use decimal::{Decimal, MAX_SAFE_INTEGER, SignedDecimal, Stake};
 pub use entry::LogEntry;
 pub use outcome::SubmitResults;
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
+pub use state::{AccountFields, OpenHold, StatementDocument};
 pub use text::{Hex, Time};

@@ -1,6 +1,5 @@
 //! Balances and account history.
 
-use attestlog_types::Currency;
 use attestlog_types::wire::{Answer, Query};
 use axum::Json;
 use axum::extract::State;
@@ -13,25 +12,25 @@ use super::freshness::{is_fresh, resolve_min_height};
 use super::{ReadClass, acquire_slot_at, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{Decimal, Hex, LogEntry, Time};
+use crate::json::{AccountFields, Decimal, Hex, LogEntry, Time};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct AccountBalance {
     id: Decimal,
-    #[schema(value_type = String)]
-    currency: Currency,
-    /// Minor units in decimal. Only an issuer's balance may be negative.
-    balance: String,
-    /// `wallet` or `issuer`.
-    kind: &'static str,
-    frozen: bool,
+    #[serde(flatten)]
+    fields: AccountFields,
     height: u64,
     /// With `proof=true`: the canonical `BalanceProof`, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     proof: Option<Hex>,
+    /// With `proof=true`: the `TermsProof` of `held` and the limits, in hex. Absent while the ledger has only
+    /// accounts and signers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    terms_proof: Option<Hex>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -64,18 +63,18 @@ pub(super) async fn get_account(
         let min_height = resolve_min_height(&state, min_height, fresh).await?;
         service.run_query(min_height, Query::Account { id, with_proof }).await?
     };
-    let Answer::Account { account, proof } = reply.answer else { return Err(make_mismatch_error().into()) };
+    let Answer::Account { account, proof, terms_proof } = reply.answer else {
+        return Err(make_mismatch_error().into());
+    };
     let account = account.ok_or_else(|| {
         Problem::new(StatusCode::NOT_FOUND, format!("account {id} does not exist")).with_height(reply.height)
     })?;
     Ok(Json(AccountBalance {
-        id: Decimal(account.id),
-        currency: account.currency,
-        balance: account.balance.to_string(),
-        kind: account.get_kind().get_name(),
-        frozen: account.is_frozen(),
+        id: Decimal(id),
+        fields: AccountFields::from(&account),
         height: reply.height,
         proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
+        terms_proof: terms_proof.as_ref().map(Hex::encode_value),
     }))
 }
 

@@ -4,6 +4,7 @@ mod accounts;
 mod background;
 mod blocks;
 mod freshness;
+mod holds;
 mod log;
 mod query;
 mod status;
@@ -42,6 +43,7 @@ pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
         .routes(routes!(status::get_metrics))
         .routes(routes!(blocks::find_height))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(holds::get_hold))
 }
 
 #[derive(Deserialize, IntoParams)]

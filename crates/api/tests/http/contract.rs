@@ -14,7 +14,7 @@ fn make_example_request(path: &str) -> (&'static str, String, Vec<u8>) {
             return ("POST", format!("{path}?receipts=true"), body.into());
         }
         "/v1/query" => return ("POST", path.into(), borsh::to_vec(&(0u64, Query::Status)).unwrap()),
-        "/v1/transfers/{id}" => path.replace("{id}", &make_id(2).to_string()),
+        "/v1/transfers/{id}" | "/v1/holds/{id}" => path.replace("{id}", &make_id(2).to_string()),
         "/v1/heights" => format!("{path}?time=2027-01-01T00:00:01Z"),
         _ => path.replace("{id}", &ISSUER_ID.to_string()).replace("{height}", "1?body=true"),
     };
@@ -35,7 +35,7 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
     let service = MockService::new(&[3, 1]);
     let description = service.send("GET", "/openapi.json", None, "").await.json;
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 14);
+    assert_eq!(paths.len(), 15);
     for (path, item) in paths {
         let (method, uri, body) = make_example_request(path);
         let responses = &item[method.to_lowercase()]["responses"];

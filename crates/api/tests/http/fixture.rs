@@ -169,7 +169,19 @@ impl MockService {
             })),
             Query::Account { id, .. } => {
                 let issuer = Account::new(id, Currency::TEST, AccountKind::Issuer, -Account::MAX_BALANCE);
-                Answer::Account { account: [1, ISSUER_ID].contains(&id).then_some(issuer), proof: None }
+                Answer::Account {
+                    account: [1, ISSUER_ID].contains(&id).then_some(issuer.into()),
+                    proof: None,
+                    terms_proof: None,
+                }
+            }
+            Query::Fact { subject: statement::Subject::Hold(id), .. } => {
+                let hold =
+                    (id == make_id(2)).then(|| Hold { debit: ISSUER_ID, amount: 5, ..Hold::default() });
+                let fact = statement::Fact::Hold { id, hold };
+                let claim =
+                    statement::Claim { epoch: 0, height: 1, block_hash: Hash::ZERO, timestamp_us: 0, fact };
+                Answer::Fact { claim: claim.into(), signature: None }
             }
             Query::Lookup { ids } => Answer::Lookup(self.look_up(&ids)),
             Query::Finality(selector) => {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::state::BalanceProof;
+use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
 use attestlog_types::{Account, AccountState, FinalityProof, NodeIndex, ProvenAccounts};
 use tokio::sync::oneshot;
@@ -57,6 +58,10 @@ impl AccountRead {
         self.state.as_ref()
     }
 
+    fn get_proven_accounts(&self) -> Option<&ProvenAccounts> {
+        self.reply.as_ref()?.accounts.as_ref()
+    }
+
     /// Returns a portable proof, or `None` if the account did not exist at `height`.
     pub fn build_proof(&self) -> Option<BalanceProof> {
         let reply = self.reply.as_ref()?;
@@ -98,6 +103,23 @@ impl Reader {
             return read().await;
         }
         self.read_current(read, |read| read.reply.as_ref().map(|reply| &reply.finality.header)).await
+    }
+
+    /// Like `read_account`, with a portable proof of the account's holds and limits, which a `BalanceProof` does not
+    /// cover. There is none if the state has only accounts and signers.
+    pub async fn read_account_with_terms_proof(
+        &self,
+        id: u64,
+    ) -> Result<(AccountRead, Option<TermsProof>), ReadError> {
+        let mut read = self.read_account(id).await?;
+        // Such a proof cannot be split. A derived reader has a queue of its own, so its query has one account.
+        if read.get_proven_accounts().is_some_and(|accounts| {
+            accounts.get_terms_proof().is_some() && accounts.iter_states().count() > 1
+        }) {
+            read = self.with_min_height(read.height).read_account(id).await?;
+        }
+        let terms_proof = read.get_proven_accounts().and_then(ProvenAccounts::get_terms_proof).cloned();
+        Ok((read, terms_proof))
     }
 
     async fn query_account(&self, id: u64) -> ReadResult {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use attestlog_client::get_unix_time_us;
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::state::generate_accounts;
+use attestlog_types::statement::{Claim, Fact, Subject};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
 };
 use attestlog_types::{
     AbsenceStatement, AccountMultiproof, Block, BlockReceipt, Entry, Envelope, FinalityProof, NodeIndex,
-    RangeReceipt, TransferId,
+    RangeReceipt, Signature, TransferId,
 };
 
 const BLOCKS_PER_REPLY: usize = 2;
@@ -116,6 +117,10 @@ impl Chain {
         BlockReceipt::new(&self.blocks[finality.header.height as usize - 1], indexes, finality)
     }
 
+    pub fn sign_claim(&self, node: NodeIndex, claim: &Claim) -> Signature {
+        claim.sign(self.keys.genesis.get_first_committee(), &self.keys.node_keys[usize::from(node)])
+    }
+
     pub fn sign_absence(&self, node: NodeIndex, ids: Vec<TransferId>) -> AbsenceStatement {
         AbsenceStatement::sign(&self.keys.genesis, node, &self.keys.node_keys[usize::from(node)], ids)
     }
@@ -142,6 +147,20 @@ impl Chain {
             Query::CommitHeight => Answer::CommitHeight(height),
             Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
+            Query::Fact { subject, height: requested, with_signature } => {
+                let height = requested.unwrap_or(height);
+                let fact = match subject {
+                    Subject::Account(id) => {
+                        Fact::Account { id, state: self.ledger.read_account_state(id, height).unwrap() }
+                    }
+                    Subject::Hold(id) => Fact::Hold { id, hold: self.ledger.read_hold(id, height).unwrap() },
+                    Subject::BatchRecords { .. } => return Err(QueryError::Unavailable("not mocked".into())),
+                };
+                let header = self.prove_finality(height).header;
+                let (block_hash, timestamp_us) = (header.compute_hash(), header.timestamp_us);
+                let claim = Box::new(Claim { epoch: 0, height, block_hash, timestamp_us, fact });
+                Answer::Fact { signature: with_signature.then(|| self.sign_claim(node, &claim)), claim }
+            }
             Query::Entries { position, count } => {
                 let RangeReceipt { finality, first_index, .. } = self.prove_entry(position);
                 let indexes = (first_index..finality.header.entry_count.min(first_index + count)).collect();

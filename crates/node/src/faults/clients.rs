@@ -77,9 +77,9 @@ impl LyingService {
     /// Returns whether `lie` applies to `answer`.
     fn falsify_answer(&self, lie: ClientLie, query: Query, answer: &mut Answer) -> bool {
         match (lie, query, answer) {
-            (ClientLie::Balance, _, Answer::Account { account, proof }) => {
+            (ClientLie::Balance, _, Answer::Account { account, proof, .. }) => {
                 let leaf = proof.iter_mut().flat_map(|proof| &mut proof.account.leaf);
-                account.iter_mut().chain(leaf).for_each(falsify_balance);
+                account.iter_mut().map(|state| &mut state.account).chain(leaf).for_each(falsify_balance);
             }
             (ClientLie::Balance, _, Answer::Accounts { proof, .. }) => {
                 proof.iter_mut().flat_map(|proof| &mut proof.leaves).flatten().for_each(falsify_balance);
@@ -89,7 +89,9 @@ impl LyingService {
                 let entries = answer.receipts.iter_mut().flat_map(|receipt| &mut receipt.entries);
                 entries.for_each(|entry| falsify_result(&mut entry.result));
             }
-            (ClientLie::Absence, _, Answer::Account { account, proof }) => (*account, *proof) = (None, None),
+            (ClientLie::Absence, _, Answer::Account { account, proof, .. }) => {
+                (*account, *proof) = (None, None)
+            }
             (ClientLie::Absence, Query::Lookup { ids }, Answer::Lookup(answer)) => {
                 let Replica { genesis, node, key, .. } = &*self.replica;
                 let absence = Some(AbsenceStatement::sign(genesis, *node, key, ids));

@@ -64,8 +64,8 @@ impl Checker {
 
     fn check_answer(&self, query: &Query, height: u64, answer: &Answer) -> Result<(), String> {
         match (query, answer) {
-            (Query::Account { id, with_proof }, Answer::Account { account, proof }) => {
-                self.check_account(*id, height, *account)?;
+            (Query::Account { id, with_proof }, Answer::Account { account, proof, .. }) => {
+                self.check_account(*id, height, account.map(|state| state.account))?;
                 let Some(proof) = proof else {
                     return require(!with_proof || account.is_none(), || "the proof is missing".into());
                 };

@@ -7,17 +7,19 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_api::json::LogEntry;
+use attestlog_api::json::{Hex, LogEntry, StatementDocument};
 use attestlog_config::load_genesis_file;
 use attestlog_consensus::Evidence;
 use attestlog_types::state::BalanceProof;
+use attestlog_types::statement::Statement;
+use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{LoggedEntry, MAX_REPLY_BYTES};
-use attestlog_types::{Genesis, Header, RangeReceipt};
+use attestlog_types::{AccountState, Genesis, Hash, Header, RangeReceipt};
 use borsh::BorshDeserialize;
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
 
-use crate::backend::describe_balance;
+use crate::backend::{KeyArguments, describe_balance};
 use crate::output::OutputArguments;
 use document::Fields;
 
@@ -27,6 +29,8 @@ enum ProofKind {
     Receipt,
     /// A balance at one height, from `balance --json` or GET /v1/accounts/{id}?proof=true.
     Balance,
+    /// An account or a hold that a quorum has signed, from `balance --statement` or GET /v1/accounts/{id}/statement.
+    Statement,
     /// Two conflicting signatures of one node, from an equivocation report.
     Evidence,
 }
@@ -36,6 +40,7 @@ impl ProofKind {
         match self {
             Self::Receipt => "receipt",
             Self::Balance => "proof",
+            Self::Statement => "statement",
             Self::Evidence => "evidence",
         }
     }
@@ -50,6 +55,8 @@ pub struct VerifyArguments {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     #[command(flatten)]
+    idempotency: KeyArguments,
+    #[command(flatten)]
     output: OutputArguments,
 }
 
@@ -59,6 +66,13 @@ pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
     let text = read_input(path).with_context(|| format!("cannot read {}", path.display()))?;
     let facts = verify_document(&genesis, arguments.kind, &text)
         .with_context(|| format!("{} is not valid", path.display()))?;
+    if let Some(key_hash) = arguments.idempotency.compute_hash()? {
+        ensure!(
+            facts["idempotency_key_hash"] == json!(key_hash),
+            "{} is not the receipt of the first member of a group with that idempotency key and namespace",
+            path.display()
+        );
+    }
     arguments.output.print_report(&facts)
 }
 
@@ -81,7 +95,21 @@ fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Val
         ProofKind::Receipt => verify_receipt(genesis, &decode_proof(&bytes, field)?)?,
         ProofKind::Balance => {
             let proof: BalanceProof = decode_proof(&bytes, field)?;
-            describe_balance(proof.verify(genesis)?, &proof.finality.header)
+            let terms_digits = document.as_mut().and_then(|document| document.take_field("terms_proof"));
+            verify_balance(
+                genesis,
+                &proof,
+                terms_digits.map(|text| serde_json::from_str(text.get())).transpose()?,
+            )?
+        }
+        ProofKind::Statement => {
+            let statement: Statement = decode_proof(&bytes, field)?;
+            statement.verify(genesis.get_first_committee())?;
+            let document =
+                StatementDocument::new(&statement).context("it is about neither an account nor a hold")?;
+            let mut facts = serde_json::to_value(document)?;
+            facts.as_object_mut().map(|fields| fields.shift_remove(field));
+            facts
         }
         ProofKind::Evidence => {
             let evidence: Evidence = decode_proof(&bytes, field)?;
@@ -101,6 +129,26 @@ fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Val
 
 fn decode_proof<T: BorshDeserialize>(bytes: &[u8], field: &str) -> Result<T> {
     borsh::from_slice(bytes).with_context(|| format!("the {field} is malformed"))
+}
+
+/// Without `terms_proof`, the facts leave out the holds and limits, unless the state has none at all.
+fn verify_balance(genesis: &Genesis, proof: &BalanceProof, terms_proof: Option<Hex>) -> Result<Value> {
+    let mut state = AccountState::from(*proof.verify(genesis)?);
+    if let Some(Hex(bytes)) = &terms_proof {
+        let terms_proof: TermsProof = decode_proof(bytes, "terms_proof")?;
+        let terms = terms_proof.verify_terms(&[proof.account.slot]);
+        let terms = terms.filter(|_| terms_proof.roots.compute_hash() == proof.account.tables_hash);
+        state.terms = terms.context("the terms_proof does not belong to this account and state")?[0];
+    }
+    let mut facts = describe_balance(&state, &proof.finality.header);
+    if terms_proof.is_none()
+        && proof.account.tables_hash != Hash::ZERO
+        && let Value::Object(fields) = &mut facts
+    {
+        fields
+            .retain(|name, _| !["held", "available", "min_balance", "max_balance"].contains(&name.as_str()));
+    }
+    Ok(facts)
 }
 
 fn verify_receipt(genesis: &Genesis, receipt: &RangeReceipt) -> Result<Value> {
@@ -131,7 +179,7 @@ fn check_claims(kind: ProofKind, mut document: Fields, facts: &Value) -> Result<
             }
             Some(("read_height", facts["height"].as_u64().unwrap_or_default()))
         }
-        ProofKind::Balance => None,
+        ProofKind::Balance | ProofKind::Statement => None,
         ProofKind::Evidence => Some(("time_us", 0)),
     };
     let unproven = unproven.and_then(|(name, minimum)| Some((name, minimum, document.take_field(name)?)));
@@ -146,7 +194,7 @@ fn check_claims(kind: ProofKind, mut document: Fields, facts: &Value) -> Result<
 mod tests {
     use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
     use attestlog_types::wire::encode_frame;
-    use attestlog_types::{FinalityProof, Hash, Operation, Phase, TransferId, Vote};
+    use attestlog_types::{FinalityProof, Operation, Phase, TransferId, Vote};
 
     use super::*;
 

@@ -1,0 +1,134 @@
+//! Reads that rest on what verifiers say about one height, instead of on a Merkle proof.
+
+use std::time::Duration;
+
+use attestlog_types::statement::{Claim, Fact, MAX_FACT_BATCH_RECORDS, Statement, Subject};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
+use attestlog_types::{BatchRecord, Hold, NodeIndex, Signature, TransferId};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::failover::Verdict;
+use super::{Reader, check_match, make_mismatch_error};
+use crate::{NodeError, ReadError};
+
+/// Nodes keep a state for about a second, so an attempt that takes longer starts again at a later height.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// A hold at a final height.
+#[derive(Clone, Copy, Debug)]
+pub struct HoldRead {
+    pub height: u64,
+    /// `None` if the hold was never opened, or has been captured, voided or released.
+    pub hold: Option<Hold>,
+}
+
+impl Reader {
+    pub async fn read_hold(&self, id: TransferId) -> Result<HoldRead, ReadError> {
+        let Claim { height, fact: Fact::Hold { hold, .. }, .. } = self.read_fact(Subject::Hold(id)).await?
+        else {
+            unreachable!("read_fact checks the subject")
+        };
+        Ok(HoldRead { height, hold })
+    }
+
+    /// Returns the import batch records from `first_index` on.
+    pub async fn read_batch_records(&self, first_index: u64) -> Result<Vec<BatchRecord>, ReadError> {
+        let mut all_records = Vec::new();
+        loop {
+            let subject = Subject::BatchRecords { first_index: first_index + all_records.len() as u64 };
+            let Fact::BatchRecords { records, .. } = self.read_fact(subject).await?.fact else {
+                unreachable!("read_fact checks the subject")
+            };
+            all_records.extend_from_slice(&records);
+            if records.len() < MAX_FACT_BATCH_RECORDS {
+                return Ok(all_records);
+            }
+        }
+    }
+
+    /// Returns the claim on which verifiers with a third of the stake agree.
+    pub async fn read_fact(&self, subject: Subject) -> Result<Claim, ReadError> {
+        self.read_at_recent_height(|height| self.confirm_claim(subject, height)).await
+    }
+
+    /// Returns a claim that a quorum has signed, which anyone can verify offline.
+    pub async fn read_statement(&self, subject: Subject) -> Result<Statement, ReadError> {
+        self.read_at_recent_height(|height| self.collect_signatures(subject, height)).await
+    }
+
+    /// Honest nodes give equal answers only for one height, and they may have released the floor height.
+    async fn read_at_recent_height<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn(u64) -> F,
+    ) -> Result<T, ReadError> {
+        self.ensure_fresh().await?;
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let height = self.get_min_height();
+            let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), read(height)).await;
+            let error = match attempt.unwrap_or(Err(ReadError::Timeout(self.timeout))) {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            if Instant::now() + RETRY_DELAY >= deadline {
+                return Err(error);
+            }
+            self.without_rounds().read_finality(BlockSelector::Latest).await?;
+            if self.get_min_height() == height {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn confirm_claim(&self, subject: Subject, height: u64) -> Result<Claim, ReadError> {
+        let mut claims = Vec::new();
+        let judge = |node, reply| {
+            let (claim, _) = take_claim(reply, subject, height)?;
+            claims.push((claim.clone(), self.get_genesis().get_stake(node)));
+            let stake = claims.iter().filter(|(other, _)| *other == claim).map(|(_, stake)| stake).sum();
+            Ok(if self.is_confirmed(stake) { Verdict::Accept(claim) } else { Verdict::AskVerifiers })
+        };
+        let query = Query::Fact { subject, height: Some(height), with_signature: false };
+        self.query_nodes(height, query, None, judge).await
+    }
+
+    async fn collect_signatures(&self, subject: Subject, height: u64) -> Result<Statement, ReadError> {
+        let committee = self.get_genesis().get_first_committee();
+        let request_signature = async |node: NodeIndex| {
+            let query = Query::Fact { subject, height: Some(height), with_signature: true };
+            let reply = self.get_connection(node).send_query(height, query).await?;
+            let (claim, signature) = take_claim(reply, subject, height)?;
+            let signature =
+                signature.filter(|_| claim.epoch == committee.epoch).ok_or_else(make_mismatch_error)?;
+            claim.verify_signature(committee, node, &signature)?;
+            Ok::<_, NodeError>((node, claim, signature))
+        };
+        let mut replies: FuturesUnordered<_> = committee.get_verifiers().map(request_signature).collect();
+        let (mut signed_claims, mut best_stake) = (Vec::new(), 0);
+        while let Some(reply) = replies.next().await {
+            let Ok((node, claim, signature)) = reply else { continue };
+            signed_claims.push((node, claim.clone(), signature));
+            let agreeing = signed_claims.iter().filter(|(_, other, _)| *other == claim);
+            let mut signatures: Vec<_> = agreeing.map(|(node, _, signature)| (*node, *signature)).collect();
+            let stake = signatures.iter().map(|(node, _)| committee.get_stake(*node)).sum();
+            if committee.is_quorum(stake) {
+                signatures.sort_unstable_by_key(|(node, _)| *node);
+                return Ok(Statement { claim, signatures });
+            }
+            best_stake = best_stake.max(stake);
+        }
+        Err(ReadError::NoStatement { stake: best_stake, total_stake: committee.get_total_stake() })
+    }
+}
+
+fn take_claim(
+    reply: QueryReply,
+    subject: Subject,
+    height: u64,
+) -> Result<(Claim, Option<Signature>), NodeError> {
+    let Answer::Fact { claim, signature } = reply.answer else { return Err(make_mismatch_error()) };
+    check_match(claim.height == height && claim.fact.get_subject() == subject)?;
+    Ok((*claim, signature))
+}

@@ -1,0 +1,45 @@
+//! States and signs facts about a recent final state.
+
+use attestlog_ledger::{Ledger, ReadError};
+use attestlog_types::Header;
+use attestlog_types::statement::{Claim, Fact, MAX_FACT_BATCH_RECORDS, Subject};
+use attestlog_types::wire::{Answer, QueryError};
+
+use crate::Replica;
+
+impl Replica {
+    /// Returns the published head, and the claim at `height` or at that head.
+    pub(crate) fn state_fact(
+        &self,
+        subject: Subject,
+        height: Option<u64>,
+        with_signature: bool,
+    ) -> Result<(Header, Answer), QueryError> {
+        let (head, claim) = self.read_ledger(|ledger, head| {
+            let height = height.unwrap_or(head.height);
+            // The ledger also holds executed blocks that may never become final.
+            if height > head.height {
+                return Err(ReadError::NotFinal { height, final_height: head.height });
+            }
+            let header = ledger.get_header(height).ok_or(ReadError::HeightNotRetained { height })?;
+            let (Header { epoch, timestamp_us, .. }, block_hash) = (header, header.compute_hash());
+            Ok(Claim { epoch, height, block_hash, timestamp_us, fact: read_fact(ledger, subject, height)? })
+        })?;
+        let committee = self.genesis.get_first_committee();
+        let signature =
+            (with_signature && committee.epoch == claim.epoch && committee.is_verifier(self.node))
+                .then(|| claim.sign(committee, &self.key));
+        Ok((head, Answer::Fact { claim: Box::new(claim), signature }))
+    }
+}
+
+fn read_fact(ledger: &Ledger, subject: Subject, height: u64) -> Result<Fact, ReadError> {
+    Ok(match subject {
+        Subject::Account(id) => Fact::Account { id, state: ledger.read_account_state(id, height)? },
+        Subject::Hold(id) => Fact::Hold { id, hold: ledger.read_hold(id, height)? },
+        Subject::BatchRecords { first_index } => {
+            let (_, records) = ledger.read_batch_records(first_index, MAX_FACT_BATCH_RECORDS, height)?;
+            Fact::BatchRecords { first_index, records }
+        }
+    })
+}

@@ -1,0 +1,275 @@
+//! Commands that submit or read one thing.
+
+mod reads;
+mod submit;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use attestlog_config::accounts_file::CurrencyArguments;
+use attestlog_types::statement::Subject;
+use attestlog_types::{
+    AccountKind, Action, Currency, FreezeDirection, Permissions, PublicKey, SignerIndex, TransferId,
+};
+use clap::{Args, Subcommand, ValueEnum};
+
+use crate::connection::ClusterArguments;
+pub use reads::describe_balance;
+use reads::{HistoryArguments, ReadArguments};
+pub use submit::KeyArguments;
+use submit::{LabeledArguments, OperationArguments};
+
+#[derive(Debug, Subcommand)]
+pub enum BackendCommand {
+    /// Open an account with a balance of zero.
+    OpenAccount {
+        account: u64,
+        /// An ISO 4217 code.
+        #[arg(long)]
+        currency: Currency,
+        #[command(flatten)]
+        currencies: CurrencyArguments,
+        /// Open an issuer, whose balance may be negative, instead of a wallet.
+        #[arg(long)]
+        issuer: bool,
+        #[command(flatten)]
+        common: OperationArguments,
+    },
+    /// Submit one transfer and verify its receipt.
+    Transfer {
+        #[command(flatten)]
+        payment: PaymentArguments,
+        /// Move as much of the amount as the limits of both accounts allow.
+        #[arg(long)]
+        up_to: bool,
+        #[command(flatten)]
+        common: LabeledArguments,
+    },
+    /// Reserve an amount for a later capture. The id in the result names the hold.
+    Hold {
+        #[command(flatten)]
+        payment: PaymentArguments,
+        /// When the ledger releases the hold, unless it is captured or voided: 1 to 2678400 (31 days).
+        #[arg(long, value_name = "SECONDS")]
+        timeout_seconds: u32,
+        #[command(flatten)]
+        common: LabeledArguments,
+    },
+    /// Move the money of a hold, and release the rest.
+    Capture {
+        hold_id: TransferId,
+        /// In minor units [default: the whole hold].
+        #[arg(long)]
+        amount: Option<u64>,
+        #[command(flatten)]
+        common: LabeledArguments,
+    },
+    /// Release a hold without moving money.
+    Void {
+        hold_id: TransferId,
+        #[command(flatten)]
+        common: LabeledArguments,
+    },
+    /// Replace both balance limits of an account.
+    SetLimits {
+        account: u64,
+        /// In minor units; negative for an overdraft [default: 0 for a wallet, none for an issuer].
+        #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
+        min_balance: Option<i64>,
+        /// In minor units [default: none].
+        #[arg(long, value_name = "AMOUNT")]
+        max_balance: Option<u64>,
+        #[command(flatten)]
+        common: LabeledArguments,
+    },
+    /// Block the debits of an account, its credits, or both.
+    Freeze(FreezeArguments),
+    /// Lift a freeze.
+    Unfreeze(FreezeArguments),
+    /// Add, change or revoke a key that may sign operations.
+    #[command(subcommand)]
+    Signer(SignerCommand),
+    /// Print the outcome of an id. With --json it includes the receipt.
+    Lookup {
+        id: TransferId,
+        #[command(flatten)]
+        common: ReadArguments,
+    },
+    /// Print a verified balance. With --json it includes the proof.
+    Balance {
+        account: u64,
+        /// Print a JSON statement that a quorum has signed, which shows no other account.
+        #[arg(long)]
+        statement: bool,
+        #[command(flatten)]
+        common: ReadArguments,
+    },
+    /// Print an open hold.
+    ShowHold {
+        hold_id: TransferId,
+        /// Print a JSON statement that a quorum has signed.
+        #[arg(long)]
+        statement: bool,
+        #[command(flatten)]
+        common: ReadArguments,
+    },
+    /// Print one page of an account's entries. It needs an observer.
+    History(HistoryArguments),
+}
+
+#[derive(Debug, Subcommand)]
+pub enum SignerCommand {
+    /// Add a public key from `attestlog keygen`.
+    Add {
+        public_key: PublicKey,
+        /// What the key may do, separated by commas.
+        #[arg(long, required = true, value_delimiter = ',')]
+        permissions: Vec<Permission>,
+        #[command(flatten)]
+        common: OperationArguments,
+    },
+    /// Replace the permissions of a key.
+    SetPermissions {
+        /// The public key, or the index that log entries show.
+        signer: String,
+        /// What the key may do, separated by commas.
+        #[arg(long, required = true, value_delimiter = ',')]
+        permissions: Vec<Permission>,
+        #[command(flatten)]
+        common: OperationArguments,
+    },
+    /// Revoke a key for good.
+    Revoke {
+        /// The public key, or the index that log entries show.
+        signer: String,
+        #[command(flatten)]
+        common: OperationArguments,
+    },
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Permission {
+    Transfer,
+    DebitIssuer,
+    Freeze,
+    Administer,
+    Limits,
+}
+
+#[derive(Args, Debug)]
+pub struct PaymentArguments {
+    #[arg(long, value_name = "ACCOUNT")]
+    debit: u64,
+    #[arg(long, value_name = "ACCOUNT")]
+    credit: u64,
+    /// In minor units.
+    #[arg(long)]
+    amount: u64,
+}
+
+#[derive(Args, Debug)]
+pub struct FreezeArguments {
+    account: u64,
+    /// debit, credit or both.
+    #[arg(long, default_value = "both", value_parser = parse_direction)]
+    direction: FreezeDirection,
+    #[command(flatten)]
+    common: LabeledArguments,
+}
+
+pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
+    use BackendCommand as Command;
+    match *command {
+        Command::OpenAccount { account, currency, ref currencies, issuer, ref common } => {
+            currencies.check_currency(currency).map_err(|cause| anyhow!("--currency {currency} {cause}"))?;
+            let kind = if issuer { AccountKind::Issuer } else { AccountKind::Wallet };
+            common.submit_action(Action::OpenAccount { account, currency, kind }).await
+        }
+        Command::Transfer { payment: PaymentArguments { debit, credit, amount }, up_to, ref common } => {
+            common.submit_action(Action::Transfer { debit, credit, amount, up_to }).await
+        }
+        Command::Hold {
+            payment: PaymentArguments { debit, credit, amount },
+            timeout_seconds,
+            ref common,
+        } => common.submit_action(Action::Hold { debit, credit, amount, timeout_seconds }).await,
+        Command::Capture { hold_id, amount, ref common } => {
+            common.submit_action(Action::Capture { hold_id, amount }).await
+        }
+        Command::Void { hold_id, ref common } => common.submit_action(Action::Void { hold_id }).await,
+        Command::SetLimits { account, min_balance, max_balance, ref common } => {
+            common.submit_action(Action::SetLimits { account, min_balance, max_balance }).await
+        }
+        Command::Freeze(FreezeArguments { account, direction, ref common }) => {
+            common.submit_action(Action::Freeze { account, direction }).await
+        }
+        Command::Unfreeze(FreezeArguments { account, direction, ref common }) => {
+            common.submit_action(Action::Unfreeze { account, direction }).await
+        }
+        Command::Signer(ref command) => run_signer_command(command).await,
+        Command::Lookup { id, ref common } => reads::print_lookup(id, common).await,
+        Command::Balance { account, statement: false, ref common } => {
+            reads::print_balance(account, common).await
+        }
+        Command::Balance { account, ref common, .. } => {
+            reads::print_statement(Subject::Account(account), common).await
+        }
+        Command::ShowHold { hold_id, statement: false, ref common } => {
+            reads::print_hold(hold_id, common).await
+        }
+        Command::ShowHold { hold_id, ref common, .. } => {
+            reads::print_statement(Subject::Hold(hold_id), common).await
+        }
+        Command::History(ref arguments) => reads::print_history(arguments).await,
+    }
+}
+
+async fn run_signer_command(command: &SignerCommand) -> Result<()> {
+    match command {
+        SignerCommand::Add { public_key, permissions, common } => {
+            ensure!(public_key.is_valid(), "{public_key} is not a valid Ed25519 public key");
+            common
+                .submit_action(Action::AddSigner {
+                    public_key: *public_key,
+                    permissions: combine_permissions(permissions),
+                })
+                .await
+        }
+        SignerCommand::SetPermissions { signer, permissions, common } => {
+            let signer = find_signer_index(&common.submit.cluster, signer).await?;
+            common
+                .submit_action(Action::SetPermissions {
+                    signer,
+                    permissions: combine_permissions(permissions),
+                })
+                .await
+        }
+        SignerCommand::Revoke { signer, common } => {
+            let signer = find_signer_index(&common.submit.cluster, signer).await?;
+            common.submit_action(Action::RevokeSigner { signer }).await
+        }
+    }
+}
+
+fn combine_permissions(permissions: &[Permission]) -> Permissions {
+    let get_flag = |permission: &Permission| match permission {
+        Permission::Transfer => Permissions::TRANSFER,
+        Permission::DebitIssuer => Permissions::DEBIT_ISSUER,
+        Permission::Freeze => Permissions::FREEZE,
+        Permission::Administer => Permissions::ADMINISTER,
+        Permission::Limits => Permissions::LIMITS,
+    };
+    permissions.iter().map(get_flag).fold(Permissions(0), |all, flag| all | flag)
+}
+
+fn parse_direction(text: &str) -> Result<FreezeDirection> {
+    let directions = [FreezeDirection::Debit, FreezeDirection::Credit, FreezeDirection::Both];
+    let direction = directions.into_iter().find(|direction| text.eq_ignore_ascii_case(direction.get_name()));
+    direction.context("expected debit, credit or both")
+}
+
+async fn find_signer_index(cluster: &ClusterArguments, signer: &str) -> Result<SignerIndex> {
+    if let Ok(public_key) = signer.parse() {
+        let found = cluster.create_reader()?.find_signer(public_key).await?;
+        return Ok(found.with_context(|| format!("the ledger has no signer {public_key}"))?.0);
+    }
+    signer.parse().ok().with_context(|| format!("signer {signer:?} is neither a public key nor an index"))
+}

@@ -1,0 +1,107 @@
+//! Prints the outcome of an id, an account, a hold or a page of history.
+
+use anyhow::{Context, Result, ensure};
+use attestlog_api::IdState;
+use attestlog_api::json::{AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, Time};
+use attestlog_types::statement::Subject;
+use attestlog_types::{AccountState, Header, TransferId};
+use clap::Args;
+use serde_json::{Value, json};
+
+use super::submit::prepare_report;
+use crate::connection::ClusterReadArguments;
+use crate::cutoff::parse_time_us;
+use crate::output::OutputArguments;
+
+#[derive(Args, Debug)]
+pub struct ReadArguments {
+    #[command(flatten)]
+    cluster: ClusterReadArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Args, Debug)]
+pub struct HistoryArguments {
+    account: u64,
+    /// The earliest block time, inclusive, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    from_time: Option<u64>,
+    /// The latest block time, exclusive.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    to_time: Option<u64>,
+    /// The lowest log position: `next` of the previous page.
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    from: u64,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    limit: u32,
+    /// Ask this verifier or observer alone. Its entries are verified, but not that it lists all of them.
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    #[command(flatten)]
+    common: ReadArguments,
+}
+
+/// Returns the fields of `GET /v1/accounts/{id}`, and the time of the height.
+pub fn describe_balance(state: &AccountState, header: &Header) -> Value {
+    let mut report = json!({"id": state.account.id.to_string()});
+    let times = json!({"height": header.height, "timestamp": Time(header.timestamp_us)});
+    for fields in [json!(AccountFields::from(state)), times] {
+        fields.as_object().into_iter().flatten().for_each(|(name, value)| report[name] = value.clone());
+    }
+    report
+}
+
+pub async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
+    let state = IdState::from(arguments.cluster.create_reader()?.lookup_id(id).await?);
+    ensure!(
+        !matches!(state, IdState::Unavailable),
+        "too few verifiers that hold the log at the time of id {id} answered"
+    );
+    let result = ResultBuilder::default().describe_state(id, &state, true);
+    arguments.output.print_report(&prepare_report(result, arguments.output))
+}
+
+pub async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
+    let (read, terms_proof) = arguments.cluster.create_reader()?.read_account_with_terms_proof(id).await?;
+    let (state, proof) = (read.get_state().zip(read.build_proof()))
+        .with_context(|| format!("account {id} does not exist at height {}", read.height))?;
+    let mut report = describe_balance(state, &proof.finality.header);
+    if arguments.output.is_json() {
+        report["proof"] = json!(Hex::encode_value(&proof));
+        if let Some(terms_proof) = terms_proof {
+            report["terms_proof"] = json!(Hex::encode_value(&terms_proof));
+        }
+    }
+    arguments.output.print_report(&report)
+}
+
+pub async fn print_hold(id: TransferId, arguments: &ReadArguments) -> Result<()> {
+    let read = arguments.cluster.create_reader()?.read_hold(id).await?;
+    let hold = read.hold.with_context(|| format!("hold {id} is not open at height {}", read.height))?;
+    arguments.output.print_report(&OpenHold { id, fields: (&hold).into(), height: read.height })
+}
+
+/// A statement is meant to be saved and passed on, so it is always JSON.
+pub async fn print_statement(subject: Subject, arguments: &ReadArguments) -> Result<()> {
+    let statement = arguments.cluster.create_reader()?.read_statement(subject).await?;
+    OutputArguments::JSON.print_report(&StatementDocument::new(&statement))
+}
+
+pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
+    let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
+    ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
+    let mut reader = arguments.common.cluster.create_reader()?;
+    if let Some(name) = &arguments.node {
+        let node =
+            reader.get_genesis().find_node(name).with_context(|| format!("there is no node {name:?}"))?;
+        reader = reader.with_pinned_node(node);
+    }
+    let page =
+        reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?;
+    let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();
+    arguments
+        .common
+        .output
+        .print_report(&json!({"height": page.height, "entries": entries, "next": page.next_position}))
+}
