@@ -11,7 +11,7 @@ use attestlog_types::{Account, Genesis, Header, Signer, VerifyError};
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
 use crate::keyed_hash::KeyedHasher;
-use crate::keys::KeyQueueBuilder;
+use crate::keys::{KeyQueueBuilder, reserve_filter};
 use crate::registry::Registry;
 use crate::state::State;
 use crate::table::{Table, Tables};
@@ -81,6 +81,7 @@ pub struct StateBuilder {
 /// Fails if the process cannot reserve the address space of a ledger.
 pub fn check_address_space() -> Result<(), StateError> {
     let _reservations = TableId::ALL.into_iter().map(Table::new).collect::<Result<Vec<_>, _>>()?;
+    reserve_filter()?;
     Ok(())
 }
 

@@ -65,7 +65,7 @@ pub enum ReadError {
 #[derive(Debug, thiserror::Error)]
 pub enum StateError {
     #[error(
-        "out of memory or address space ({0}). The ledger reserves over 100 GiB of address space, of which it uses \
+        "out of memory or address space ({0}). The ledger reserves over 128 GiB of address space, of which it uses \
          only what its state needs, so remove `ulimit -v` and `ulimit -d` (LimitAS and LimitDATA in systemd) and \
          leave vm.overcommit_memory at 0 or 1"
     )]

@@ -94,7 +94,7 @@ impl Ledger {
             let end = find_group_end(operations, operations.len().min(start + BATCH_SIZE) - 1);
             let batch = &operations[start..end];
             if is_tuned {
-                interpreter.store.prefetch_records(&hints[start..end]);
+                interpreter.store.prefetch_records(batch, &hints[start..end]);
             }
             self.ids.admit_ids(batch, context.first_position + start as u64, &admitted_times, path, results);
             if is_tuned {

@@ -5,7 +5,7 @@ use std::io;
 
 use attestlog_types::manifest::{KeyRange, TableRoot};
 use attestlog_types::state::{NODE_ARITY, get_tree_depth};
-use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord, TableId};
+use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord, Resource, TableId, Usage};
 use attestlog_types::terms_proof::TreeReader;
 use attestlog_types::{Account, Domain, Hash};
 use zerocopy::IntoBytes;
@@ -145,6 +145,12 @@ impl StateStore for Overlay<'_> {
         let old = self.cells[table as usize].insert(index, cell);
         self.side_index.update_cell(table, index, old.unwrap_or_default(), cell);
         old.unwrap_or_else(|| self.view.read_cell(table, index))
+    }
+
+    fn add_usage(&mut self, slot: u32, resource: Resource, count: i64) {
+        let mut cell = self.read_cell(TableId::Usage, slot);
+        Usage::add_to_cell(&mut cell, resource, count);
+        self.replace_cell(TableId::Usage, slot, cell);
     }
 
     fn find_free_slot(&mut self, table: TableId) -> u32 {

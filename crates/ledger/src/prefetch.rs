@@ -63,8 +63,11 @@ impl State {
         }
     }
 
-    /// Starts loading the records at `hints`, and their links.
-    pub fn prefetch_records(&self, hints: &[SlotHints]) {
+    /// Starts loading the records at `hints`, their links, and the filter's cells for the keys of `operations`.
+    pub fn prefetch_records(&self, operations: &[Operation], hints: &[SlotHints]) {
+        if self.key_range.end > 0 {
+            operations.iter().filter_map(get_key_fingerprint).for_each(|key| self.keys.prefetch_filter(&key));
+        }
         let slots = hints.as_flattened().iter().map(|hint| *hint as usize);
         slots.clone().for_each(|slot| self.tables.accounts.prefetch_cell(slot));
         if self.has_terms() {
@@ -77,9 +80,14 @@ impl State {
         if let Some(table) = self.tables.get_table(TableId::Terms) {
             let slots = hints.as_flattened().iter().filter_map(|hint| self.find_terms_slot(*hint));
             slots.for_each(|slot| table.prefetch_cell(slot as usize));
+            let holds = operations.iter().filter(|operation| operation.kind == OperationKind::Hold);
+            holds.for_each(|hold| self.side_index.prefetch_hold(hold.id.as_bytes()));
         }
         if self.key_range.end > 0 {
-            self.keys.prefetch_keys(operations.iter().filter_map(get_key_fingerprint), &self.key_range);
+            operations
+                .iter()
+                .filter_map(get_key_fingerprint)
+                .for_each(|key| self.keys.prefetch_pages(&key, &self.key_range));
         }
     }
 }

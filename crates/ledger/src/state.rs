@@ -2,7 +2,7 @@
 
 use attestlog_types::Account;
 use attestlog_types::manifest::KeyRange;
-use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord, TableId};
+use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord, Resource, TableId, Usage};
 
 use crate::account_index::AccountIndex;
 use crate::history::Version;
@@ -101,7 +101,7 @@ impl StateStore for State {
     fn push_account(&mut self, account: Account) {
         let slot = self.get_account_count() as u32;
         self.account_index.insert(account.id, slot);
-        self.tables.accounts.replace_cell(slot, zerocopy::transmute!(account));
+        *self.tables.accounts.open_cell(slot) = account.into();
     }
 
     fn pop_account(&mut self) {
@@ -117,9 +117,14 @@ impl StateStore for State {
 
     #[inline(always)]
     fn replace_cell(&mut self, table: TableId, index: u32, cell: Cell) -> Cell {
-        let old = self.tables.open_table(table).replace_cell(index, cell);
+        let old = std::mem::replace(self.tables.open_table(table).open_cell(index), cell);
         self.side_index.update_cell(table, index, old, cell);
         old
+    }
+
+    #[inline(always)]
+    fn add_usage(&mut self, slot: u32, resource: Resource, count: i64) {
+        Usage::add_to_cell(self.tables.open_table(TableId::Usage).open_cell(slot), resource, count);
     }
 
     fn find_free_slot(&mut self, table: TableId) -> u32 {

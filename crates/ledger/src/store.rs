@@ -2,7 +2,7 @@
 
 use attestlog_types::Account;
 use attestlog_types::tables::{
-    Cell, Hold, KeyFingerprint, KeyRecord, LINKS_PER_CELL, Links, TableId, TableRecord, Terms,
+    Cell, Hold, KeyFingerprint, KeyRecord, LINKS_PER_CELL, Links, Resource, TableId, TableRecord, Terms,
 };
 
 /// The probable slots of an operation's debit and credit accounts. A wrong hint costs time only.
@@ -45,6 +45,8 @@ pub(crate) trait StateStore: CellReader {
     fn has_terms(&self) -> bool;
     /// Writes a cell of a side table, and returns its previous content.
     fn replace_cell(&mut self, table: TableId, index: u32, cell: Cell) -> Cell;
+    /// Adds `count` to one counter of the `Usage` at `slot`. It is `replace_cell` without the copies.
+    fn add_usage(&mut self, slot: u32, resource: Resource, count: i64);
     /// Returns the lowest slot of `Holds` or `Terms` whose record is all zero.
     fn find_free_slot(&mut self, table: TableId) -> u32;
     /// Returns the slots that may have the hold `id`.

@@ -73,13 +73,13 @@ impl Table {
         cell
     }
 
-    /// Writes a cell, which may lie past the end, and returns its previous content.
+    /// Like `edit_cell`, and extends the table to `index` if necessary.
     #[inline(always)]
-    pub fn replace_cell(&mut self, index: u32, cell: Cell) -> Cell {
+    pub fn open_cell(&mut self, index: u32) -> &mut Cell {
         if index as usize >= self.cells.len() {
             self.resize(index as usize + 1, None);
         }
-        std::mem::replace(self.edit_cell(index), cell)
+        self.edit_cell(index)
     }
 
     /// Removes the zero cells at the end that the current block added to the `parent_count` cells before it.

@@ -253,6 +253,15 @@ impl Hold {
 #[repr(C)]
 pub struct Usage(pub [u64; Resource::ALL.len()]);
 
+impl Usage {
+    /// Adds `count` to one counter of the usage in `cell`. It wraps only if the state is damaged.
+    #[inline(always)]
+    pub fn add_to_cell(cell: &mut Cell, resource: Resource, count: i64) {
+        let counters: &mut [u64; Resource::ALL.len()] = zerocopy::transmute_mut!(cell);
+        counters[resource as usize] = counters[resource as usize].wrapping_add_signed(count);
+    }
+}
+
 impl TableRecord for Usage {
     const TABLE: TableId = TableId::Usage;
 }

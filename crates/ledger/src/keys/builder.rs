@@ -14,7 +14,7 @@ use crate::LedgerConfig;
 use crate::keyed_hash::KeyedHasher;
 
 /// Insertions whose cache misses overlap.
-const INSERT_BATCH_SIZE: usize = 64;
+const PREFETCH_DISTANCE: usize = 16;
 
 pub(crate) struct KeyQueueBuilder {
     range: KeyRange,
@@ -63,7 +63,7 @@ impl KeyQueueBuilder {
         self.range = manifest.keys;
         self.full_runs.retain(|number, run| has_run(manifest, *number, &run.root));
         self.partial_run.take_if(|(number, root, _)| !has_run(manifest, *number, root));
-        self.filter.expect_keys(self.range.end - self.range.first);
+        self.filter.reserve_pages(&self.get_live_pages());
     }
 
     pub fn has_run(&self, number: u64) -> bool {
@@ -80,23 +80,23 @@ impl KeyQueueBuilder {
         }
     }
 
-    fn insert_keys(&mut self, run: u64, cells: &[Cell]) {
+    fn get_live_pages(&self) -> Range<u64> {
         let Range { start, end } = self.range.get_runs();
-        let (keys, live_pages): (&[KeyRecord], _) =
-            (zerocopy::transmute_ref!(cells), start * RUN_PAGES..end * RUN_PAGES);
-        for (batch, first_number) in
-            keys.chunks(INSERT_BATCH_SIZE).zip((run * RUN_KEYS..).step_by(INSERT_BATCH_SIZE))
-        {
-            self.filter.prefetch_keys(batch.iter().map(|key| key.fingerprint));
-            batch.iter().for_each(|key| {
-                self.filter.insert_key(&key.fingerprint, first_number / PAGE_KEYS, &live_pages)
-            });
+        start * RUN_PAGES..end * RUN_PAGES
+    }
+
+    fn insert_keys(&mut self, run: u64, cells: &[Cell]) {
+        let (keys, live_pages): (&[KeyRecord], _) = (zerocopy::transmute_ref!(cells), self.get_live_pages());
+        for (index, key) in keys.iter().enumerate() {
+            if let Some(later_key) = keys.get(index + PREFETCH_DISTANCE) {
+                self.filter.prefetch_key(&later_key.fingerprint);
+            }
+            self.filter.insert_key(&key.fingerprint, run * RUN_PAGES + index as u64 / PAGE_KEYS, &live_pages);
         }
     }
 
     /// Every run must have been added.
-    pub fn finish(mut self) -> KeyQueue {
-        self.filter.expect_keys(0);
+    pub fn finish(self) -> KeyQueue {
         KeyQueue {
             first_run: self.range.get_runs().start,
             runs: self.full_runs.into_values().collect(),

@@ -1,167 +1,281 @@
-//! One filter over all runs: it maps a key to the few pages that may hold it, in about 8 bytes a key.
+//! One filter over all runs: it maps a key to the few pages that may hold it, in about 7.5 bytes a key.
 //!
 //! 16 bits of a keyed hash select a shard, and 24 more are stored as a tag beside the page's number. A shard is a small
-//! hash table addressed by tag, so it is resized from its own cells, without a pause and without reading a run. Nothing is
-//! removed: a resize drops the cells of released pages, and until then a stale cell costs at most a read.
+//! hash table addressed by tag, so it can be rebuilt from its own cells, without reading a run. All shards lie in one
+//! array. A sweep rebuilds them from the last to the first, a few with each block, which enlarges the array in place and
+//! drops the cells of released pages. Nothing else removes a cell: a stale one costs at most a read.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use attestlog_types::tables::KeyFingerprint;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use super::PAGE_KEYS;
 use crate::keyed_hash::KeyedHasher;
-use crate::memory::prefetch;
+use crate::memory::{MappedArray, prefetch};
 
-const SHARD_BITS: u32 = 16;
+const SHARD_COUNT: usize = 1 << 16;
 const TAG_BITS: u32 = 24;
+const TAG_MASK: u32 = (1 << TAG_BITS) - 1;
 /// Page numbers wrap at twice the pages of the largest capacity.
 const PAGE_BITS: u32 = 24;
 const PAGE_MASK: u64 = (1 << PAGE_BITS) - 1;
 const BUCKET_CELLS: usize = 10;
-const MAX_LOAD_PERCENT: usize = 93;
-const RESIZED_LOAD_PERCENT: usize = 88;
+/// Holds the keys of all page numbers.
+const MAX_SHARD_BUCKETS: usize = 8192;
+/// A sweep begins at the first load, aims at the second, and ends before the load has risen by the third.
+const MAX_LOAD_PERCENT: usize = 90;
+const SWEPT_LOAD_PERCENT: usize = 82;
+const SWEEP_LOAD_PERCENT: usize = 3;
 
-/// One cache line. A full bucket overflows into the next.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
+/// One cache line.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 struct Bucket {
     /// The page's number, and above it the top 8 bits of the tag.
     words: [u32; BUCKET_CELLS],
     low_tags: [u16; BUCKET_CELLS],
-    len: u8,
+    len: u32,
+}
+
+/// A key's shard, its tag and its wrapped page number, from the highest bits down.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry(u64);
+
+impl Entry {
+    #[inline(always)]
+    fn new(shard: usize, tag: u32, page: u64) -> Self {
+        Self(((shard as u64) << TAG_BITS | u64::from(tag)) << PAGE_BITS | page & PAGE_MASK)
+    }
+
+    #[inline(always)]
+    fn get_shard(self) -> usize {
+        (self.0 >> (TAG_BITS + PAGE_BITS)) as usize
+    }
+
+    #[inline(always)]
+    fn get_tag(self) -> u32 {
+        (self.0 >> PAGE_BITS) as u32 & TAG_MASK
+    }
+
+    /// Returns the one of `live_pages` that the entry names.
+    #[inline(always)]
+    fn unwrap_page(self, live_pages: &Range<u64>) -> Option<u64> {
+        let offset = self.0.wrapping_sub(live_pages.start) & PAGE_MASK;
+        Some(live_pages.start + offset).filter(|page| *page < live_pages.end)
+    }
 }
 
 impl Bucket {
-    /// Returns each cell's tag and wrapped page number.
     #[inline(always)]
-    fn iter_cells(&self) -> impl Iterator<Item = (u32, u32)> {
-        let cells = self.words.iter().zip(self.low_tags).take(self.len.into());
-        cells.map(|(word, low_tag)| (word >> PAGE_BITS << 16 | u32::from(low_tag), word & PAGE_MASK as u32))
+    fn iter_entries(&self, shard: usize) -> impl Iterator<Item = Entry> {
+        let cells = self.words.iter().zip(self.low_tags).take(self.len as usize);
+        cells.map(move |(word, low_tag)| {
+            Entry::new(shard, word >> PAGE_BITS << 16 | u32::from(low_tag), (*word).into())
+        })
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.len as usize >= BUCKET_CELLS
     }
 }
 
-#[derive(Clone, Default)]
-struct Shard {
-    buckets: Box<[Bucket]>,
-    len: usize,
+struct Shards {
+    buckets: MappedArray<Bucket>,
+    /// The entries whose two buckets were full.
+    overflow: BTreeSet<Entry>,
+    /// Stale entries included.
+    entry_count: usize,
+    /// The shards below this one have `old_bucket_count` buckets, and await the sweep.
+    first_swept: usize,
+    old_bucket_count: usize,
+    bucket_count: usize,
+    /// Since the sweep last advanced.
+    insertion_count: usize,
 }
 
-impl Shard {
-    /// Rounds up to a size class of the allocator (4 to 7 times a power of two), which would waste the difference.
-    fn with_capacity(cell_count: usize) -> Self {
-        let needed = (cell_count * 100).div_ceil(BUCKET_CELLS * RESIZED_LOAD_PERCENT).max(1);
-        let bucket_count = needed.next_multiple_of(1 << needed.ilog2().saturating_sub(2));
-        Self { buckets: vec![Bucket::default(); bucket_count].into(), len: 0 }
-    }
-
-    #[inline(always)]
-    fn get_home(&self, tag: u32) -> usize {
-        (tag as usize * self.buckets.len()) >> TAG_BITS
-    }
-
-    #[inline(always)]
-    fn insert_cell(&mut self, tag: u32, page: u32) {
-        let mut index = self.get_home(tag);
-        while usize::from(self.buckets[index].len) == BUCKET_CELLS {
-            index = if index + 1 == self.buckets.len() { 0 } else { index + 1 };
-        }
-        let bucket = &mut self.buckets[index];
-        bucket.words[usize::from(bucket.len)] = tag >> 16 << PAGE_BITS | page;
-        bucket.low_tags[usize::from(bucket.len)] = tag as u16;
-        bucket.len += 1;
-        self.len += 1;
-    }
-
+impl Shards {
+    /// # Panics
+    /// If the address space is exhausted, which `check_address_space` rules out at start-up.
     #[cold]
-    fn resize(&mut self, live_pages: &Range<u64>, min_cell_count: usize) {
-        let cells = self.buckets.iter().flat_map(Bucket::iter_cells);
-        let live_cells: Vec<_> = cells.filter(|(_, page)| unwrap_page(*page, live_pages).is_some()).collect();
-        *self = Self::with_capacity(min_cell_count.max(live_cells.len() + 1));
-        live_cells.into_iter().for_each(|(tag, page)| self.insert_cell(tag, page));
+    fn new() -> Self {
+        let mut buckets = reserve_buckets()
+            .unwrap_or_else(|error| panic!("cannot reserve address space for the key filter: {error}"));
+        buckets.resize(SHARD_COUNT);
+        let overflow = BTreeSet::new();
+        Self {
+            buckets,
+            overflow,
+            entry_count: 0,
+            first_swept: 0,
+            old_bucket_count: 1,
+            bucket_count: 1,
+            insertion_count: 0,
+        }
+    }
+
+    /// Returns the indexes of the two buckets that may hold `entry`.
+    #[inline(always)]
+    fn get_homes(&self, entry: Entry) -> [usize; 2] {
+        let (shard, tag) = (entry.get_shard(), entry.get_tag());
+        let bucket_count = if shard < self.first_swept { self.old_bucket_count } else { self.bucket_count };
+        let second_hash = tag.wrapping_mul(0x9e37_79b1) >> (32 - TAG_BITS);
+        [tag, second_hash].map(|hash| shard * bucket_count + ((hash as usize * bucket_count) >> TAG_BITS))
+    }
+
+    #[inline(always)]
+    fn insert_entry(&mut self, entry: Entry) {
+        let ([first, second], buckets) = (self.get_homes(entry), &mut self.buckets[..]);
+        let bucket = &mut buckets[if buckets[first].len <= buckets[second].len { first } else { second }];
+        if bucket.is_full() {
+            self.entry_count += usize::from(self.overflow.insert(entry));
+            return;
+        }
+        bucket.words[bucket.len as usize] = entry.get_tag() >> 16 << PAGE_BITS | (entry.0 & PAGE_MASK) as u32;
+        bucket.low_tags[bucket.len as usize] = entry.get_tag() as u16;
+        bucket.len += 1;
+        self.entry_count += 1;
+    }
+
+    fn begin_sweep(&mut self, live_pages: &Range<u64>) {
+        let key_count = ((live_pages.end - live_pages.start) * PAGE_KEYS) as usize;
+        let needed = (key_count * 100)
+            .div_ceil(SHARD_COUNT * BUCKET_CELLS * SWEPT_LOAD_PERCENT)
+            .min(MAX_SHARD_BUCKETS);
+        (self.old_bucket_count, self.bucket_count) = (self.bucket_count, self.bucket_count.max(needed));
+        self.buckets.resize(SHARD_COUNT * self.bucket_count);
+        self.first_swept = SHARD_COUNT;
+    }
+
+    /// A shard only moves up, so it overwrites no shard that awaits the sweep.
+    #[inline(never)]
+    fn sweep_shard(&mut self, live_pages: &Range<u64>) {
+        let shard = self.first_swept - 1;
+        let mut entries = Vec::with_capacity(self.old_bucket_count * BUCKET_CELLS);
+        for bucket in &self.buckets[shard * self.old_bucket_count..][..self.old_bucket_count] {
+            entries.extend(bucket.iter_entries(shard));
+        }
+        entries.extend(
+            self.overflow
+                .extract_if(Entry::new(shard, 0, 0)..=Entry::new(shard, TAG_MASK, PAGE_MASK), |_| true),
+        );
+        self.buckets[shard * self.bucket_count..][..self.bucket_count].fill(Bucket::new_zeroed());
+        (self.first_swept, self.insertion_count) = (shard, 0);
+        self.entry_count = self.entry_count.saturating_sub(entries.len());
+        entries
+            .into_iter()
+            .filter(|entry| entry.unwrap_page(live_pages).is_some())
+            .for_each(|entry| self.insert_entry(entry));
+    }
+
+    #[inline(always)]
+    fn advance_sweep(&mut self, live_pages: &Range<u64>) {
+        if self.first_swept > 0 {
+            self.insertion_count += 1;
+            if self.insertion_count * 100 >= self.old_bucket_count * BUCKET_CELLS * SWEEP_LOAD_PERCENT {
+                self.sweep_shard(live_pages);
+            }
+        } else if self.entry_count * 100 > self.buckets.len() * BUCKET_CELLS * MAX_LOAD_PERCENT {
+            self.begin_sweep(live_pages);
+        }
     }
 }
 
-#[inline(always)]
-fn unwrap_page(wrapped_page: u32, live_pages: &Range<u64>) -> Option<u64> {
-    let offset = u64::from(wrapped_page).wrapping_sub(live_pages.start) & PAGE_MASK;
-    Some(live_pages.start + offset).filter(|page| *page < live_pages.end)
+/// Returns the address space of the largest filter.
+pub(crate) fn reserve_filter() -> std::io::Result<impl Sized> {
+    reserve_buckets()
+}
+
+fn reserve_buckets() -> std::io::Result<MappedArray<Bucket>> {
+    MappedArray::with_capacity(SHARD_COUNT * MAX_SHARD_BUCKETS)
 }
 
 pub(crate) struct KeyFilter {
     hasher: KeyedHasher,
-    /// Empty until the first insertion.
-    shards: Vec<Shard>,
-    /// The number of cells for which a shard is sized at least.
-    min_shard_len: usize,
+    /// `None` until the first insertion.
+    shards: Option<Shards>,
 }
 
 impl KeyFilter {
     pub fn new(hasher: KeyedHasher) -> Self {
-        Self { hasher, shards: Vec::new(), min_shard_len: 0 }
+        Self { hasher, shards: None }
     }
 
-    /// Sizes the shards that are resized from now on for `key_count` keys in all.
-    pub fn expect_keys(&mut self, key_count: u64) {
-        self.min_shard_len = (key_count >> SHARD_BITS) as usize;
+    /// Makes room for the keys of `live_pages` at once, and drops the cells of other pages.
+    pub fn reserve_pages(&mut self, live_pages: &Range<u64>) {
+        let is_new = self.shards.is_none();
+        if is_new && live_pages.is_empty() {
+            return;
+        }
+        let shards = self.shards.get_or_insert_with(Shards::new);
+        (0..shards.first_swept).for_each(|_| shards.sweep_shard(live_pages));
+        shards.begin_sweep(live_pages);
+        if is_new {
+            shards.first_swept = 0;
+        }
+        (0..shards.first_swept).for_each(|_| shards.sweep_shard(live_pages));
     }
 
-    /// Returns the shard's index and the tag.
     #[inline(always)]
-    fn locate_key(&self, fingerprint: &KeyFingerprint) -> (usize, u32) {
+    fn create_entry(&self, fingerprint: &KeyFingerprint, page: u64) -> Entry {
         let [low, middle, high]: [u32; 3] = zerocopy::transmute!(*fingerprint);
         let hash = self.hasher.hash_words_wide(u64::from(low) | u64::from(middle) << 32, high.into());
-        (
-            (hash >> (64 - SHARD_BITS)) as usize,
-            (hash >> (64 - SHARD_BITS - TAG_BITS)) as u32 & ((1 << TAG_BITS) - 1),
-        )
+        Entry(hash & !PAGE_MASK | page & PAGE_MASK)
     }
 
-    /// Starts loading the buckets of `fingerprints`, so that their cache misses overlap.
+    /// Starts loading the buckets of `fingerprint`.
     #[inline(always)]
-    pub fn prefetch_keys(&self, fingerprints: impl Iterator<Item = KeyFingerprint> + Clone) {
-        let locations = fingerprints.map(|fingerprint| self.locate_key(&fingerprint));
-        locations.clone().for_each(|(shard_index, _)| prefetch(&self.shards, shard_index, 1));
-        for (shard_index, tag) in locations {
-            let Some(shard) = self.shards.get(shard_index) else { return };
-            prefetch(&shard.buckets, shard.get_home(tag), 2);
+    pub fn prefetch_key(&self, fingerprint: &KeyFingerprint) {
+        if let Some(shards) = &self.shards {
+            shards
+                .get_homes(self.create_entry(fingerprint, 0))
+                .into_iter()
+                .for_each(|home| prefetch(&shards.buckets, home, 1));
         }
     }
 
     /// Returns those of `live_pages` that may hold `fingerprint`.
-    #[inline]
+    #[inline(always)]
     pub fn find_pages(&self, fingerprint: &KeyFingerprint, live_pages: &Range<u64>) -> Vec<u64> {
-        let ((shard_index, tag), mut pages) = (self.locate_key(fingerprint), Vec::new());
-        let Some(shard) = self.shards.get(shard_index) else { return pages };
-        let (before, after) = shard.buckets.split_at(shard.get_home(tag));
-        for bucket in after.iter().chain(before) {
-            // Without branches, so that it is vectorized.
-            if bucket.low_tags.iter().fold(false, |is_found, low_tag| is_found | (*low_tag == tag as u16)) {
-                let matches = bucket.iter_cells().filter(|(cell_tag, _)| *cell_tag == tag);
-                pages.extend(matches.filter_map(|(_, page)| unwrap_page(page, live_pages)));
-            }
-            if usize::from(bucket.len) < BUCKET_CELLS {
-                break;
-            }
+        let Some(shards) = &self.shards else { return Vec::new() };
+        let first_entry = self.create_entry(fingerprint, 0);
+        let buckets = shards.get_homes(first_entry).map(|home| &shards.buckets[home]);
+        // Without branches, so that it is vectorized.
+        let has_low_tag = |bucket: &Bucket| {
+            bucket
+                .low_tags
+                .iter()
+                .fold(false, |is_found, low_tag| is_found | (*low_tag == first_entry.get_tag() as u16))
+        };
+        let may_overflow = buckets[0].is_full() & buckets[1].is_full();
+        if !(has_low_tag(buckets[0]) | has_low_tag(buckets[1]) | may_overflow) {
+            return Vec::new();
         }
-        pages
+        let matching = first_entry..=Entry(first_entry.0 | PAGE_MASK);
+        let entries = buckets.into_iter().flat_map(|bucket| bucket.iter_entries(first_entry.get_shard()));
+        let mut entries: Vec<_> = entries.filter(|entry| matching.contains(entry)).collect();
+        if may_overflow {
+            entries.extend(shards.overflow.range(matching));
+        }
+        entries.into_iter().filter_map(|entry| entry.unwrap_page(live_pages)).collect()
     }
 
     /// Records that `page` holds `fingerprint`. Cells of pages outside `live_pages` may be dropped.
-    #[inline]
+    #[inline(always)]
     pub fn insert_key(&mut self, fingerprint: &KeyFingerprint, page: u64, live_pages: &Range<u64>) {
-        if self.shards.is_empty() {
-            self.shards = vec![Shard::default(); 1 << SHARD_BITS];
-        }
-        let (shard_index, tag) = self.locate_key(fingerprint);
-        let shard = &mut self.shards[shard_index];
-        if (shard.len + 1) * 100 > shard.buckets.len() * BUCKET_CELLS * MAX_LOAD_PERCENT {
-            shard.resize(live_pages, self.min_shard_len);
-        }
-        shard.insert_cell(tag, (page & PAGE_MASK) as u32);
+        let entry = self.create_entry(fingerprint, page);
+        let shards = self.shards.get_or_insert_with(Shards::new);
+        shards.insert_entry(entry);
+        shards.advance_sweep(live_pages);
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        size_of_val(&self.shards[..])
-            + self.shards.iter().map(|shard| size_of_val(&*shard.buckets)).sum::<usize>()
+        // A tree's nodes are about half full.
+        self.shards.as_ref().map_or(0, |shards| {
+            size_of_val(&shards.buckets[..]) + 2 * size_of::<Entry>() * shards.overflow.len()
+        })
     }
 }
 
@@ -187,7 +301,7 @@ mod tests {
         let false_positive_count = (0..LIVE_KEY_COUNT).filter(|key| !find_pages(*key).is_empty()).count();
         assert!(false_positive_count < 20, "{false_positive_count}");
         assert!(
-            filter.get_allocated_bytes() < 16 * LIVE_KEY_COUNT as usize,
+            filter.get_allocated_bytes() < 10 * LIVE_KEY_COUNT as usize,
             "{}",
             filter.get_allocated_bytes()
         );

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 pub(crate) use builder::KeyQueueBuilder;
 use filter::KeyFilter;
+pub(crate) use filter::reserve_filter;
 use run::{PAGE_KEYS, RUN_PAGES, Run};
 pub use run::{RunBytes, RunStore};
 use tail::Tail;
@@ -87,16 +88,15 @@ impl KeyQueue {
         cells
     }
 
-    /// Starts the loads from memory and from disk that `find_key` needs for `fingerprints`.
-    pub fn prefetch_keys(
-        &self,
-        fingerprints: impl Iterator<Item = KeyFingerprint> + Clone,
-        range: &KeyRange,
-    ) {
-        self.filter.prefetch_keys(fingerprints.clone());
-        for page in
-            fingerprints.flat_map(|fingerprint| self.filter.find_pages(&fingerprint, &get_pages(range)))
-        {
+    /// Starts loading the part of the filter that `find_key` needs.
+    #[inline(always)]
+    pub fn prefetch_filter(&self, fingerprint: &KeyFingerprint) {
+        self.filter.prefetch_key(fingerprint);
+    }
+
+    /// Starts the reads from disk that `find_key` needs.
+    pub fn prefetch_pages(&self, fingerprint: &KeyFingerprint, range: &KeyRange) {
+        for page in self.filter.find_pages(fingerprint, &get_pages(range)) {
             if let Some(run) = self.get_run(page / RUN_PAGES) {
                 run.prefetch_page((page % RUN_PAGES) as usize);
             }

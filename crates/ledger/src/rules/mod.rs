@@ -65,6 +65,7 @@ enum GroupUndo {
     Flags(u32, u8),
     AddedAccount,
     Cell(TableId, u32, Cell),
+    Usage(Resource, SignerIndex, i64),
     AddedEffect,
     AddedSigner,
     Signer(SignerIndex, Signer),
@@ -110,10 +111,9 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
             fault: config.fault.clone().map(|fault| (fault, path)),
         };
         for keys in due_keys.chunk_by(|left, right| left.signer == right.signer) {
-            interpreter.add_usage(Resource::Keys, keys[0].signer, -(keys.len() as i64));
+            interpreter.apply_usage(Resource::Keys, keys[0].signer, -(keys.len() as i64));
         }
         interpreter.record_opening_boundary();
-        interpreter.group_undo.clear();
         interpreter
     }
 
@@ -206,6 +206,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
                 GroupUndo::Flags(slot, flags) => self.store.edit_account(slot).flags = flags,
                 GroupUndo::AddedAccount => self.store.pop_account(),
                 GroupUndo::Cell(table, index, cell) => _ = self.store.replace_cell(table, index, cell),
+                GroupUndo::Usage(resource, signer, count) => self.apply_usage(resource, signer, -count),
                 GroupUndo::AddedEffect => _ = self.effects.pop(),
                 GroupUndo::EpochState(epochs) => _ = self.registry.replace_epoch_state(epochs),
                 GroupUndo::AddedSigner => self.registry.edit_signers().pop_signer(),
@@ -276,7 +277,11 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
 
     /// Changes the terms of the account at `account_slot`. Only terms other than the default occupy a slot.
     fn update_terms(&mut self, account_slot: u32, update: impl FnOnce(&mut Terms)) {
-        let old_slot = self.store.find_terms_slot(account_slot);
+        // A damaged link must give a wrong state root, and not extend the table to the slot that it names.
+        let old_slot = self
+            .store
+            .find_terms_slot(account_slot)
+            .filter(|slot| self.store.read_record::<Terms>(*slot) != Terms::default());
         let mut terms = old_slot.map_or_else(Terms::default, |slot| self.store.read_record(slot));
         update(&mut terms);
         let is_default = terms == Terms::default();

@@ -3,7 +3,7 @@
 use attestlog_types::tables::{Resource, Usage};
 use attestlog_types::{ResultCode, SignerIndex};
 
-use super::{Interpreter, require};
+use super::{GroupUndo, Interpreter, require};
 use crate::store::StateStore;
 
 pub(crate) const TOTAL_USAGE_SLOT: u32 = 0;
@@ -13,6 +13,7 @@ fn get_usage_slot(signer: SignerIndex) -> u32 {
 }
 
 impl<S: StateStore> Interpreter<'_, S> {
+    #[inline(always)]
     pub(super) fn get_total_usage(&self, resource: Resource) -> u64 {
         match resource {
             // The table lacks the accounts of the genesis and of format 1.
@@ -22,6 +23,7 @@ impl<S: StateStore> Interpreter<'_, S> {
     }
 
     /// Counts one more of `resource` for `signer`, unless the total or its share is full.
+    #[inline(always)]
     pub(super) fn reserve_capacity(
         &mut self,
         resource: Resource,
@@ -38,11 +40,16 @@ impl<S: StateStore> Interpreter<'_, S> {
         Ok(())
     }
 
+    #[inline(always)]
     pub(super) fn add_usage(&mut self, resource: Resource, signer: SignerIndex, count: i64) {
-        for slot in [TOTAL_USAGE_SLOT, get_usage_slot(signer)] {
-            let mut usage: Usage = self.store.read_record(slot);
-            usage.0[resource as usize] = usage.0[resource as usize].wrapping_add_signed(count);
-            self.write_record(slot, usage);
-        }
+        self.apply_usage(resource, signer, count);
+        self.group_undo.push(GroupUndo::Usage(resource, signer, count));
+    }
+
+    /// Like `add_usage`, without an undo record.
+    #[inline(always)]
+    pub(super) fn apply_usage(&mut self, resource: Resource, signer: SignerIndex, count: i64) {
+        self.store.add_usage(TOTAL_USAGE_SLOT, resource, count);
+        self.store.add_usage(get_usage_slot(signer), resource, count);
     }
 }
