@@ -63,6 +63,9 @@ def encode_effect(entry: Entry) -> bytes:
         return struct.pack("<BQQQQ", 1, int(entry.debit), int(entry.credit), moved, int(entry.released_amount))
     if entry.first_position:
         return struct.pack("<BQ", 2, int(entry.first_position))
+    if entry.status == "committed" and entry.kind == "set_limits":
+        limits = (("<Bq", entry.previous_min_balance), ("<BQ", entry.previous_max_balance))
+        return b"\5" + b"".join(struct.pack(layout, 1, int(limit)) if limit else b"\0" for layout, limit in limits)
     if entry.changed_direction:
         return bytes([3, DIRECTIONS.index(entry.changed_direction)])
     return bytes([4, int(entry.previous_permissions)]) if entry.previous_permissions else b""

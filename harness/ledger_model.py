@@ -206,6 +206,8 @@ class LedgerModel:
     def set_limits(self, entry: Entry, _: int) -> str:
         if (account := self.accounts.get(int(entry.debit))) is None:
             return "unknown_account"
+        previous = {"previous_min_balance": account.get_minimum(), "previous_max_balance": account.max_balance}
+        self.effects[entry.position] = {name: "" if limit is None else limit for name, limit in previous.items()}
         has_maximum = entry.max_balance not in ("", str(MAX_BALANCE))
         self.set_field(account, "min_balance", int(entry.min_balance) if entry.min_balance else None)
         self.set_field(account, "max_balance", int(entry.max_balance) if has_maximum else None)

@@ -37,6 +37,8 @@ class Entry(NamedTuple):
     batch_content: str
     changed_direction: str
     previous_permissions: str
+    previous_min_balance: str
+    previous_max_balance: str
 
 
 def get_result(entry: Entry) -> str:

@@ -9,7 +9,18 @@ use clap::Args;
 use crate::csv_input::{Column, ColumnArguments, CsvReader, Row};
 
 /// Every column of `attestlog export balances`. The first four are required.
-const COLUMN_NAMES: [&str; 7] = ["id", "currency", "balance", "kind", "frozen", "min_balance", "max_balance"];
+const COLUMN_NAMES: [&str; 10] = [
+    "id",
+    "currency",
+    "balance",
+    "kind",
+    "frozen",
+    "min_balance",
+    "max_balance",
+    "frozen_direction",
+    "held",
+    "available",
+];
 
 /// The user's consent to currency codes outside ISO 4217. An account's currency is permanent.
 #[derive(Args, Clone, Debug, Default, PartialEq)]
@@ -47,7 +58,7 @@ pub fn is_iso_currency(currency: Currency) -> bool {
 pub struct AccountsFile {
     path: PathBuf,
     reader: CsvReader,
-    columns: [Column; 7],
+    columns: [Column; COLUMN_NAMES.len()],
     currencies: CurrencyArguments,
     /// Sorted at the end to find repeats. The lines are kept because a pipe cannot be read again.
     ids_and_lines: Vec<(u64, u64)>,
@@ -68,8 +79,17 @@ impl AccountsFile {
     }
 
     fn read_account(&mut self) -> Result<Option<AccountState>> {
-        let [id_column, currency_column, balance_column, kind_column, frozen_column, min_column, max_column] =
-            self.columns;
+        let [
+            id_column,
+            currency_column,
+            balance_column,
+            kind_column,
+            frozen_column,
+            min_column,
+            max_column,
+            ..,
+        ] = self.columns;
+        let [.., direction_column, held_column, _] = self.columns;
         let Some(row) = self.reader.read_row()? else {
             return self.check_ids().map(|()| None);
         };
@@ -88,7 +108,11 @@ impl AccountsFile {
         }
         self.ids_and_lines.push((id, row.get_line()));
         let mut state = AccountState::from(Account::new(id, currency, kind, balance));
-        let (for_debits, for_credits) = parse_frozen(&row, frozen_column)?;
+        if row.parse_optional_u64(held_column)?.is_some_and(|held| held != 0) {
+            let cause = "is not 0, and a genesis has no holds; resolve them and export again, or remove the column to release them";
+            return Err(row.make_error(held_column, cause));
+        }
+        let (for_debits, for_credits) = parse_frozen_columns(&row, frozen_column, direction_column)?;
         state.account.set_frozen(for_debits, for_credits);
         state.terms.set_limits(&state.account, min_balance, max_balance);
         Ok(Some(state))
@@ -104,6 +128,18 @@ impl AccountsFile {
         }
         Ok(())
     }
+}
+
+/// An export has both columns, and `direction_column` refines a true `frozen_column`.
+fn parse_frozen_columns(row: &Row, frozen_column: Column, direction_column: Column) -> Result<(bool, bool)> {
+    let (frozen, direction) = (parse_frozen(row, frozen_column)?, parse_frozen(row, direction_column)?);
+    if direction == (false, false) {
+        return Ok(frozen);
+    }
+    if frozen == (true, true) || frozen == direction || !frozen_column.is_present() {
+        return Ok(direction);
+    }
+    Err(row.make_error(direction_column, "contradicts the column frozen"))
 }
 
 /// Returns whether the account is frozen for debits, and for credits.

@@ -2,11 +2,11 @@
 
 use attestlog_types::entry::EntryFields;
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{Currency, Entry, FreezeDirection};
+use attestlog_types::{Currency, Entry};
 
 use crate::table::{Column, ColumnType, Value};
 
-pub const ENTRY_COLUMNS: [Column; 29] = [
+pub const ENTRY_COLUMNS: [Column; 31] = [
     ("position", ColumnType::Unsigned),
     ("height", ColumnType::Unsigned),
     ("id", ColumnType::Text),
@@ -36,6 +36,8 @@ pub const ENTRY_COLUMNS: [Column; 29] = [
     ("batch_content", ColumnType::Text),
     ("changed_direction", ColumnType::Label),
     ("previous_permissions", ColumnType::Unsigned),
+    ("previous_min_balance", ColumnType::Decimal),
+    ("previous_max_balance", ColumnType::Decimal),
 ];
 
 pub fn build_entry_row<'a>(
@@ -60,31 +62,25 @@ pub fn build_entry_row<'a>(
         Value::Hex(operation.reference),
         Value::Unsigned((*signer).into()),
         Value::from_currency(currency),
-        to_decimal(fields.requested_amount),
-        to_decimal(fields.released_amount),
+        Value::from_amount(fields.requested_amount),
+        Value::from_amount(fields.released_amount),
         fields.hold_id.map_or(Value::Null, Value::Id),
         to_unsigned(fields.timeout_seconds),
-        to_decimal(fields.min_balance),
-        to_decimal(fields.max_balance),
-        to_label(fields.direction),
+        Value::from_amount(fields.min_balance),
+        Value::from_amount(fields.max_balance),
+        Value::from_direction(fields.direction),
         fields.idempotency_key_hash.map_or(Value::Null, |key| Value::Hex(key.0)),
         to_unsigned(fields.first_position),
         fields.origin.map_or(Value::Null, Value::HexInteger),
         to_unsigned(fields.mask.map(|mask| mask.0)),
         fields.batch_content.map_or(Value::Null, Value::Hex),
-        to_label(fields.changed_direction),
+        Value::from_direction(fields.changed_direction),
         to_unsigned(fields.previous_permissions.map(|permissions| permissions.0)),
+        Value::from_amount(fields.previous_min_balance),
+        Value::from_amount(fields.previous_max_balance),
     ]
-}
-
-fn to_decimal(value: Option<impl Into<i128>>) -> Value<'static> {
-    value.map_or(Value::Null, |value| Value::Decimal(value.into()))
 }
 
 fn to_unsigned(value: Option<impl Into<u64>>) -> Value<'static> {
     value.map_or(Value::Null, |value| Value::Unsigned(value.into()))
-}
-
-fn to_label(direction: Option<FreezeDirection>) -> Value<'static> {
-    direction.map_or(Value::Null, |direction| Value::from_label(direction.get_name()))
 }

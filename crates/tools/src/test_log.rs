@@ -8,8 +8,8 @@ use attestlog_types::state::{StateChunk, StateManifest, generate_accounts};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, derive_test_key};
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{
-    Account, AccountKind, Block, Certificate, Currency, Envelope, FinalityProof, Header, Operation,
-    Permissions, TransferId,
+    Account, AccountKind, AccountState, Action, Block, Certificate, Currency, Envelope, FinalityProof,
+    FreezeDirection, Header, KeyHash, Operation, Permissions, TransferId,
 };
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -21,12 +21,29 @@ pub const ACCOUNT_COUNT: u64 = 20;
 pub const BLOCK_INTERVAL_US: u64 = 100_000;
 const BLOCKS_PER_BATCH: usize = 5;
 
+#[derive(Clone)]
+pub struct TestState {
+    manifest: StateManifest,
+    pub chunks: Vec<StateChunk>,
+    pub accounts: Vec<AccountState>,
+}
+
+impl TestState {
+    fn read(ledger: &Ledger, height: u64) -> Self {
+        let manifest = ledger.read_manifest(height).unwrap();
+        let indexes = manifest.list_chunk_indexes().into_iter();
+        let chunks: Vec<_> = indexes.map(|index| ledger.read_chunk(height, index).unwrap()).collect();
+        let read_state = |account: &Account| ledger.read_account_state(account.id, height).unwrap().unwrap();
+        Self { manifest, accounts: chunks[0].get_accounts().iter().map(read_state).collect(), chunks }
+    }
+}
+
 /// Index `i` of each vector belongs to height `i + 1`.
 #[derive(Clone, Default)]
 pub struct TestLog {
     pub blocks: Vec<Bytes>,
     pub certificates: Vec<Certificate>,
-    pub states: Vec<(StateManifest, Vec<Account>)>,
+    pub states: Vec<TestState>,
     /// The height of the state that the source serves, if any.
     pub served_height: Option<u64>,
 }
@@ -41,18 +58,16 @@ impl TestLog {
         let accounts = generate_accounts(ACCOUNT_COUNT);
         let mut ledger =
             Ledger::from_accounts(cluster.genesis.clone(), LedgerConfig::default(), accounts).unwrap();
-        let (mut log, mut random) = (Self::default(), StdRng::seed_from_u64(7));
+        let (mut log, mut random, mut hold_ids) = (Self::default(), StdRng::seed_from_u64(7), Vec::new());
         for height in 1..=block_count {
             let timestamp_us = GENESIS_TIMESTAMP_US + height * BLOCK_INTERVAL_US;
-            let envelopes = generate_envelopes(cluster, &mut random, height, timestamp_us / 1000);
+            let envelopes =
+                generate_envelopes(cluster, &mut random, &mut hold_ids, height, timestamp_us / 1000);
             let block =
                 ledger.build_block(ledger.get_tip_hash(), timestamp_us, &envelopes, ExecutionPath::Plain);
             log.append_block(cluster, &block.unwrap());
             ledger.finalize(height);
-            log.states.push((
-                ledger.read_manifest(height).unwrap(),
-                ledger.read_chunk(height, 0).unwrap().get_accounts().to_vec(),
-            ));
+            log.states.push(TestState::read(&ledger, height));
         }
         log
     }
@@ -81,15 +96,18 @@ impl TestLog {
 fn generate_envelopes(
     cluster: &TestCluster,
     random: &mut StdRng,
+    hold_ids: &mut Vec<TransferId>,
     height: u64,
     time_ms: u64,
 ) -> Vec<Envelope> {
-    let mut operations: Vec<_> = (0..12).map(|_| generate_operation(random, time_ms)).collect();
+    let mut operations: Vec<_> = (0..24).map(|_| generate_operation(random, hold_ids, time_ms)).collect();
     operations.push(operations[0]);
     let added_key = derive_test_key("added");
     let id = TransferId::new(time_ms, random.random());
     match height {
         3 => operations.push(Operation::new_add_signer(id, added_key.get_public_key(), Permissions::ALL)),
+        6 => operations
+            .push(Operation::new(id, Action::SetPermissions { signer: 1, permissions: Permissions(23) })),
         9 => operations.push(Operation::new_revoke_signer(id, 1)),
         _ => {}
     }
@@ -100,15 +118,33 @@ fn generate_envelopes(
     if height.is_multiple_of(7) { Vec::new() } else { vec![envelope] }
 }
 
-fn generate_operation(random: &mut StdRng, time_ms: u64) -> Operation {
+fn generate_operation(random: &mut StdRng, hold_ids: &mut Vec<TransferId>, time_ms: u64) -> Operation {
     let id = TransferId::new(time_ms, random.random());
-    let [account, other_account] = [(); 2].map(|()| random.random_range(1..=ACCOUNT_COUNT + 8));
-    match random.random_range(0..12) {
-        0 => Operation::new_freeze(id, account),
-        1..=2 => Operation::new_unfreeze(id, account),
-        3..=4 => Operation::new_open_account(id, account, Currency::TEST, AccountKind::Issuer),
-        _ => Operation::new_transfer(id, account, other_account, random.random_range(0..900_000)),
-    }
+    let [account @ debit, credit] = [(); 2].map(|()| random.random_range(1..=ACCOUNT_COUNT + 8));
+    let direction =
+        [FreezeDirection::Both, FreezeDirection::Debit, FreezeDirection::Credit][random.random_range(0..3)];
+    let (amount, is_set) = (random.random_range(0..900_000), random.random::<bool>());
+    let action = match random.random_range(0..24) {
+        0 => Action::Freeze { account, direction },
+        1..=3 => Action::Unfreeze { account, direction },
+        4 => Action::OpenAccount { account, currency: Currency::TEST, kind: AccountKind::Issuer },
+        5..=7 => Action::SetLimits {
+            account,
+            min_balance: is_set.then_some(-(amount as i64)),
+            max_balance: random.random::<bool>().then_some(amount * 9),
+        },
+        8..=13 => {
+            hold_ids.push(id);
+            Action::Hold { debit, credit, amount: amount / 8, timeout_seconds: 1 }
+        }
+        14..=15 => {
+            Action::Capture { hold_id: hold_ids.pop().unwrap_or(id), amount: is_set.then_some(amount / 32) }
+        }
+        16 => Action::Void { hold_id: hold_ids.pop().unwrap_or(id) },
+        _ => Action::Transfer { debit, credit, amount, up_to: is_set },
+    };
+    let idempotency_key = random.random_bool(0.1).then(|| KeyHash([random.random_range(0..16); 16]));
+    Operation { idempotency_key, origin: random.random_range(0..2), ..Operation::new(id, action) }
 }
 
 impl LogAccess for TestLog {
@@ -139,11 +175,13 @@ impl LogAccess for TestLog {
 
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
         let Some(height) = self.served_height else { return Ok(None) };
-        let (manifest, accounts) = &self.states[height as usize - 1];
+        let TestState { manifest, chunks, .. } = &self.states[height as usize - 1];
         Ok(Some(OfferedState {
             finality: self.read_finality(BlockSelector::Height(height))?,
             manifest: manifest.clone(),
-            read_chunk: Box::new(|index| Ok(StateChunk::from_accounts(index, accounts))),
+            read_chunk: Box::new(|index| {
+                Ok(chunks.iter().find(|chunk| chunk.index == index).unwrap().clone())
+            }),
         }))
     }
 }

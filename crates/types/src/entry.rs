@@ -31,6 +31,8 @@ pub enum Effect {
     FreezeChanged { direction: FreezeDirection },
     /// Of a committed `SetPermissions`.
     PermissionsReplaced { previous: Permissions },
+    /// Of a committed `SetLimits`. `None` is no limit, so a wallet always has a minimum.
+    LimitsReplaced { previous_min: Option<i64>, previous_max: Option<u64> },
 }
 
 /// An effect with the index of its entry. Lists of them ascend strictly by index.

@@ -80,6 +80,11 @@ pub struct LogEntry {
     changed_direction: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     previous_permissions: Option<u8>,
+    /// The limits that a committed `set_limits` replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    previous_min_balance: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    previous_max_balance: Option<Decimal>,
     /// Only in `/v1/log`: the currency of the `debit` account. Null for operations that name no account, and for an
     /// entry that moved nothing and whose account may not have existed yet.
     // The feed relies on it being the last field.
@@ -134,6 +139,8 @@ impl From<LoggedEntry> for LogEntry {
             batch_content: fields.batch_content.map(Hex),
             changed_direction: fields.changed_direction.map(FreezeDirection::get_name),
             previous_permissions: fields.previous_permissions.map(|permissions| permissions.0),
+            previous_min_balance: fields.previous_min_balance.map(|value| value.to_string()),
+            previous_max_balance: fields.previous_max_balance.map(Decimal),
             currency: None,
         }
     }

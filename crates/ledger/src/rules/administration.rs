@@ -64,7 +64,12 @@ impl<S: StateStore> Interpreter<'_, S> {
         max_balance: Option<u64>,
     ) -> Result<(), ResultCode> {
         let Party { slot, account } = self.find_party(id, request.hints[0])?;
-        self.update_terms(slot, |terms| terms.set_limits(&account, min_balance, max_balance));
+        let (mut previous_min, mut previous_max) = (None, None);
+        self.update_terms(slot, |terms| {
+            (previous_min, previous_max) = (terms.get_min_balance(&account), terms.get_max_balance());
+            terms.set_limits(&account, min_balance, max_balance);
+        });
+        self.add_effect(request, Effect::LimitsReplaced { previous_min, previous_max });
         Ok(())
     }
 

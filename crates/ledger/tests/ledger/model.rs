@@ -250,9 +250,10 @@ impl Model {
             Action::Capture { hold_id, amount } => return self.resolve_hold(hold_id, Some(amount), context),
             Action::Void { hold_id } => return self.resolve_hold(hold_id, None, context),
             Action::SetLimits { account, min_balance, max_balance } => {
-                self.find_slot(account)?;
+                let (previous_min, previous_max) = self.get_limits(&self.accounts[self.find_slot(account)?]);
                 self.limits.insert(account, (min_balance, max_balance));
                 self.assign_terms_slot(account);
+                return Ok(Some(Effect::LimitsReplaced { previous_min, previous_max }));
             }
             Action::OpenAccount { account, currency, kind } => {
                 reject_first(&[(self.find_slot(account).is_ok(), AccountExists)])?;

@@ -1,5 +1,5 @@
 use attestlog_types::testing::TestCluster;
-use attestlog_types::{BlockBody, Certificate, Phase, ResultCode, Vote};
+use attestlog_types::{BlockBody, BlockContents, Certificate, Phase, ResultCode, Vote};
 
 use super::*;
 use crate::test_log::{TestLog, create_cluster};
@@ -36,7 +36,14 @@ fn forge_log(cluster: &TestCluster, change: impl Fn(u64, &mut BlockParts)) -> Te
         let mut parts = BlockParts { body, results, state_root };
         change(height, &mut parts);
         let body = BlockBody::decode(parts.body.into(), parts.results.len()).unwrap();
-        let block = Block::assemble(&parent, timestamp_us, body, parts.results, delta_hash, parts.state_root);
+        let block = BlockContents::with_effects(body, parts.results, block.get_effects().to_vec())
+            .into_block_with_options(
+                &parent,
+                timestamp_us,
+                delta_hash,
+                parts.state_root,
+                block.get_header().get_options(),
+            );
         forged.append_block(cluster, &block);
         parent = *block.get_header();
     }

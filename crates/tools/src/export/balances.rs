@@ -4,22 +4,27 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use attestlog_config::files::get_parent;
-use attestlog_types::{Account, Currency, Header};
+use attestlog_types::{AccountState, Currency, FreezeDirection, Header};
 use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
 use crate::import::is_import_marker;
 use crate::output::create_progress_bar;
 use crate::source::Source;
-use crate::state::{ChunkFile, Movement, StateFile};
+use crate::state::{ChunkFile, StateFile, Turnover};
 use crate::table::{Column, ColumnType, Value};
 
-const BALANCE_COLUMNS: [Column; 5] = [
+const BALANCE_COLUMNS: [Column; 10] = [
     ("id", ColumnType::Unsigned),
     ("currency", ColumnType::Label),
     ("balance", ColumnType::Decimal),
     ("kind", ColumnType::Label),
     ("frozen", ColumnType::Boolean),
+    ("frozen_direction", ColumnType::Label),
+    ("held", ColumnType::Decimal),
+    ("available", ColumnType::Decimal),
+    ("min_balance", ColumnType::Decimal),
+    ("max_balance", ColumnType::Decimal),
 ];
 
 const STATEMENT_COLUMNS: [Column; 6] = [
@@ -57,7 +62,7 @@ pub fn export_balances(source: &Source, header: &Header, target: &ExportTarget) 
     let mut export = Export::create(target, &BALANCE_COLUMNS)?;
     let state = StateFile::build(source, header, get_parent(&target.path))?;
     let mut totals = BTreeMap::<Currency, BalanceTotals>::new();
-    visit_accounts(&mut export, &state, None, |export, account, _| {
+    visit_accounts(&mut export, &state, None, |export, state @ AccountState { account, terms }, _| {
         let total = totals.entry(account.currency).or_default();
         total.account_count += 1;
         total.balance += account.balance;
@@ -68,6 +73,16 @@ pub fn export_balances(source: &Source, header: &Header, target: &ExportTarget) 
             Value::Decimal(account.balance),
             Value::from_label(account.get_kind().get_name()),
             Value::Boolean(account.is_frozen()),
+            Value::from_direction(match (account.is_frozen_for_debits(), account.is_frozen_for_credits()) {
+                (true, true) => Some(FreezeDirection::Both),
+                (true, false) => Some(FreezeDirection::Debit),
+                (false, true) => Some(FreezeDirection::Credit),
+                (false, false) => None,
+            }),
+            Value::Decimal(terms.held.into()),
+            Value::Decimal(state.get_available()),
+            Value::from_amount(state.get_min_balance()),
+            Value::from_amount(state.get_max_balance()),
         ])
     })?;
     export.finish(None, header, totals)
@@ -82,25 +97,30 @@ pub fn export_statement(
 ) -> Result<ExportSummary> {
     let mut export = Export::create(target, &STATEMENT_COLUMNS)?;
     let mut state = StateFile::build(source, start, get_parent(&target.path))?;
-    let movements = ChunkFile::create(get_parent(&target.path))?;
-    state.move_to(source, end, Some(&movements))?;
+    let turnovers = ChunkFile::create(get_parent(&target.path))?;
+    state.move_to(source, end, Some(&turnovers))?;
     let mut totals = BTreeMap::<Currency, StatementTotals>::new();
-    visit_accounts(&mut export, &state, Some(&movements), |export, account, movement| {
-        let opening_balance = account.balance - movement.get_net_amount();
-        let total = totals.entry(account.currency).or_default();
-        total.opening_balance += opening_balance;
-        total.debits += movement.debits;
-        total.credits += movement.credits;
-        total.closing_balance += account.balance;
-        export.write_row(&[
-            Value::Unsigned(account.id),
-            Value::Text(&account.currency.0),
-            Value::Decimal(opening_balance),
-            Value::Decimal(movement.debits),
-            Value::Decimal(movement.credits),
-            Value::Decimal(account.balance),
-        ])
-    })?;
+    visit_accounts(
+        &mut export,
+        &state,
+        Some(&turnovers),
+        |export, AccountState { account, .. }, turnover| {
+            let opening_balance = account.balance - turnover.get_net_amount();
+            let total = totals.entry(account.currency).or_default();
+            total.opening_balance += opening_balance;
+            total.debits += turnover.debits;
+            total.credits += turnover.credits;
+            total.closing_balance += account.balance;
+            export.write_row(&[
+                Value::Unsigned(account.id),
+                Value::Text(&account.currency.0),
+                Value::Decimal(opening_balance),
+                Value::Decimal(turnover.debits),
+                Value::Decimal(turnover.credits),
+                Value::Decimal(account.balance),
+            ])
+        },
+    )?;
     export.finish(Some(start), end, totals)
 }
 
@@ -108,20 +128,20 @@ pub fn export_statement(
 fn visit_accounts(
     export: &mut Export,
     state: &StateFile,
-    movements: Option<&ChunkFile<Movement>>,
-    mut visit: impl FnMut(&mut Export, &Account, Movement) -> Result<()>,
+    turnovers: Option<&ChunkFile<Turnover>>,
+    mut visit: impl FnMut(&mut Export, &AccountState, Turnover) -> Result<()>,
 ) -> Result<()> {
     let mut missing_ids = export.accounts.clone();
     let progress = create_progress_bar(state.get_account_count(), "accounts");
     for index in 0..state.get_chunk_count() {
-        let accounts = state.read_chunk(index)?;
-        let movements =
-            movements.map(|file| file.read_chunk(index, state.get_account_count())).transpose()?;
-        for (offset, account) in accounts.iter().enumerate() {
+        let accounts = state.read_states(index)?;
+        let turnovers =
+            turnovers.map(|file| file.read_chunk(index, state.get_account_count())).transpose()?;
+        for (offset, account_state @ AccountState { account, .. }) in accounts.iter().enumerate() {
             if export.includes_account(account.id) && !is_import_marker(account) {
                 missing_ids.remove(&account.id);
-                let movement = movements.as_ref().map_or_else(Movement::default, |chunk| chunk[offset]);
-                visit(export, account, movement)?;
+                let turnover = turnovers.as_ref().map_or_else(Turnover::default, |chunk| chunk[offset]);
+                visit(export, account_state, turnover)?;
             }
         }
         progress.inc(accounts.len() as u64);

@@ -43,6 +43,8 @@ const ENTRY_TYPES: [(&str, &str); ENTRY_COLUMNS.len()] = [
     ("text", "NULL"),
     ("text", "NULL"),
     ("smallint", "NULL"),
+    ("numeric(20)", "NULL"),
+    ("numeric(20)", "NULL"),
 ];
 /// A table of release 0.1.0 has this many of the columns.
 const RELEASED_COLUMN_COUNT: usize = 14;

@@ -14,7 +14,9 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
+use attestlog_types::chunk::ChunkId;
 use attestlog_types::state::{StateChunk, StateManifest};
+use attestlog_types::tables::TableId;
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header};
 use bytes::Bytes;
@@ -137,27 +139,46 @@ impl Source {
         Ok(header)
     }
 
-    /// Passes each verified chunk of `offer` to `consume` in order, and returns the state's header.
+    /// Passes each verified chunk of the accounts of `offer` to `consume` in order, and returns the state's header.
     pub fn read_state(
         &self,
         offer: &OfferedState,
         mut consume: impl FnMut(StateChunk) -> Result<()>,
     ) -> Result<Header> {
-        let (header, manifest) = (self.verify_finality(&offer.finality)?, &offer.manifest);
-        let describe_mismatch = |part: &str| {
-            format!("{part} from {} does not match the state root of height {}", self.name, header.height)
-        };
-        ensure!(manifest.matches_state_root(&header.state_root), describe_mismatch("the state manifest"));
+        let header = self.verify_finality(&offer.finality)?;
+        ensure!(
+            offer.manifest.matches_state_root(&header.state_root),
+            self.describe_mismatch(offer, "the state manifest")
+        );
+        self.read_table(offer, TableId::Accounts, |_, chunk| consume(chunk)).map(|()| header)
+    }
+
+    /// Passes each chunk of `table` to `consume` with its number. It checks them against the manifest, which only
+    /// `read_state` verifies.
+    pub fn read_table(
+        &self,
+        offer: &OfferedState,
+        table: TableId,
+        mut consume: impl FnMut(u32, StateChunk) -> Result<()>,
+    ) -> Result<()> {
         // One request at a time keeps the load on the node low.
-        for index in 0..manifest.chunk_roots.len() as u32 {
+        for number in 0..offer.manifest.get_table(table).1.len() {
+            let index = ChunkId::Table(table, number).get_index();
             let chunk = (offer.read_chunk)(index)?;
             ensure!(
-                chunk.index == index && manifest.matches_chunk(&chunk),
-                describe_mismatch(&format!("state chunk {index}"))
+                chunk.index == index && offer.manifest.matches_chunk(&chunk),
+                self.describe_mismatch(offer, &format!("state chunk {index}"))
             );
-            consume(chunk)?;
+            consume(number as u32, chunk)?;
         }
-        Ok(header)
+        Ok(())
+    }
+
+    fn describe_mismatch(&self, offer: &OfferedState, part: &str) -> String {
+        format!(
+            "{part} from {} does not match the state root of height {}",
+            self.name, offer.finality.header.height
+        )
     }
 
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<Header> {

@@ -32,10 +32,18 @@ impl<T: Clone + FromBytes + IntoBytes + Immutable> ChunkFile<T> {
         let first_slot = get_first_slot(index);
         let mut records =
             vec![T::new_zeroed(); (record_count - first_slot).min(CHUNK_ACCOUNTS as u64) as usize];
+        self.read_records(first_slot, &mut records).map(|()| records)
+    }
+
+    pub fn read_record(&self, slot: u64) -> Result<T> {
+        let mut record = T::new_zeroed();
+        self.read_records(slot, std::slice::from_mut(&mut record)).map(|()| record)
+    }
+
+    fn read_records(&self, first_slot: u64, records: &mut [T]) -> Result<()> {
         self.file
             .read_exact_at(records.as_mut_bytes(), get_offset::<T>(first_slot))
-            .context("cannot read a temporary file")?;
-        Ok(records)
+            .context("cannot read a temporary file")
     }
 
     pub fn write_records(&self, first_slot: u64, records: &[T]) -> Result<()> {

@@ -1,21 +1,24 @@
 //! Rebuilds the state at any height on disk, in bounded memory, and checks it against the state root.
 //!
 //! It starts from a state that the source serves, or from the genesis, and applies or undoes the
-//! committed entries in between. Nothing is executed: the certified state root proves the result.
+//! committed entries in between. Nothing is executed: the certified state root proves the accounts.
+//! Their holds and limits follow from a verified state and verified entries.
 
 mod changes;
 mod chunk_file;
+mod terms;
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use attestlog_types::manifest_builder::ManifestBuilder;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root};
-use attestlog_types::{Account, Hash, Header, Signer};
+use attestlog_types::tables::Terms;
+use attestlog_types::{Account, AccountState, Hash, Header, Signer};
 use rayon::prelude::*;
 
-pub use changes::Movement;
 use changes::StateChanges;
+pub use changes::Turnover;
 pub use chunk_file::ChunkFile;
 use chunk_file::get_first_slot;
 
@@ -29,6 +32,8 @@ const MAX_CHANGED_ACCOUNTS: usize = if cfg!(test) { 8 } else { 3_000_000 };
 pub struct StateFile {
     header: Header,
     accounts: ChunkFile<Account>,
+    /// By account slot. The file is sparse, since most accounts have the default terms.
+    terms: ChunkFile<Terms>,
     account_count: u64,
     signers: Vec<Signer>,
 }
@@ -36,31 +41,43 @@ pub struct StateFile {
 impl StateFile {
     /// Builds the state at `target`, which must be proven final, in a temporary file in `directory`.
     pub fn build(source: &Source, target: &Header, directory: &Path) -> Result<Self> {
-        let accounts = ChunkFile::create(directory)?;
-        let mut state = match source.open_state()? {
-            Some(offer) => Self::download(source, offer, accounts)?,
-            None => Self::load_genesis(source, accounts)?,
+        let mut state = Self {
+            header: *source.genesis.get_header(),
+            accounts: ChunkFile::create(directory)?,
+            terms: ChunkFile::create(directory)?,
+            account_count: 0,
+            signers: source.genesis.signers.clone(),
         };
+        match source.open_state()? {
+            Some(offer) => state.download(source, offer, directory)?,
+            None => state.load_genesis(source)?,
+        }
         state.move_to(source, target, None)?;
         Ok(state)
     }
 
-    fn download(source: &Source, offer: OfferedState, accounts: ChunkFile<Account>) -> Result<Self> {
-        let header = source.read_state(&offer, |chunk| {
-            accounts.write_records(get_first_slot(chunk.index), chunk.get_accounts())
-        })?;
-        let manifest = offer.manifest;
-        Ok(Self { header, accounts, account_count: manifest.account_count, signers: manifest.signers })
+    fn download(&mut self, source: &Source, offer: OfferedState, directory: &Path) -> Result<()> {
+        self.header = source.read_state(&offer, |chunk| self.append_accounts(chunk.get_accounts()))?;
+        terms::download_terms(source, &offer, &self.terms, directory)?;
+        self.signers = offer.manifest.signers;
+        Ok(())
     }
 
-    fn load_genesis(source: &Source, accounts: ChunkFile<Account>) -> Result<Self> {
-        let (header, signers) = (*source.genesis.get_header(), source.genesis.signers.clone());
-        let mut state = Self { header, accounts, account_count: 0, signers };
-        let mut input = source.read_genesis_accounts()?.map(|state| Ok(state?.account)).peekable();
+    fn load_genesis(&mut self, source: &Source) -> Result<()> {
+        let mut input = source.read_genesis_accounts()?.peekable();
         while input.peek().is_some() {
-            state.append_accounts(&input.by_ref().take(CHUNK_ACCOUNTS).collect::<Result<Vec<_>>>()?)?;
+            let states = input
+                .by_ref()
+                .take(CHUNK_ACCOUNTS)
+                .map(|state| state.map(|state| (state.account, state.terms)));
+            let ((accounts, terms), first_slot): ((Vec<_>, Vec<_>), _) =
+                (states.collect::<Result<_>>()?, self.account_count);
+            self.append_accounts(&accounts)?;
+            if terms.iter().any(|terms| *terms != Terms::default()) {
+                self.terms.write_records(first_slot, &terms)?;
+            }
         }
-        Ok(state)
+        Ok(())
     }
 
     pub fn get_chunk_count(&self) -> u32 {
@@ -75,28 +92,34 @@ impl StateFile {
         self.account_count
     }
 
-    pub fn read_chunk(&self, index: u32) -> Result<Vec<Account>> {
+    pub fn read_states(&self, index: u32) -> Result<Vec<AccountState>> {
+        let states =
+            self.read_chunk(index)?.into_iter().zip(self.terms.read_chunk(index, self.account_count)?);
+        Ok(states.map(|(account, terms)| AccountState { account, terms }).collect())
+    }
+
+    fn read_chunk(&self, index: u32) -> Result<Vec<Account>> {
         self.accounts.read_chunk(index, self.account_count)
     }
 
     /// Changes the state to that of `target`, which must be proven final. When moving forward, it adds
-    /// each account's debits and credits to the record of its slot in `movements`.
+    /// each account's debits and credits to the record of its slot in `turnovers`.
     pub fn move_to(
         &mut self,
         source: &Source,
         target: &Header,
-        movements: Option<&ChunkFile<Movement>>,
+        turnovers: Option<&ChunkFile<Turnover>>,
     ) -> Result<()> {
         let origin = std::mem::replace(&mut self.header, *target);
         if origin == *target {
-            return movements.map_or(Ok(()), |movements| movements.resize(self.account_count));
+            return turnovers.map_or(Ok(()), |turnovers| turnovers.resize(self.account_count));
         }
         let is_forward = origin.height < target.height;
         let (start, end) = if is_forward { (&origin, target) } else { (target, &origin) };
         let mut changes = StateChanges::default();
         let mut flush_changes = |changes: &mut StateChanges| {
             let changes = std::mem::take(changes);
-            if is_forward { self.apply_changes(&changes, movements) } else { self.undo_changes(&changes) }
+            if is_forward { self.apply_changes(&changes, turnovers) } else { self.undo_changes(&changes) }
         };
         scan_chain(source, start, end, |batch| {
             batch.blocks.iter().try_for_each(|block| {
@@ -115,13 +138,13 @@ impl StateFile {
     fn apply_changes(
         &mut self,
         changes: &StateChanges,
-        movements: Option<&ChunkFile<Movement>>,
+        turnovers: Option<&ChunkFile<Turnover>>,
     ) -> Result<()> {
         self.append_accounts(&changes.opened_accounts)?;
         self.signers.extend(&changes.added_signers);
-        self.set_revoked(&changes.revoked_signers, true);
+        self.update_signers(changes);
         self.update_accounts(changes, 1)?;
-        movements.map_or(Ok(()), |movements| self.add_movements(changes, movements))
+        turnovers.map_or(Ok(()), |turnovers| self.add_turnovers(changes, turnovers))
     }
 
     /// Runs of changes arrive oldest first, and can be undone in that order: sums and inversions commute,
@@ -129,48 +152,60 @@ impl StateFile {
     fn undo_changes(&mut self, changes: &StateChanges) -> Result<()> {
         self.account_count = self.account_count.saturating_sub(changes.opened_accounts.len() as u64);
         self.signers.truncate(self.signers.len().saturating_sub(changes.added_signers.len()));
-        self.set_revoked(&changes.revoked_signers, false);
+        self.terms.resize(self.account_count)?;
+        self.update_signers(changes);
         self.update_accounts(changes, -1)
     }
 
     fn append_accounts(&mut self, accounts: &[Account]) -> Result<()> {
         self.accounts.write_records(self.account_count, accounts)?;
         self.account_count += accounts.len() as u64;
-        Ok(())
+        self.terms.resize(self.account_count)
     }
 
-    fn set_revoked(&mut self, indexes: &[usize], revoked: bool) {
-        for index in indexes {
-            if let Some(signer) = self.signers.get_mut(*index) {
-                signer.revoked = revoked;
+    fn update_signers(&mut self, changes: &StateChanges) {
+        for (index, (inverted_permissions, is_revoked)) in &changes.changed_signers {
+            if let Some(signer) = self.signers.get_mut(usize::from(*index)) {
+                signer.permissions.0 ^= inverted_permissions;
+                signer.revoked ^= is_revoked;
             }
         }
     }
 
-    /// Adds `sign` times each account's net movement to its balance.
+    /// `sign` is 1 to apply the changes, and -1 to undo them.
     fn update_accounts(&self, changes: &StateChanges, sign: i128) -> Result<()> {
         (0..self.get_chunk_count()).into_par_iter().try_for_each(|index| {
             let mut accounts = self.read_chunk(index)?;
-            for account in &mut accounts {
+            for (account, slot) in accounts.iter_mut().zip(get_first_slot(index)..) {
                 account.balance +=
-                    sign * changes.movements.get(&account.id).map_or(0, Movement::get_net_amount);
-                account.flags ^= changes.inverted_flags.get(&account.id).unwrap_or(&0);
+                    sign * changes.turnovers.get(&account.id).map_or(0, Turnover::get_net_amount);
+                if let Some((debits, credits)) = changes.inverted_freezes.get(&account.id) {
+                    account.set_frozen(
+                        account.is_frozen_for_debits() ^ debits,
+                        account.is_frozen_for_credits() ^ credits,
+                    );
+                }
+                if let Some(change) = changes.terms.get(&account.id) {
+                    let mut terms = self.terms.read_record(slot)?;
+                    change.update_terms(account, &mut terms, sign);
+                    self.terms.write_records(slot, &[terms])?;
+                }
             }
             self.accounts.write_records(get_first_slot(index), &accounts)
         })
     }
 
-    fn add_movements(&self, changes: &StateChanges, movements: &ChunkFile<Movement>) -> Result<()> {
-        movements.resize(self.account_count)?;
+    fn add_turnovers(&self, changes: &StateChanges, turnovers: &ChunkFile<Turnover>) -> Result<()> {
+        turnovers.resize(self.account_count)?;
         (0..self.get_chunk_count()).into_par_iter().try_for_each(|index| {
-            let mut totals = movements.read_chunk(index, self.account_count)?;
+            let mut totals = turnovers.read_chunk(index, self.account_count)?;
             for (total, account) in totals.iter_mut().zip(self.read_chunk(index)?) {
-                if let Some(movement) = changes.movements.get(&account.id) {
-                    total.debits += movement.debits;
-                    total.credits += movement.credits;
+                if let Some(turnover) = changes.turnovers.get(&account.id) {
+                    total.debits += turnover.debits;
+                    total.credits += turnover.credits;
                 }
             }
-            movements.write_records(get_first_slot(index), &totals)
+            turnovers.write_records(get_first_slot(index), &totals)
         })
     }
 

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use attestlog_config::files::AtomicFile;
-use attestlog_types::{Currency, TransferId};
+use attestlog_types::{Currency, FreezeDirection, TransferId};
 use sha2::{Digest, Sha256};
 
 use self::csv::append_csv_row;
@@ -50,6 +50,14 @@ pub enum Value<'a> {
 impl<'a> Value<'a> {
     pub fn from_currency(currency: &'a Option<Currency>) -> Self {
         currency.as_ref().map_or(Self::Null, |currency| Self::Text(&currency.0))
+    }
+
+    pub fn from_amount(amount: Option<impl Into<i128>>) -> Self {
+        amount.map_or(Self::Null, |amount| Self::Decimal(amount.into()))
+    }
+
+    pub fn from_direction(direction: Option<FreezeDirection>) -> Self {
+        direction.map_or(Self::Null, |direction| Self::from_label(direction.get_name()))
     }
 
     pub fn from_label(label: &'static str) -> Self {

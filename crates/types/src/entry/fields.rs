@@ -24,6 +24,8 @@ pub struct EntryFields {
     pub batch_content: Option<[u8; 16]>,
     pub changed_direction: Option<FreezeDirection>,
     pub previous_permissions: Option<Permissions>,
+    pub previous_min_balance: Option<i64>,
+    pub previous_max_balance: Option<u64>,
 }
 
 impl From<&Entry> for EntryFields {
@@ -50,6 +52,9 @@ impl From<&Entry> for EntryFields {
             Some(Effect::DuplicateKey { first_position }) => fields.first_position = Some(first_position),
             Some(Effect::FreezeChanged { direction }) => fields.changed_direction = Some(direction),
             Some(Effect::PermissionsReplaced { previous }) => fields.previous_permissions = Some(previous),
+            Some(Effect::LimitsReplaced { previous_min, previous_max }) => {
+                (fields.previous_min_balance, fields.previous_max_balance) = (previous_min, previous_max)
+            }
         }
         fields
     }

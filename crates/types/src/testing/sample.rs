@@ -70,9 +70,13 @@ fn list_actions(hold_id: TransferId) -> [(Action, ResultCode, Option<Effect>); 1
         (
             Action::SetLimits { account, min_balance: Some(-5000), max_balance: Some(u64::MAX) },
             Committed,
-            None,
+            Some(Effect::LimitsReplaced { previous_min: Some(0), previous_max: None }),
         ),
-        (Action::SetLimits { account, min_balance: None, max_balance: Some(0) }, Committed, None),
+        (
+            Action::SetLimits { account, min_balance: None, max_balance: Some(0) },
+            Committed,
+            Some(Effect::LimitsReplaced { previous_min: Some(-5000), previous_max: None }),
+        ),
         (Action::Freeze { account, direction }, Committed, None),
         (
             Action::Unfreeze { account, direction: FreezeDirection::Both },
