@@ -199,8 +199,13 @@ fn deliver_messages(node: NodeIndex, messages: &[Message]) {
         unfinalized_blocks: Vec::new(),
     };
     let get_time = |monotonic_us| Time { monotonic_us, wall_us: GENESIS_TIMESTAMP_US + monotonic_us };
-    let mut core =
-        Core::new(CoreConfig::default(), genesis.clone(), node, key, recovered, NONCE, get_time(0));
+    let mut core = Core::new(
+        CoreConfig::default(),
+        attestlog_types::Membership::from_genesis(genesis.clone(), node, key),
+        recovered,
+        NONCE,
+        get_time(0),
+    );
     let senders = [VERIFIER, genesis.get_view_sequencer(1)];
     let inputs = messages
         .iter()

@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use attestlog_types::{Certificate, Genesis, NodeIndex};
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::{Certificate, NodeIndex};
 
 use crate::requests::Requests;
 use crate::{SyncReply, SyncRequest};
@@ -34,14 +35,17 @@ impl AnchorSearch {
 
     pub fn handle_reply(
         &mut self,
-        genesis: &Genesis,
+        epochs: &EpochChain,
         peer: NodeIndex,
         reply: SyncReply,
         requests: &mut Requests,
     ) {
         self.awaited_peers.remove(&peer);
         let SyncReply::Head { header, certificate } = reply else { return };
-        match certificate.check_finalizes(&header).and_then(|()| certificate.verify(genesis)) {
+        match certificate
+            .check_finalizes(&header)
+            .and_then(|()| certificate.verify(epochs.select_committee(&header)?))
+        {
             Ok(()) if self.heights.contains(&header.height) => {
                 drop(self.certificates.insert(header.height, certificate))
             }

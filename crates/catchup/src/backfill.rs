@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use attestlog_types::Budget;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::CatchUpProgress;
-use attestlog_types::{Certificate, Genesis, NodeIndex};
+use attestlog_types::{Certificate, Committee, NodeIndex};
 
 use crate::RATE_BURST_US;
 use crate::anchor_search::AnchorSearch;
@@ -89,14 +90,14 @@ impl Backfill {
 
     pub fn handle_reply(
         &mut self,
-        genesis: &Genesis,
+        epochs: &EpochChain,
         peer: NodeIndex,
         (request, reply): (SyncRequest, SyncReply),
         requests: &mut Requests,
     ) {
         match (&mut self.download, &mut self.anchor_search) {
             (Some(download), _) => download.handle_reply(peer, request, reply, requests),
-            (None, Some(search)) => search.handle_reply(genesis, peer, reply, requests),
+            (None, Some(search)) => search.handle_reply(epochs, peer, reply, requests),
             (None, None) => {}
         }
     }
@@ -137,7 +138,7 @@ impl Backfill {
         if next_height
             .is_some_and(|height| gaps.iter().any(|gap| gap.contains(&(height + 1)) || gap.contains(&height)))
         {
-            self.select_sources(&resources.replica.genesis, guard, requests);
+            self.select_sources(&resources.replica.get_committee(), guard, requests);
             return Ok(());
         }
         (self.download, self.anchor_search) = (None, None);
@@ -197,16 +198,16 @@ impl Backfill {
             is_backfill: true,
         };
         self.download = Some(HistoryDownload::new(plan, resources.replica.chain.get_reader())?);
-        self.select_sources(&resources.replica.genesis, guard, requests);
+        self.select_sources(&resources.replica.get_committee(), guard, requests);
         Ok(())
     }
 
     /// Prefers the peers that state that they hold the next block. A node that cannot vote without the
     /// blocks gets the priority and the threads of a state sync.
-    fn select_sources(&mut self, genesis: &Genesis, guard: &HistoryGuard, requests: &Requests) {
+    fn select_sources(&mut self, committee: &Committee, guard: &HistoryGuard, requests: &Requests) {
         let Some(download) = &mut self.download else { return };
         let holders = guard.list_holders(&(download.get_next_height()..=download.get_next_height()));
-        let is_source = |peer: &&NodeIndex| holders.contains(peer) && !genesis.is_sequencer(**peer);
+        let is_source = |peer: &&NodeIndex| holders.contains(peer) && !committee.is_sequencer(**peer);
         let mut peers: Vec<_> =
             requests.get_peers().iter().filter(is_source).take(MAX_PEERS).copied().collect();
         if peers.is_empty() {

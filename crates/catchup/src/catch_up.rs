@@ -85,9 +85,9 @@ pub struct CatchUp {
 impl CatchUp {
     /// Nonces are derived from the ledger's `hash_seed`, which must be secret and differ between starts.
     pub fn new(resources: Resources, config: CatchUpConfig) -> Self {
-        let requests = Requests::new(resources.replica.genesis.clone(), resources.replica.node);
+        let requests = Requests::new(resources.replica.get_committee(), resources.replica.node);
         Self {
-            guard: HistoryGuard::new(&resources.replica.genesis, resources.ledger_config.hash_seed),
+            guard: HistoryGuard::new(&resources.replica.get_committee(), resources.ledger_config.hash_seed),
             resources,
             requests,
             state_sync: None,
@@ -119,10 +119,10 @@ impl CatchUp {
 
     pub fn handle_reply(&mut self, from: NodeIndex, request: SyncRequest, reply: SyncReply, now_us: u64) {
         self.requests.set_time(now_us);
-        let genesis = &self.resources.replica.genesis;
+        let membership = self.resources.replica.get_membership();
         if let SyncRequest::Holdings { nonce } = request {
             if let SyncReply::Holdings(statement) = reply {
-                self.guard.handle_statement(genesis, from, nonce, *statement);
+                self.guard.handle_statement(&membership.roster.nodes, from, nonce, *statement);
             }
             return;
         }
@@ -132,7 +132,7 @@ impl CatchUp {
         if let Some(state_sync) = &mut self.state_sync {
             state_sync.handle_reply(&self.resources, &mut self.requests, from, (request, reply));
         } else {
-            self.backfill.handle_reply(genesis, from, (request, reply), &mut self.requests);
+            self.backfill.handle_reply(&membership.epochs, from, (request, reply), &mut self.requests);
         }
     }
 
@@ -146,6 +146,7 @@ impl CatchUp {
     /// Appends to `outputs`, and returns the time of the next step, which may be `now_us`.
     pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
         self.requests.set_time(now_us);
+        self.requests.set_committee(self.resources.replica.get_committee());
         self.requests.expire_requests();
         self.requests.resend_oldest_request();
         let next_round_us = self.guard.request_statements(self.requests.get_peers(), now_us, outputs);

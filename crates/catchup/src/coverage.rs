@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use attestlog_types::holdings::{Holdings, subtract_ranges};
-use attestlog_types::{Genesis, NodeIndex, Role};
+use attestlog_types::{Committee, NodeIndex, Role};
 
 /// Heights that the verifiers prune need this many logs, or one archive, which a wipe does not touch.
 const MIN_PRUNED_COPY_COUNT: u64 = 2;
@@ -25,30 +25,30 @@ pub(crate) struct Coverage {
 
 type SelectCounter = fn(&mut Coverage) -> &mut u64;
 
-fn is_majority(genesis: &Genesis, stake: u64) -> bool {
-    stake > genesis.get_total_stake() / 2
+fn is_majority(committee: &Committee, stake: u64) -> bool {
+    stake > committee.get_total_stake() / 2
 }
 
 impl Coverage {
     /// Whether most of the stake holds the heights, or has accepted their loss.
-    pub fn is_settled(&self, genesis: &Genesis) -> bool {
-        is_majority(genesis, self.holding_stake) || is_majority(genesis, self.accepting_stake)
+    pub fn is_settled(&self, committee: &Committee) -> bool {
+        is_majority(committee, self.holding_stake) || is_majority(committee, self.accepting_stake)
     }
 
     /// Expired stake is never added to holding stake: a minority without retention could then be wiped to
     /// its last copy.
-    pub fn is_pruned(&self, genesis: &Genesis) -> bool {
-        is_majority(genesis, self.expired_stake)
+    pub fn is_pruned(&self, committee: &Committee) -> bool {
+        is_majority(committee, self.expired_stake)
     }
 
     pub fn has_enough_pruned_copies(&self) -> bool {
         self.archive_count > 0 || self.holder_count >= MIN_PRUNED_COPY_COUNT
     }
 
-    fn find_shortage(&self, genesis: &Genesis) -> Option<Shortage> {
-        let total_stake = genesis.get_total_stake();
-        let can_majority_keep = is_majority(genesis, total_stake - self.expired_stake);
-        let is_safe = self.is_settled(genesis)
+    fn find_shortage(&self, committee: &Committee) -> Option<Shortage> {
+        let total_stake = committee.get_total_stake();
+        let can_majority_keep = is_majority(committee, total_stake - self.expired_stake);
+        let is_safe = self.is_settled(committee)
             || (!can_majority_keep && (self.keeper_count == 0 || self.has_enough_pruned_copies()));
         match self.holder_count + self.archive_count {
             _ if is_safe => None,
@@ -67,7 +67,7 @@ impl Coverage {
 /// retention. Other nodes do not count, so that a lying verifier cannot report a shortage. `holdings` must be
 /// well formed.
 pub(crate) fn compute_coverage(
-    genesis: &Genesis,
+    committee: &Committee,
     holdings: &BTreeMap<NodeIndex, Holdings>,
     own_node: Option<NodeIndex>,
     last_height: u64,
@@ -80,16 +80,16 @@ pub(crate) fn compute_coverage(
         }
     };
     for (&node, stated) in holdings {
-        let stake = genesis.get_stake(node);
+        let stake = committee.get_stake(node);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holder_count, 1);
         add_ranges(&stated.archived_ranges, |sum| &mut sum.archive_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&[1..=stated.expired_height], |sum| &mut sum.expired_stake, stake);
     }
-    for node in genesis.get_nodes() {
+    for node in committee.get_nodes() {
         let stated = holdings.get(&node);
-        if genesis.get_node(node).role == Role::Observer
+        if committee.get_node(node).role == Role::Observer
             || (own_node == Some(node) && stated.is_some_and(|stated| !stated.has_retention))
         {
             let first_height = stated.map_or(0, |stated| stated.expired_height) + 1;
@@ -167,7 +167,7 @@ pub fn describe_ranges_at_risk(ranges: &[RangeAtRisk]) -> Option<String> {
 /// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts
 /// as holding the blocks that followed it.
 pub fn list_ranges_at_risk(
-    genesis: &Genesis,
+    committee: &Committee,
     mut holdings: BTreeMap<NodeIndex, Holdings>,
     own_node: Option<NodeIndex>,
     last_height: u64,
@@ -183,8 +183,8 @@ pub fn list_ranges_at_risk(
         }
     }
     let mut ranges: Vec<RangeAtRisk> = Vec::new();
-    for (heights, coverage) in compute_coverage(genesis, &holdings, own_node, last_height) {
-        let Some(shortage) = coverage.find_shortage(genesis) else { continue };
+    for (heights, coverage) in compute_coverage(committee, &holdings, own_node, last_height) {
+        let Some(shortage) = coverage.find_shortage(committee) else { continue };
         for heights in subtract_ranges([heights], accepted_losses.clone()) {
             match ranges.last_mut() {
                 Some(last) if last.shortage == shortage && last.heights.end() + 1 == *heights.start() => {

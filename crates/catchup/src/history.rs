@@ -8,9 +8,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use attestlog_storage::{LogReader, StorageError};
-use attestlog_types::{
-    Block, Certificate, EncodedBlock, Genesis, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch,
-};
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::{Block, Certificate, EncodedBlock, Hash, MAX_BLOCK_BYTES, NodeIndex, SignatureBatch};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -148,7 +147,12 @@ impl HistoryDownload {
             }
             batch.blocks.truncate((self.next_height - batch.first_height + 1) as usize);
             batch.certificates.retain(|certificate| certificate.vote.height <= self.next_height);
-            match verify_batch(&resources.replica.genesis, &batch, self.next_hash, self.get_pool(resources)) {
+            match verify_batch(
+                &resources.replica.get_membership().epochs,
+                &batch,
+                self.next_hash,
+                self.get_pool(resources),
+            ) {
                 Ok(blocks) => {
                     self.record_blocks(&blocks, batch.certificates);
                     return Some(blocks);
@@ -260,7 +264,7 @@ pub(crate) fn count_bytes(blocks: &[Arc<Block>]) -> usize {
 
 /// Decodes the blocks, and checks that they are the chain that ends in `last_hash`, and their certificates.
 fn verify_batch(
-    genesis: &Genesis,
+    epochs: &EpochChain,
     batch: &Batch,
     last_hash: Hash,
     pool: Option<&ThreadPool>,
@@ -285,7 +289,7 @@ fn verify_batch(
         let block = height.checked_sub(batch.first_height).and_then(|index| blocks.get(index as usize));
         let block = block.ok_or_else(|| format!("the certificate of height {height} has no block"))?;
         certificate.check_finalizes(block.get_header())?;
-        certificate.add_to_batch(genesis, &mut signatures)?;
+        certificate.add_to_batch(epochs.select_committee(block.get_header())?, &mut signatures)?;
     }
     signatures.verify()?;
     Ok(blocks)

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use attestlog_replica::Replica;
 use attestlog_types::holdings::{Holdings, has_overlap};
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex, Role};
 use borsh::BorshSerialize;
 
 use crate::Output;
@@ -35,9 +35,9 @@ pub(crate) struct HistoryGuard {
 }
 
 impl HistoryGuard {
-    pub fn new(genesis: &Genesis, seed: impl BorshSerialize) -> Self {
+    pub fn new(committee: &Committee, seed: impl BorshSerialize) -> Self {
         Self {
-            poll: StatementPoll::new(genesis, seed),
+            poll: StatementPoll::new(committee, seed),
             is_checking: false,
             first_round_end_us: None,
             next_assessment_us: 0,
@@ -77,12 +77,12 @@ impl HistoryGuard {
 
     pub fn handle_statement(
         &mut self,
-        genesis: &Genesis,
+        committee: &Committee,
         peer: NodeIndex,
         nonce: [u8; 32],
         statement: HoldingStatement,
     ) {
-        if self.poll.record_statement(genesis, peer, nonce, statement) && self.is_waiting() {
+        if self.poll.record_statement(committee, peer, nonce, statement) && self.is_waiting() {
             self.next_assessment_us = 0;
         }
     }
@@ -115,36 +115,37 @@ impl HistoryGuard {
             return;
         }
         self.next_assessment_us = now_us + ASSESSMENT_INTERVAL_US;
-        let (genesis, node, own) =
-            (&replica.genesis, replica.node, replica.chain.get_reader().read_holdings());
+        let membership = replica.get_membership();
+        let (committee, node, own) =
+            (membership.epochs.get_latest(), replica.node, replica.chain.get_reader().read_holdings());
         let holdings: BTreeMap<NodeIndex, Holdings> =
             self.poll.iter_holdings().chain([(node, &own)]).map(|(peer, it)| (peer, it.clone())).collect();
-        let is_round_complete = holdings.len() == genesis.nodes.len()
+        let is_round_complete = committee.get_nodes().all(|peer| holdings.contains_key(&peer))
             || self.first_round_end_us.is_some_and(|end_us| now_us >= end_us);
         let lacked_ranges = own.list_lacked_ranges();
 
         // Pruned heights never delay a vote. Another role without retention may be one of their last keepers,
         // so it waits while a peer can supply them.
         let awaits_pruned = |heights: &RangeInclusive<u64>, coverage: &Coverage| {
-            let is_keeper = !genesis.is_verifier(node) && !own.has_retention;
+            let is_keeper = replica.role != Role::Verifier && !own.has_retention;
             let has_source =
                 (coverage.holder_count > 0 || !is_round_complete) && !is_unavailable(*heights.end());
             is_keeper && has_source && !coverage.has_enough_pruned_copies()
         };
         let blocks_gate = |(heights, coverage): &(RangeInclusive<u64>, Coverage)| {
             has_overlap(&lacked_ranges, heights)
-                && !coverage.is_settled(genesis)
-                && (!coverage.is_pruned(genesis) || awaits_pruned(heights, coverage))
+                && !coverage.is_settled(committee)
+                && (!coverage.is_pruned(committee) || awaits_pruned(heights, coverage))
         };
         if self.is_checking
-            && !compute_coverage(genesis, &holdings, None, own.durable_height).iter().any(blocks_gate)
+            && !compute_coverage(committee, &holdings, None, own.durable_height).iter().any(blocks_gate)
         {
             self.is_checking = false;
             outputs.push(Output::HistoryChecked);
         }
 
         let current_us = own.final_timestamp_us.saturating_sub(self.poll.get_validity_us() + MAX_LAG_US);
-        let ranges = list_ranges_at_risk(genesis, holdings, Some(node), own.durable_height, current_us);
+        let ranges = list_ranges_at_risk(committee, holdings, Some(node), own.durable_height, current_us);
         self.is_backfill_urgent = self.is_checking
             || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));
         self.ranges_at_risk = (is_round_complete || ranges.is_empty()).then_some(ranges);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 
 use crate::{Output, SyncReply, SyncRequest};
 
@@ -21,13 +21,14 @@ const TIMEOUT_DELAY_US: u64 = 5_000_000;
 const INVALID_REPLY_DELAY_US: u64 = 60_000_000;
 
 pub(crate) struct Requests {
-    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     /// Every other node. The verifiers come first, rotated so that lagging nodes begin with different ones.
     peers: Vec<NodeIndex>,
     send_times_us: BTreeMap<(NodeIndex, SyncRequest), u64>,
-    /// By node index.
+    /// By node id. They never shrink.
     retry_times_us: Vec<u64>,
     last_use_numbers: Vec<u64>,
+    node: NodeIndex,
     sent_count: u64,
     now_us: u64,
     /// The time of the last reply with data, or of the last retransmission.
@@ -36,24 +37,47 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn new(genesis: Arc<Genesis>, node: NodeIndex) -> Self {
-        let mut peers: Vec<_> = genesis.get_verifiers().collect();
-        let rotation = usize::from(node) % peers.len();
-        peers.rotate_left(rotation);
-        peers.extend(genesis.get_observers().chain(genesis.get_sequencers()));
-        peers.retain(|peer| *peer != node);
-        let zeros = vec![0; genesis.nodes.len()];
-        Self {
-            genesis,
-            peers,
+    pub fn new(committee: Arc<Committee>, node: NodeIndex) -> Self {
+        let mut requests = Self {
+            committee,
+            node,
+            peers: Vec::new(),
             send_times_us: BTreeMap::new(),
-            retry_times_us: zeros.clone(),
-            last_use_numbers: zeros,
+            retry_times_us: Vec::new(),
+            last_use_numbers: Vec::new(),
             sent_count: 0,
             now_us: 0,
             activity_us: 0,
             outputs: Vec::new(),
+        };
+        requests.update_peers();
+        requests
+    }
+
+    /// A peer that has left is suspended for good, so that no download waits for it.
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        if Arc::ptr_eq(&committee, &self.committee) {
+            return;
         }
+        let previous = std::mem::replace(&mut self.committee, committee.clone());
+        self.update_peers();
+        for peer in previous.get_nodes().filter(|peer| !committee.is_member(*peer)) {
+            self.suspend_peer(peer, u64::MAX - self.now_us);
+        }
+        for peer in committee.get_nodes().filter(|peer| !previous.is_member(*peer)) {
+            self.retry_times_us[usize::from(peer)] = 0;
+        }
+    }
+
+    fn update_peers(&mut self) {
+        let committee = &self.committee;
+        self.peers = committee.get_verifiers().collect();
+        self.peers.rotate_left(usize::from(self.node) % committee.get_verifiers().len());
+        self.peers.extend(committee.get_observers().chain(committee.get_sequencers()));
+        self.peers.retain(|peer| *peer != self.node);
+        let id_limit = self.retry_times_us.len().max(committee.get_id_limit());
+        self.retry_times_us.resize(id_limit, 0);
+        self.last_use_numbers.resize(id_limit, 0);
     }
 
     pub fn get_now_us(&self) -> u64 {
@@ -72,7 +96,7 @@ impl Requests {
     /// add the other roles, which are otherwise spared because live blocks need the sequencers' bandwidth.
     pub fn select_peers(&self, count: usize, attempt: usize) -> Vec<NodeIndex> {
         let (verifiers, others) =
-            self.peers.split_at(self.peers.partition_point(|peer| self.genesis.is_verifier(*peer)));
+            self.peers.split_at(self.peers.partition_point(|peer| self.committee.is_verifier(*peer)));
         let select = |peers: &[NodeIndex]| -> Vec<_> {
             let skipped_count = attempt * count % peers.len().max(1);
             peers.iter().copied().cycle().skip(skipped_count).take(count.min(peers.len())).collect()
@@ -156,12 +180,15 @@ impl Requests {
     }
 
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
-        self.suspend_peer(peer, DISCONNECTION_DELAY_US);
+        if self.committee.is_member(peer) {
+            self.suspend_peer(peer, DISCONNECTION_DELAY_US);
+        }
     }
 
     /// Only for a reply that no correct node can send.
     pub fn record_invalid_reply(&mut self, peer: NodeIndex, reason: impl Display) {
-        tracing::warn!(peer = self.genesis.get_node(peer).name, %reason, "received an invalid catch-up reply");
+        let name = self.committee.find_member(peer).map(|member| &member.name);
+        tracing::warn!(peer = name, %reason, "received an invalid catch-up reply");
         self.suspend_peer(peer, INVALID_REPLY_DELAY_US);
     }
 

@@ -27,7 +27,9 @@ pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest,
         }
         SyncRequest::Holdings { nonce } => {
             let holdings = replica.chain.get_reader().read_holdings();
-            let statement = HoldingStatement::sign(&replica.genesis, &replica.key, nonce, holdings);
+            let membership = replica.get_membership();
+            let statement =
+                HoldingStatement::sign(&membership.roster.nodes, &membership.key, nonce, holdings);
             return SyncReply::Holdings(Box::new(statement));
         }
     };

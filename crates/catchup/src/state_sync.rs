@@ -88,7 +88,9 @@ impl StateSync {
     ) {
         match (&mut self.phase, request) {
             (Phase::Searching { search, .. }, _) => {
-                if let Err(reason) = search.handle_reply(&resources.replica.genesis, peer, reply) {
+                if let Err(reason) =
+                    search.handle_reply(&resources.replica.get_membership().epochs, peer, reply)
+                {
                     requests.record_invalid_reply(peer, reason);
                 }
             }
@@ -128,11 +130,11 @@ impl StateSync {
         resources: &Resources,
         requests: &mut Requests,
     ) -> Result<StepStatus, CatchUpError> {
-        let (genesis, now_us) = (&resources.replica.genesis, requests.get_now_us());
+        let (committee, now_us) = (&resources.replica.get_committee(), requests.get_now_us());
         match &mut self.phase {
             Phase::Paused { until_us, .. } if now_us >= *until_us => Ok(StepStatus::Complete),
             Phase::Paused { .. } | Phase::Checkpoint(_) => Ok(StepStatus::Waiting),
-            Phase::Searching { search, memory } => match search.run_step(genesis, requests) {
+            Phase::Searching { search, memory } => match search.run_step(committee, requests) {
                 SearchStatus::InProgress => Ok(StepStatus::Waiting),
                 SearchStatus::Failed => Err(CatchUpError::NoTarget { min_height: self.min_height }),
                 SearchStatus::Found(target, manifest) => {
@@ -149,7 +151,7 @@ impl StateSync {
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });
                 }
                 if now_us >= *start_us + self.few_sources_timeout_us
-                    && !is_representative(genesis, &target.sources, &target.candidates)
+                    && !is_representative(committee, &target.sources, &target.candidates)
                 {
                     self.few_sources_timeout_us *= 2;
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use attestlog_types::holdings::Holdings;
-use attestlog_types::{Domain, Genesis, NodeIndex, Signature, SigningKey};
+use attestlog_types::{Committee, Domain, NodeIndex, Signature, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Output, SyncRequest};
@@ -25,14 +25,15 @@ pub struct HoldingStatement {
 }
 
 impl HoldingStatement {
-    pub fn sign(genesis: &Genesis, key: &SigningKey, nonce: [u8; 32], holdings: Holdings) -> Self {
-        let signature = genesis.sign_value(key, &STATEMENT_DOMAIN, &(nonce, &holdings));
+    /// `committee` is `Roster::nodes`, so that the statement also counts for a peer in another epoch.
+    pub fn sign(committee: &Committee, key: &SigningKey, nonce: [u8; 32], holdings: Holdings) -> Self {
+        let signature = committee.sign_value(key, &STATEMENT_DOMAIN, &(nonce, &holdings));
         Self { holdings, signature }
     }
 
-    fn is_valid(&self, genesis: &Genesis, signer: NodeIndex, nonce: [u8; 32]) -> bool {
+    fn is_valid(&self, committee: &Committee, signer: NodeIndex, nonce: [u8; 32]) -> bool {
         self.holdings.is_well_formed()
-            && genesis
+            && committee
                 .verify_value(signer, &STATEMENT_DOMAIN, &(nonce, &self.holdings), &self.signature)
                 .is_ok()
     }
@@ -50,10 +51,10 @@ pub(crate) struct StatementPoll {
 }
 
 impl StatementPoll {
-    pub fn new(genesis: &Genesis, seed: impl BorshSerialize) -> Self {
+    pub fn new(committee: &Committee, seed: impl BorshSerialize) -> Self {
         Self {
             nonce: NONCE_DOMAIN.hash_value(&seed).0,
-            interval_us: MIN_INTERVAL_US.max(INTERVAL_US_PER_NODE * genesis.nodes.len() as u64),
+            interval_us: MIN_INTERVAL_US.max(INTERVAL_US_PER_NODE * committee.get_nodes().len() as u64),
             last_round_us: None,
             open_requests: BTreeMap::new(),
             statements: BTreeMap::new(),
@@ -101,7 +102,7 @@ impl StatementPoll {
     /// Ignores a statement that is invalid or answers no open request. Returns whether it was recorded.
     pub fn record_statement(
         &mut self,
-        genesis: &Genesis,
+        committee: &Committee,
         peer: NodeIndex,
         nonce: [u8; 32],
         statement: HoldingStatement,
@@ -110,7 +111,7 @@ impl StatementPoll {
         let Some(&(_, expiry_us)) = request else { return false };
         // An invalid statement also closes the request, so that a peer gets one signature check in each round.
         self.open_requests.remove(&peer);
-        let is_valid = statement.is_valid(genesis, peer, nonce);
+        let is_valid = statement.is_valid(committee, peer, nonce);
         if is_valid {
             self.statements.insert(peer, (statement.holdings, expiry_us));
         }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::StateManifest;
-use attestlog_types::{Certificate, Genesis, Header, NodeIndex};
+use attestlog_types::{Certificate, Committee, Header, NodeIndex};
 
 use crate::requests::Requests;
 use crate::{SyncReply, SyncRequest};
@@ -27,11 +28,11 @@ pub(crate) struct Target {
 
 /// Whether `peers` hold most of the stake of `candidates`, so that they are unlikely to be all faulty.
 pub(crate) fn is_representative(
-    genesis: &Genesis,
+    committee: &Committee,
     peers: &BTreeSet<NodeIndex>,
     candidates: &[NodeIndex],
 ) -> bool {
-    let get_stake = |peer: &NodeIndex| u128::from(genesis.get_stake(*peer));
+    let get_stake = |peer: &NodeIndex| u128::from(committee.get_stake(*peer));
     !peers.is_empty()
         && 2 * peers.iter().map(get_stake).sum::<u128>() > candidates.iter().map(get_stake).sum()
 }
@@ -70,13 +71,21 @@ impl TargetSearch {
     /// The error describes an invalid reply.
     pub fn handle_reply(
         &mut self,
-        genesis: &Genesis,
+        epochs: &EpochChain,
         peer: NodeIndex,
         reply: SyncReply,
     ) -> Result<(), String> {
         match (reply, self.head.as_ref().filter(|_| self.is_head_chosen)) {
+            // Either node may be an epoch behind for a moment. Retired keys must not choose the state.
+            (SyncReply::Head { header, .. }, None)
+                if header.epoch > epochs.get_latest().epoch || epochs.check_anchor(&header).is_err() =>
+            {
+                return Ok(());
+            }
             (SyncReply::Head { header, certificate }, None) => {
-                let check = certificate.check_finalizes(&header).and_then(|()| certificate.verify(genesis));
+                let check = certificate
+                    .check_finalizes(&header)
+                    .and_then(|()| epochs.verify_certificate(&certificate));
                 check.map_err(|error| format!("head at height {}: {error}", header.height))?;
                 let min_height = self.head.as_ref().map_or(self.min_height, |(head, _)| head.height);
                 if header.height >= min_height {
@@ -100,8 +109,8 @@ impl TargetSearch {
         Ok(())
     }
 
-    pub fn run_step(&mut self, genesis: &Genesis, requests: &mut Requests) -> SearchStatus {
-        if self.is_round_over(genesis, requests) {
+    pub fn run_step(&mut self, committee: &Committee, requests: &mut Requests) -> SearchStatus {
+        if self.is_round_over(committee, requests) {
             requests.cancel_requests();
             let sources = std::mem::take(&mut self.replied_peers);
             match (self.head.clone(), self.manifest.take()) {
@@ -127,13 +136,13 @@ impl TargetSearch {
         SearchStatus::InProgress
     }
 
-    fn is_round_over(&self, genesis: &Genesis, requests: &Requests) -> bool {
+    fn is_round_over(&self, committee: &Committee, requests: &Requests) -> bool {
         let is_done = |peer: &NodeIndex| self.replied_peers.contains(peer) || requests.is_suspended(*peer);
         let timeout_us = if self.head.is_none() || self.replied_peers.is_empty() {
             ROUND_TIMEOUT_US
         } else if self.candidates.iter().all(is_done) {
             0
-        } else if is_representative(genesis, &self.replied_peers, &self.candidates) {
+        } else if is_representative(committee, &self.replied_peers, &self.candidates) {
             if self.is_head_chosen { MANIFEST_STRAGGLER_TIMEOUT_US } else { HEAD_STRAGGLER_TIMEOUT_US }
         } else {
             ROUND_TIMEOUT_US

@@ -1,12 +1,12 @@
 //! The stake-weighted median of clocks that were read over a network.
 
-use attestlog_types::Genesis;
+use attestlog_types::Committee;
 
 use crate::machine::compute_offset_us;
 
 /// Clocks that differ by at most this much agree.
-pub fn get_tolerance_us(genesis: &Genesis) -> i64 {
-    i64::from(genesis.max_clock_skew_ms) * 1000 / 4
+pub fn get_tolerance_us(committee: &Committee) -> i64 {
+    i64::from(committee.max_clock_skew_ms) * 1000 / 4
 }
 
 /// Bounds on an offset, both inclusive.
@@ -64,15 +64,15 @@ impl Samples {
         self.0.iter().map(|(_, stake)| stake).sum()
     }
 
-    pub(crate) fn sum_agreeing_stake(&self, genesis: &Genesis, offset_us: i64) -> u64 {
-        let agrees = |range: &OffsetRange| range.get_distance_us(offset_us) <= get_tolerance_us(genesis);
+    pub(crate) fn sum_agreeing_stake(&self, committee: &Committee, offset_us: i64) -> u64 {
+        let agrees = |range: &OffsetRange| range.get_distance_us(offset_us) <= get_tolerance_us(committee);
         self.0.iter().filter(|(range, _)| agrees(range)).map(|(_, stake)| stake).sum()
     }
 
     /// Returns bounds on the median, or `None` if the samples could all be lies. Half of the sampled stake, and
     /// more than a third of all stake, is at or beyond each bound. So clamping to the result never moves a clock
     /// past the honest ones.
-    pub fn find_median(&self, genesis: &Genesis, tie: Tie) -> Option<OffsetRange> {
+    pub fn find_median(&self, committee: &Committee, tie: Tie) -> Option<OffsetRange> {
         let sampled_stake = self.sum_stake();
         let find_bound = |mut bounds: Vec<(i64, u64)>, wins_tie: bool| {
             bounds.sort_unstable();
@@ -81,7 +81,7 @@ impl Samples {
                 stake += added_stake;
                 let other_stake = sampled_stake - stake;
                 let is_half = stake > other_stake || (wins_tie && stake == other_stake);
-                (is_half && genesis.is_blocking(stake)).then_some(bound_us)
+                (is_half && committee.is_blocking(stake)).then_some(bound_us)
             })
         };
         let negated_minima = self.0.iter().map(|(range, stake)| (-range.min_us, *stake)).collect();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::health::{HealthProblem, ProblemKind, describe_clock_offset};
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::machine::compute_offset_us;
@@ -41,7 +41,7 @@ struct Reading {
 }
 
 pub struct NodeClock {
-    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     node: NodeIndex,
     offset_us: i64,
     /// Until it is set, `offset_us` is a guess that follows the wall clocks.
@@ -61,9 +61,9 @@ pub struct NodeClock {
 
 impl NodeClock {
     /// `anchor_us` is the last result of `get_anchor_us` on this node since the machine booted.
-    pub fn new(genesis: Arc<Genesis>, node: NodeIndex, anchor_us: Option<i64>, now: MachineTime) -> Self {
+    pub fn new(committee: Arc<Committee>, node: NodeIndex, anchor_us: Option<i64>, now: MachineTime) -> Self {
         Self {
-            genesis,
+            committee,
             node,
             offset_us: anchor_us.unwrap_or(now.get_wall_offset_us()),
             is_anchored: anchor_us.is_some(),
@@ -75,6 +75,12 @@ impl NodeClock {
             last_step_us: now.boot_us,
             next_poll_us: now.boot_us,
         }
+    }
+
+    /// `committee` must hold this node.
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.readings.retain(|verifier, _| committee.is_verifier(*verifier));
+        self.committee = committee;
     }
 
     /// Returns the cluster's time minus the boot clock.
@@ -103,7 +109,7 @@ impl NodeClock {
             ClockMessage::Request { sent_us } => Some(self.create_reply(sent_us, now)),
             ClockMessage::Reply { sent_us, time_us, wall_us } => {
                 let is_latest = self.readings.get(&from).is_none_or(|reading| reading.sent_us <= sent_us);
-                if self.genesis.is_verifier(from) && sent_us <= now.boot_us && is_latest {
+                if self.committee.is_verifier(from) && sent_us <= now.boot_us && is_latest {
                     let create_range = |time_us| OffsetRange::from_reply(time_us, sent_us, now.boot_us);
                     let (time, wall) = (time_us.map(create_range), create_range(wall_us));
                     self.readings.insert(from, Reading { sent_us, time, wall });
@@ -116,7 +122,7 @@ impl NodeClock {
     /// Adjusts the time, and returns a request for every other verifier when one is due.
     pub fn run_step(&mut self, now: MachineTime, final_timestamp_us: u64) -> Option<ClockMessage> {
         self.min_time_us =
-            final_timestamp_us.saturating_sub(u64::from(self.genesis.max_clock_skew_ms) * 1000);
+            final_timestamp_us.saturating_sub(u64::from(self.committee.max_clock_skew_ms) * 1000);
         let (poll_interval_us, own_reply) =
             (self.get_poll_interval_us(), self.create_reply(now.boot_us, now));
         self.handle_message(self.node, own_reply, now);
@@ -136,17 +142,17 @@ impl NodeClock {
     }
 
     pub fn find_problem(&self, now: MachineTime) -> Option<HealthProblem> {
-        let (genesis, name) = (&self.genesis, &self.genesis.get_node(self.node).name);
+        let (committee, name) = (&self.committee, &self.committee.get_node(self.node).name);
         let wall_offset_us = now.get_wall_offset_us();
         let time_us = now.boot_us.saturating_add_signed(self.offset_us);
         if !self.is_anchored && time_us < self.min_time_us {
-            let final_timestamp_us = self.min_time_us + 1000 * u64::from(genesis.max_clock_skew_ms);
+            let final_timestamp_us = self.min_time_us + 1000 * u64::from(committee.max_clock_skew_ms);
             let difference = describe_clock_offset(i128::from(now.wall_us) - i128::from(final_timestamp_us));
             let message =
                 format!("the clock of {name} is {difference} the last block, and no block can be earlier");
             return Some(HealthProblem::new(ProblemKind::ClockSkew, message));
         }
-        let mut problem = find_wall_clock_problem(genesis, name, wall_offset_us - self.offset_us)?;
+        let mut problem = find_wall_clock_problem(committee, name, wall_offset_us - self.offset_us)?;
         let lead_us = self.estimate_wall_offset_us(now) - self.offset_us;
         if lead_us > MAX_SLEWED_OFFSET_US {
             problem.message +=
@@ -165,9 +171,9 @@ impl NodeClock {
     /// well would be a feedback loop, in which liars could accumulate a bias.
     fn adjust_offset(&mut self, now: MachineTime) {
         // A paused machine falls behind, so the later half is the right one.
-        let median = self.collect_samples(|reading| reading.time).find_median(&self.genesis, Tie::Later);
+        let median = self.collect_samples(|reading| reading.time).find_median(&self.committee, Tie::Later);
         if let Some(median) = median
-            && median.get_distance_us(self.offset_us) > get_tolerance_us(&self.genesis)
+            && median.get_distance_us(self.offset_us) > get_tolerance_us(&self.committee)
         {
             self.offset_us = median.clamp_offset(self.offset_us);
         }
@@ -183,24 +189,24 @@ impl NodeClock {
 
     /// Takes the time of the verifiers that have anchors or, at a cold start, the median of a quorum's clocks.
     fn seek_anchor(&mut self, now: MachineTime) {
-        let (genesis, wall_offset_us) = (&self.genesis, now.get_wall_offset_us());
+        let (committee, wall_offset_us) = (&self.committee, now.get_wall_offset_us());
         let anchors = self.collect_samples(|reading| reading.time);
-        let anchor_us = anchors.find_median(genesis, Tie::Later).map(|it| it.clamp_offset(wall_offset_us));
+        let anchor_us = anchors.find_median(committee, Tie::Later).map(|it| it.clamp_offset(wall_offset_us));
         if let Some(anchor_us) =
-            anchor_us.filter(|it| genesis.is_blocking(anchors.sum_agreeing_stake(genesis, *it)))
+            anchor_us.filter(|it| committee.is_blocking(anchors.sum_agreeing_stake(committee, *it)))
         {
             (self.offset_us, self.is_anchored) = (anchor_us, true);
             return;
         }
         let clocks = self.collect_samples(|reading| reading.time.or(Some(reading.wall)));
         // A time that is too early can be corrected, and one that is too late cannot.
-        let median = clocks.find_median(genesis, Tie::Earlier);
+        let median = clocks.find_median(committee, Tie::Earlier);
         self.offset_us = median.map_or(wall_offset_us, |median| median.clamp_offset(wall_offset_us));
-        let is_plausible = genesis.is_quorum(clocks.sum_stake())
+        let is_plausible = committee.is_quorum(clocks.sum_stake())
             && self.offset_us >= compute_offset_us(self.min_time_us, now.boot_us);
         self.quorum_us = is_plausible.then(|| self.quorum_us.unwrap_or(now.boot_us));
         self.is_anchored = self.quorum_us.is_some_and(|quorum_us| {
-            genesis.is_quorum(clocks.sum_agreeing_stake(genesis, self.offset_us))
+            committee.is_quorum(clocks.sum_agreeing_stake(committee, self.offset_us))
                 || now.boot_us >= quorum_us + COLD_START_DELAY_US
         });
     }
@@ -208,24 +214,26 @@ impl NodeClock {
     /// Returns the offset of this machine's wall clock, moved to the median of the verifiers' wall clocks.
     fn estimate_wall_offset_us(&self, now: MachineTime) -> i64 {
         let median =
-            self.collect_samples(|reading| Some(reading.wall)).find_median(&self.genesis, Tie::Earlier);
+            self.collect_samples(|reading| Some(reading.wall)).find_median(&self.committee, Tie::Earlier);
         median.map_or(now.get_wall_offset_us(), |median| median.clamp_offset(now.get_wall_offset_us()))
     }
 
     fn collect_samples(&self, get_range: impl Fn(&Reading) -> Option<OffsetRange>) -> Samples {
         (self.readings.iter())
-            .filter_map(|(verifier, reading)| Some((get_range(reading)?, self.genesis.get_stake(*verifier))))
+            .filter_map(|(verifier, reading)| {
+                Some((get_range(reading)?, self.committee.get_stake(*verifier)))
+            })
             .collect()
     }
 
     fn get_poll_interval_us(&self) -> u64 {
-        MIN_POLL_INTERVAL_US.max(POLL_INTERVAL_PER_VERIFIER_US * self.genesis.get_verifiers().len() as u64)
+        MIN_POLL_INTERVAL_US.max(POLL_INTERVAL_PER_VERIFIER_US * self.committee.get_verifiers().len() as u64)
     }
 }
 
 /// `offset_us` is the wall clock of the process `name` minus the cluster's time.
-pub fn find_wall_clock_problem(genesis: &Genesis, name: &str, offset_us: i64) -> Option<HealthProblem> {
-    (offset_us.unsigned_abs() > 1_000 * u64::from(genesis.max_clock_skew_ms)).then(|| {
+pub fn find_wall_clock_problem(committee: &Committee, name: &str, offset_us: i64) -> Option<HealthProblem> {
+    (offset_us.unsigned_abs() > 1_000 * u64::from(committee.max_clock_skew_ms)).then(|| {
         let difference = describe_clock_offset(offset_us.into());
         HealthProblem::new(
             ProblemKind::ClockSkew,

@@ -1,5 +1,6 @@
 //! The layout of a cluster directory.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_network::{ClientAddresses, ClientFiles, PeerConfig};
-use attestlog_types::{Genesis, SigningKey};
+use attestlog_types::epoch::Member;
+use attestlog_types::{Genesis, Membership, NodeIndex, Roster, SigningKey};
 
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
 use crate::settings::get_default_data_directory;
@@ -246,25 +248,29 @@ impl ClusterDirectory {
         })
     }
 
-    /// Returns what the node `name` needs to join the peers at `addresses`.
-    pub fn load_peer_config(
-        &self,
-        name: &str,
-        genesis: &Arc<Genesis>,
-        addresses: &Addresses,
-    ) -> Result<PeerConfig> {
+    /// Returns what the node of `membership` needs to join its peers.
+    pub fn load_peer_config(&self, membership: &Membership) -> Result<PeerConfig> {
+        let (name, addresses) = (&membership.own.name, self.load_roster_addresses(&membership.roster)?);
         Ok(PeerConfig {
-            roster: attestlog_types::Roster::from_genesis(genesis).into(),
-            node: genesis
-                .find_node(name)
-                .with_context(|| format!("the genesis has no node named {name:?}"))?,
-            key: self.load_node_key(name)?,
+            roster: membership.roster.clone(),
+            node: membership.own.id,
+            key: membership.key.clone(),
             listen_address: self.load_listen_addresses(name)?.peer.to_string(),
-            peer_addresses: (0..)
-                .zip(addresses.list_nodes(genesis)?.iter().map(|node| node.peer.clone()))
-                .collect(),
+            peer_addresses: addresses.into_iter().map(|(node, addresses)| (node, addresses.peer)).collect(),
             dissemination: self.load_node_config(name)?.tuning.dissemination,
         })
+    }
+
+    /// Takes each node's entry in `addresses.toml`, or else the addresses that its epoch gives it.
+    pub fn load_roster_addresses(&self, roster: &Roster) -> Result<BTreeMap<NodeIndex, NodeAddresses>> {
+        let file = self.load_address_file()?;
+        let find_addresses = |(node, member): (_, &Member)| {
+            Ok((
+                node,
+                file.get(&member.name).or_else(|error| member.addresses.as_ref().ok_or(error))?.clone(),
+            ))
+        };
+        roster.nodes.iter_members().map(find_addresses).collect()
     }
 
     pub fn load_gateway_listen_address(&self) -> Result<SocketAddr> {

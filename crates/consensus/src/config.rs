@@ -135,6 +135,28 @@ impl CoreConfig {
             ..defaults
         }
     }
+
+    /// Moves each timer that has the default for `previous_count` verifiers to the default for `count`.
+    pub(crate) fn rescale_timers(&mut self, previous_count: usize, count: usize) {
+        let (mut previous, mut next) =
+            (Self::for_verifier_count(previous_count), Self::for_verifier_count(count));
+        let defaults = previous.list_scaled_timers().into_iter().zip(next.list_scaled_timers());
+        for (timer_us, (previous_us, next_us)) in self.list_scaled_timers().into_iter().zip(defaults) {
+            if timer_us == previous_us {
+                *timer_us = *next_us;
+            }
+        }
+    }
+
+    fn list_scaled_timers(&mut self) -> [&mut u64; 5] {
+        [
+            &mut self.min_block_spacing_us,
+            &mut self.heartbeat_interval_us,
+            &mut self.min_overdue_timeout_us,
+            &mut self.resend_interval_us,
+            &mut self.progress_timeout_us,
+        ]
+    }
 }
 
 /// Compares the cost of replay with that of a state download. The unit is the replay of one entry.

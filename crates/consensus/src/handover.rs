@@ -54,6 +54,7 @@ pub struct TimeoutSet {
 impl TimeoutSet {
     /// Checks every signature, and returns the stake of the signers.
     pub fn verify(&self, committee: &Committee) -> Result<u64, VerifyError> {
+        committee.check_view(self.view)?;
         if !self.signatures.is_sorted_by(|first, second| first.verifier < second.verifier) {
             return Err(VerifyError::UnorderedSigners);
         }
@@ -74,15 +75,18 @@ impl TimeoutSet {
 pub struct HandoverCertificate {
     pub timeouts: TimeoutSet,
     /// The next view's base: a certificate of either phase that ranks at least as high as every lock that
-    /// the timeouts name. `None` stands for genesis.
+    /// the timeouts name. `None` stands for the epoch's base.
     pub lock: Option<Certificate>,
 }
 
 impl HandoverCertificate {
     /// Checks everything but the signatures of `lock`, which the caller may have verified already.
     pub fn has_valid_timeouts(&self, committee: &Committee) -> bool {
-        let lock_rank = get_lock_rank(self.lock.as_ref());
-        lock_rank.view <= self.timeouts.view
+        let lock_rank = self.get_base(committee).get_rank();
+        let is_in_epoch = |view| committee.check_view(view).is_ok();
+        is_in_epoch(lock_rank.view)
+            && is_in_epoch(self.get_next_view())
+            && lock_rank.view <= self.timeouts.view
             && self.timeouts.signatures.iter().all(|signature| signature.lock_rank <= lock_rank)
             && self.timeouts.verify(committee).is_ok_and(|stake| committee.is_quorum(stake))
     }
@@ -94,10 +98,13 @@ impl HandoverCertificate {
     pub(crate) fn get_base(&self, committee: &Committee) -> ViewBlock<Hash> {
         match &self.lock {
             Some(lock) => get_view_block(&lock.vote),
-            None => ViewBlock {
-                view: 0,
-                block: BlockId { height: 0, hash: committee.get_base_header().compute_hash() },
-            },
+            None => {
+                let header = committee.get_base_header();
+                ViewBlock {
+                    view: committee.get_base_view(),
+                    block: BlockId { height: header.height, hash: header.compute_hash() },
+                }
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Committee, Header, NodeIndex, NodeList};
+use attestlog_types::{Block, Certificate, Committee, Header, Membership, NodeIndex, NodeList};
 
 use crate::{ExecutionRequest, ExecutionResult, Message, Report};
 
@@ -41,6 +41,8 @@ pub enum Input {
         header: Header,
         certificate: Certificate,
     },
+    /// Its epochs extend those of the previous membership.
+    MembershipChanged(Arc<Membership>),
     /// Answers `Action::CheckHistory`.
     HistoryChecked,
     /// A scrub or a read found that the state contradicts its Merkle tree.
@@ -174,6 +176,10 @@ pub enum StallReason {
     Fork {
         height: u64,
     },
+    /// `epoch` does not hold this node, and its members no longer admit it.
+    Retired {
+        epoch: u64,
+    },
     NoSequencer,
     /// A sequencer is reachable, but no quorum of votes or timeouts forms.
     NoQuorum {
@@ -212,6 +218,9 @@ impl fmt::Display for StallReason {
                 formatter,
                 "finality certificates conflict at height {height}, so a third or more of the stake is faulty"
             ),
+            Self::Retired { epoch } => {
+                write!(formatter, "epoch {epoch} has removed this node, so it can be stopped")
+            }
             Self::NoSequencer => write!(formatter, "no sequencer is reachable"),
             Self::NoQuorum { view } => {
                 write!(

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use attestlog_types::epoch::EpochProof;
 use attestlog_types::{
     Block, Certificate, DecodeError, Envelope, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
 };
@@ -17,6 +18,8 @@ use crate::{
 pub const MAX_FINAL_BLOCKS: u32 = 256;
 /// A `Message::FinalBlocks` takes no further block once it holds this many block bytes.
 pub const MAX_FINAL_BLOCKS_BYTES: usize = 4 << 20;
+/// The most proofs in one `Message::EpochProofs`, whose recipient verifies them on its consensus thread.
+pub const MAX_EPOCH_PROOFS: usize = 16;
 /// The most chain tips in a verifier's report.
 pub const MAX_REPORTED_TIPS: usize = 16;
 
@@ -129,6 +132,11 @@ pub enum Message {
     },
     /// Each block is followed by its parent. It has the limits of `FinalBlocks`.
     Chain(Vec<Arc<Block>>),
+    EpochProofsRequest {
+        from_epoch: u64,
+    },
+    /// Consecutive proofs. It answers a request, or any message of an ended epoch (E5).
+    EpochProofs(Vec<Arc<EpochProof>>),
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.
@@ -153,11 +161,27 @@ impl Message {
         Ok(message)
     }
 
+    /// Returns the view that the sender is in, or has just left, if the message shows it.
+    pub fn find_view(&self) -> Option<u64> {
+        match self {
+            Self::Proposal { proposal, .. } => Some(proposal.view),
+            Self::Vote { vote, .. } | Self::Certificate(Certificate { vote, .. }) => Some(vote.view),
+            Self::TermEnding { view }
+            | Self::EndTerm { view, .. }
+            | Self::TipsRequest { view }
+            | Self::Heartbeat { view, .. } => Some(*view),
+            Self::Timeout(timeout) => Some(timeout.view),
+            Self::Handover(handover) => Some(handover.timeouts.view),
+            _ => None,
+        }
+    }
+
     pub fn get_traffic_class(&self) -> TrafficClass {
         match self {
             Self::Proposal { block: Some(_), .. }
             | Self::Block(_)
             | Self::Dissent(_)
+            | Self::EpochProofs(_)
             | Self::Overdue { .. } => TrafficClass::Bulk,
             Self::FinalBlocks { .. } | Self::Chain(_) => TrafficClass::Sync,
             _ => TrafficClass::Control,
@@ -172,6 +196,7 @@ impl Message {
             Self::FinalBlocks { blocks, .. } | Self::Chain(blocks) => {
                 ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize)
             }
+            Self::EpochProofs(proofs) => ("proofs", proofs.len(), MAX_EPOCH_PROOFS),
             Self::Dissent(dissent) => ("entry_digests", dissent.trace.entry_digests.len(), MAX_BLOCK_ENTRIES),
             _ => return Ok(()),
         };

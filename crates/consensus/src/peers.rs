@@ -19,6 +19,10 @@ impl Peers {
         Self { peers: vec![Peer::default(); node_count], silence_timeout_us }
     }
 
+    pub fn reserve_ids(&mut self, id_limit: usize) {
+        self.peers.resize(self.peers.len().max(id_limit), Peer::default());
+    }
+
     pub fn record_message(&mut self, node: NodeIndex, now_us: u64) {
         self.peers[usize::from(node)].last_heard_us = Some(now_us);
     }
@@ -36,8 +40,9 @@ impl Peers {
     }
 
     pub fn is_connected(&self, node: NodeIndex) -> bool {
-        let peer = &self.peers[usize::from(node)];
-        peer.last_heard_us.is_some() && !peer.is_disconnected
+        self.peers
+            .get(usize::from(node))
+            .is_some_and(|peer| peer.last_heard_us.is_some() && !peer.is_disconnected)
     }
 
     /// Meaningful for sequencers, which send heartbeats.

@@ -4,8 +4,12 @@
 //! checker can enumerate its states. The caller has two obligations:
 //!
 //! - It passes only verified certificates to the `observe_*` methods.
-//! - It syncs the [`VoteRecord`], the lock and the signed blocks before a signature leaves (A5, C3).
+//! - It syncs the [`VoteRecord`], the lock, the epoch's proof and the signed blocks before a signature leaves
+//!   (A5, C3).
+//!
+//! A view names its epoch, so ranks, the fence and the vote record all order by `(epoch, view)`.
 
+use attestlog_types::{VIEWS_PER_EPOCH, get_view_epoch};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The order of locks and votes: by `view`, then by `height`. The default value ranks genesis.
@@ -36,6 +40,14 @@ impl<H> ViewBlock<H> {
     }
 }
 
+/// The fields of a header that concern epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockEpoch {
+    pub epoch: u64,
+    /// The block is the last of its epoch, so its children are of the next one.
+    pub is_boundary: bool,
+}
+
 /// What the rules need to know about the verifier's blocks.
 pub trait Chain<H> {
     fn get_final_block(&self) -> BlockId<H>;
@@ -43,6 +55,9 @@ pub trait Chain<H> {
     fn is_descendant(&self, block: BlockId<H>, ancestor: BlockId<H>) -> bool;
     /// Whether this node's own execution reproduced `block` and its ancestors (A4, C2).
     fn is_reproduced(&self, block: BlockId<H>) -> bool;
+
+    /// Returns `None` if the block's header is unknown.
+    fn find_epoch(&self, block: BlockId<H>) -> Option<BlockEpoch>;
 }
 
 /// The durable high-water marks of a verifier's own signatures.
@@ -92,6 +107,8 @@ pub enum Refusal {
     Conflicting,
     /// A4, C2: local execution has not reproduced the block.
     NotReproduced,
+    /// E1: the block is not of the view's epoch.
+    WrongEpoch,
     /// An amnesiac cannot report a trustworthy lock.
     Amnesiac,
 }
@@ -106,6 +123,12 @@ pub enum Rule {
     C3,
     SyncBeforeVote,
     RestartFence,
+    E1,
+    /// Only a model can disable it, because `EpochChain` verifies the certificate.
+    E2,
+    E3,
+    /// A lock on a boundary neither ends amnesia nor lets a handshake count in the next epoch.
+    BoundaryAmnesia,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -118,6 +141,8 @@ pub struct SigningRules<H> {
     record: VoteRecord<H>,
     /// The highest view in which voting is forbidden, or `None` during the restart handshake.
     fence: Option<u64>,
+    /// The locked block when the handshake completed, until the epoch of that handshake ends.
+    handshake_block: Option<BlockId<H>>,
     #[cfg(feature = "fault-injection")]
     disabled_rule: Option<Rule>,
 }
@@ -132,6 +157,7 @@ impl<H: Copy + Eq> SigningRules<H> {
             lock: ViewBlock { view: 0, block: genesis },
             record,
             fence: None,
+            handshake_block: None,
             #[cfg(feature = "fault-injection")]
             disabled_rule: None,
         }
@@ -139,6 +165,10 @@ impl<H: Copy + Eq> SigningRules<H> {
 
     pub fn get_view(&self) -> u64 {
         self.view
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        get_view_epoch(self.view)
     }
 
     pub fn get_lock(&self) -> ViewBlock<H> {
@@ -171,27 +201,62 @@ impl<H: Copy + Eq> SigningRules<H> {
     pub fn observe_handover(&mut self, ended_view: u64, base: ViewBlock<H>) {
         self.observe_lock(base);
         let next_view = ended_view.saturating_add(1);
-        if next_view >= self.view {
+        if next_view >= self.view && get_view_epoch(next_view) == self.get_epoch() {
             self.view = next_view;
             self.handover_base = base.block;
         }
     }
 
-    /// Applies a lock or finality certificate. The lock never decreases (C3).
+    /// Applies a lock or finality certificate, unless it is of a later epoch. The lock never decreases (C3).
     pub fn observe_lock(&mut self, lock: ViewBlock<H>) {
-        if lock.get_rank() > self.lock.get_rank() {
+        if lock.get_rank() > self.lock.get_rank() && get_view_epoch(lock.view) <= self.get_epoch() {
             self.lock = lock;
             self.view = self.view.max(lock.view);
         }
-        // A lock from after the forgotten views is at least as high as every forgotten lock.
-        if self.fence.is_some() && self.lock.view > self.record.forgotten_view {
+    }
+
+    /// Applies the finality certificate of the current epoch's boundary, which alone opens the next epoch (E2).
+    /// The rules start anew in its first view, with the boundary as their genesis (E3). Every mark in the vote
+    /// record is then below every view.
+    pub fn observe_boundary(&mut self, finality: ViewBlock<H>) {
+        if get_view_epoch(finality.view) != self.get_epoch() {
+            return;
+        }
+        let continued_view = if self.is_enforced(Rule::E3) { 0 } else { finality.view % VIEWS_PER_EPOCH };
+        let base_view = (self.get_epoch() + 1) * VIEWS_PER_EPOCH + continued_view;
+        (self.view, self.handover_base) = (base_view + 1, finality.block);
+        self.lock = ViewBlock { view: base_view, block: finality.block };
+        if self.is_handshake_at(finality.block) {
+            self.fence = None;
+        } else if self.fence.is_some() {
+            // The boundary was not final when this process started, so no earlier one has signed in the new epoch.
+            self.record.is_amnesiac = false;
+        }
+        self.handshake_block = None;
+    }
+
+    /// Whether the handshake found a lock on `block`. If that is a boundary, the next epoch may have begun before
+    /// this process started, and needs a handshake of its own.
+    pub fn is_handshake_at(&self, block: BlockId<H>) -> bool {
+        self.handshake_block == Some(block) && self.is_enforced(Rule::BoundaryAmnesia)
+    }
+
+    /// Ends amnesia if the lock is from after the forgotten views, and so at least as high as every forgotten lock.
+    /// A boundary can be locked again after the next epoch has begun, so its lock proves nothing.
+    pub fn end_amnesia(&mut self, chain: &impl Chain<H>) {
+        let is_inside_epoch = |it: BlockEpoch| !it.is_boundary || !self.is_enforced(Rule::BoundaryAmnesia);
+        if self.record.is_amnesiac
+            && self.fence.is_some()
+            && self.lock.view > self.record.forgotten_view
+            && chain.find_epoch(self.lock.block).is_some_and(is_inside_epoch)
+        {
             self.record.is_amnesiac = false;
         }
     }
 
-    /// Sets the restart fence. The caller has observed the certificates of a quorum's handshake replies,
-    /// so the current view is `W`.
-    pub fn complete_handshake(&mut self) {
+    /// Sets the restart fence. The caller has observed the certificates of the handshake replies of a quorum of
+    /// the current epoch, so the current view is `W`. A node without stake in the epoch has signed nothing in it.
+    pub fn complete_handshake(&mut self, has_stake: bool) {
         if !self.is_enforced(Rule::RestartFence) {
             self.record.is_amnesiac = false;
             self.fence = Some(0);
@@ -199,9 +264,12 @@ impl<H: Copy + Eq> SigningRules<H> {
         }
         if self.record.is_amnesiac {
             // Entering view v needs a quorum in v - 1, so no forgotten signature is above W + 1.
-            self.record.forgotten_view = self.record.forgotten_view.max(self.view.saturating_add(1));
+            let view =
+                if has_stake { self.view.saturating_add(1) } else { self.get_epoch() * VIEWS_PER_EPOCH };
+            self.record.forgotten_view = self.record.forgotten_view.max(view);
         }
         self.fence = Some(self.view.max(self.record.forgotten_view));
+        self.handshake_block = Some(self.lock.block);
     }
 
     /// Whether `signature` is above the vote record, which proves that the disk is out of date.
@@ -224,7 +292,7 @@ impl<H: Copy + Eq> SigningRules<H> {
     /// Forbids every signature until another handshake, with a new nonce, has completed.
     pub fn declare_amnesia(&mut self) {
         self.record.is_amnesiac = true;
-        self.fence = None;
+        (self.fence, self.handshake_block) = (None, None);
     }
 
     /// Permits and records `Attest(view, block)`. Repeating the last attestation is permitted.
@@ -241,6 +309,10 @@ impl<H: Copy + Eq> SigningRules<H> {
         }
         if !chain.is_reproduced(vote.block) {
             return Err(Refusal::NotReproduced);
+        }
+        let block_epoch = chain.find_epoch(vote.block).map(|it| it.epoch);
+        if self.is_enforced(Rule::E1) && block_epoch != Some(self.get_epoch()) {
+            return Err(Refusal::WrongEpoch);
         }
         if self.record.last_attested.is_none_or(|last| vote.get_rank() >= last.get_rank()) {
             self.record.last_attested = Some(vote);

@@ -29,6 +29,13 @@ pub(crate) struct StoredSafety {
 }
 
 impl StoredSafety {
+    /// Returns the highest view in which the verifier has signed.
+    pub fn get_last_view(&self) -> u64 {
+        let record = &self.votes.record;
+        let attested_view = record.last_attested.map_or(0, |attested| attested.view);
+        attested_view.max(record.last_committed.view).max(record.timeout_view)
+    }
+
     pub fn decode(values: &BTreeMap<u8, Bytes>) -> std::io::Result<Self> {
         Ok(Self {
             votes: decode_value(values, VOTES_KEY)?.unwrap_or_default(),

@@ -24,6 +24,7 @@ impl Proposal {
     }
 
     pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+        committee.check_view(self.view)?;
         let statement = (self.view, self.height, self.block_hash);
         committee.verify_value(
             committee.get_view_sequencer(self.view),

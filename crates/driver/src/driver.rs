@@ -1,11 +1,17 @@
 //! Passes events to the consensus core, and performs its actions.
 
+mod membership;
+
 use std::sync::Arc;
 
 use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, StallReason, Time};
 use attestlog_replica::Replica;
+use attestlog_types::epoch::EpochProof;
 use attestlog_types::record::RecoveredState;
+use attestlog_types::{Membership, Role};
 
+pub use self::membership::{MembershipError, check_protocol_version};
+use crate::epoch_exchange::EpochExchange;
 use crate::forwarding::ForwardingPolicy;
 use crate::peer_sender::PeerSender;
 use crate::{CatchUpEvent, ExecutionJob, Host, NodeSettings, ServerJob};
@@ -21,6 +27,8 @@ pub enum DriverEvent {
     Input(Input),
     /// The pool has grown enough to affect when a block is cut.
     PoolGrew,
+    /// From any source. The driver verifies them.
+    EpochProofs(Vec<Arc<EpochProof>>),
     Shutdown,
 }
 
@@ -33,6 +41,8 @@ struct Shutdown {
 pub struct Driver {
     replica: Arc<Replica>,
     core: Core,
+    membership: Arc<Membership>,
+    exchange: EpochExchange,
     peers: PeerSender,
     /// Only a sequencer has one.
     forwarding: Option<ForwardingPolicy>,
@@ -55,13 +65,14 @@ impl Driver {
         nonce: [u8; 32],
         now: Time,
     ) -> Self {
-        let (genesis, node, key) = (replica.genesis.clone(), replica.node, replica.key.clone());
+        let membership = replica.get_membership();
         Self {
-            peers: PeerSender::new(genesis.get_first_committee().clone(), node),
-            forwarding: genesis
-                .is_sequencer(node)
+            peers: PeerSender::new(membership.committee.clone(), replica.node),
+            forwarding: (replica.role == Role::Sequencer)
                 .then(|| ForwardingPolicy::new(settings.forwarding_min_connections)),
-            core: Core::new(settings.core.clone(), genesis, node, key, recovered, nonce, now),
+            core: Core::new(settings.core.clone(), membership.clone(), recovered, nonce, now),
+            membership,
+            exchange: EpochExchange::default(),
             replica,
             actions: Vec::new(),
             published_status: None,
@@ -120,6 +131,12 @@ impl Driver {
             }
             DriverEvent::Input(input) => self.handle_input(host, input),
             DriverEvent::PoolGrew => self.report_pool_size(host),
+            DriverEvent::EpochProofs(proofs) => {
+                self.accept_proofs(host, &proofs)?;
+                let now_us = host.read_clocks().monotonic_us;
+                self.publish_status(host, now_us);
+                Ok(())
+            }
             DriverEvent::Shutdown => {
                 let now_us = host.read_clocks().monotonic_us;
                 self.shutdown.get_or_insert(Shutdown { request_us: now_us, exit_us: now_us });
@@ -134,7 +151,18 @@ impl Driver {
     }
 
     fn handle_input<H: Host>(&mut self, host: &mut H, input: Input) -> Result<(), H::Error> {
+        if let Input::Message { from, message } = &input {
+            self.follow_peer_epoch(host, *from, message, host.read_clocks().monotonic_us)?;
+        }
         let now = host.read_clocks();
+        self.run_core(host, now, input)?;
+        // Before the status, so that whoever reads at the boundary's height finds the next committee.
+        self.prove_final_boundary(host)?;
+        self.publish_status(host, now.monotonic_us);
+        Ok(())
+    }
+
+    fn run_core<H: Host>(&mut self, host: &mut H, now: Time, input: Input) -> Result<(), H::Error> {
         host.observe_input(&input);
         self.is_state_unloadable &= !matches!(input, Input::StateInstalled { .. });
         let mut actions = std::mem::take(&mut self.actions);
@@ -148,7 +176,6 @@ impl Driver {
             self.perform_action(host, now.monotonic_us, action)?;
         }
         self.actions = actions;
-        self.publish_status(host, now.monotonic_us);
         Ok(())
     }
 
@@ -227,6 +254,7 @@ impl Driver {
         if self.replica.take_state_damage() {
             self.handle_input(host, Input::StateDamaged)?;
         }
+        self.refresh_membership(host)?;
         let status = self.get_status();
         if let Some(forwarding) = &mut self.forwarding {
             forwarding.update_submissions(&mut self.replica.submissions.lock(), &status, now_us);

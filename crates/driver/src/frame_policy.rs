@@ -12,6 +12,9 @@ use crate::{FrameKind, PeerFrame};
 /// The first byte of an encoded `SyncMessage::Reply`.
 const SYNC_REPLY_TAG: u8 = 1;
 
+/// Above any result of `select_epoch_proofs`.
+const MAX_EPOCH_PROOFS_BYTES: usize = 2 << 20;
+
 /// What is known of a frame without decoding it.
 #[derive(Clone, Copy, Debug)]
 pub struct FrameSummary {
@@ -33,7 +36,7 @@ impl FrameSummary {
         Self { tags: Some(tags), length: frame.compute_length(), lane: frame.select_lane() }
     }
 
-    /// Fails if no honest node in the role of `from` sends such a frame to `to`.
+    /// Fails if no honest node in the role of `from` sends such a frame to `to`. `committee` is `Roster::nodes`.
     pub fn classify(
         &self,
         committee: &Committee,
@@ -61,6 +64,7 @@ impl FrameSummary {
             (FrameKind::Forwarded, _, Lane::Bulk) => {
                 (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }
+            (_, Some(MessageKind::EpochProofs), Lane::Bulk) => (true, MAX_EPOCH_PROOFS_BYTES),
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
             (
                 _,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, NodeIndex};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
-use crate::{CatchUpEvent, ExecutionJob, PeerFrame, ServerJob};
+use crate::{CatchUpEvent, ExecutionJob, MembershipError, PeerFrame, ServerJob};
 
 /// No method may block, and none calls the driver.
 pub trait Host {
@@ -36,6 +36,15 @@ pub trait Host {
     fn push_server_job(&mut self, peer: NodeIndex, job: ServerJob);
 
     fn push_catch_up_event(&mut self, event: CatchUpEvent);
+
+    /// Returns this node's private key for `public_key`. Only a boundary that changes the key calls it, and it may
+    /// read a file.
+    fn load_key(&mut self, public_key: &PublicKey) -> Option<SigningKey>;
+
+    /// Called before any frame is sent under `membership`.
+    fn apply_membership(&mut self, membership: &Arc<Membership>) -> Result<(), Self::Error>;
+
+    fn convert_membership_error(&mut self, error: MembershipError) -> Self::Error;
 
     fn store_report(&mut self, report: Report);
 

@@ -4,6 +4,7 @@
 //! the jobs for the executor, the journal and catch-up run.
 
 mod driver;
+mod epoch_exchange;
 mod forwarding;
 mod frame;
 mod frame_policy;
@@ -14,7 +15,8 @@ mod routing;
 mod settings;
 mod state_probe;
 
-pub use driver::{Driver, DriverEvent};
+pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
+pub use epoch_exchange::select_epoch_proofs;
 pub use forwarding::{BATCH_INTERVAL_US, poll_forwarded_frames};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
 pub use frame_policy::FrameSummary;

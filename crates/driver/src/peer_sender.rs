@@ -23,14 +23,26 @@ pub(crate) struct PeerSender {
     deferred_finality: Option<(Certificate, u64)>,
     /// The earliest time at which verifiers get another finality certificate.
     next_finality_us: u64,
-    finality_spacing_us: u64,
 }
 
 impl PeerSender {
     pub fn new(committee: Arc<Committee>, node: NodeIndex) -> Self {
-        let finality_spacing_us = (FINALITY_SPACING_PER_VERIFIER_US * committee.get_verifiers().len() as u64)
-            .min(MAX_FINALITY_SPACING_US);
-        Self { committee, node, deferred_finality: None, next_finality_us: 0, finality_spacing_us }
+        Self { committee, node, deferred_finality: None, next_finality_us: 0 }
+    }
+
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+    }
+
+    fn get_finality_spacing_us(&self) -> u64 {
+        (FINALITY_SPACING_PER_VERIFIER_US * self.committee.get_verifiers().len() as u64)
+            .min(MAX_FINALITY_SPACING_US)
+    }
+
+    /// Sends the deferred certificate at once.
+    pub fn flush_finality(&mut self, host: &mut impl Host, now_us: u64) {
+        self.next_finality_us = 0;
+        self.flush_finality_if_due(host, now_us);
     }
 
     pub fn send_message(&mut self, host: &mut impl Host, now_us: u64, to: Recipients, message: Message) {
@@ -92,14 +104,14 @@ impl PeerSender {
     /// later broadcast, and receipts do not queue behind it. `certificate` replaces `deferred_finality`.
     fn defer_finality(&mut self, now_us: u64, certificate: Certificate) {
         let earliest_us = self.next_finality_us.max(now_us);
-        let delay_us = MIN_FINALITY_DELAY_US.max(self.finality_spacing_us / 2);
+        let delay_us = MIN_FINALITY_DELAY_US.max(self.get_finality_spacing_us() / 2);
         self.deferred_finality =
             Some((certificate, self.get_deadline_us().unwrap_or(earliest_us + delay_us)));
     }
 
     fn take_due_finality(&mut self, now_us: u64) -> Option<Certificate> {
         let (certificate, _) = self.deferred_finality.take_if(|_| now_us >= self.next_finality_us)?;
-        self.next_finality_us = now_us + self.finality_spacing_us;
+        self.next_finality_us = now_us + self.get_finality_spacing_us();
         Some(certificate)
     }
 

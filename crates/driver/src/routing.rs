@@ -4,7 +4,7 @@ use attestlog_catchup::SyncMessage;
 use attestlog_clock::ClockMessage;
 use attestlog_consensus::Input;
 use attestlog_replica::{BatchAdmission, Replica};
-use attestlog_types::{DecodeError, NodeIndex};
+use attestlog_types::{DecodeError, NodeIndex, Role};
 
 use crate::{CatchUpEvent, CommitHeightMessage, PeerFrame, ServerJob};
 
@@ -25,7 +25,7 @@ pub enum Delivery {
         request_id: u64,
         height: Option<u64>,
     },
-    /// For this node's status. Each is a verifier, and appears once.
+    /// For this node's status. Each appears once.
     SilentVerifiers(Vec<NodeIndex>),
     /// For this node's `NodeClock`.
     Clock(ClockMessage),
@@ -47,15 +47,13 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         }
         PeerFrame::Clock(message) => Delivery::Clock(message),
         PeerFrame::SilentVerifiers(verifiers) => {
-            if !verifiers.is_sorted_by(|a, b| a < b)
-                || verifiers.iter().any(|node| !replica.genesis.is_verifier(*node))
-            {
-                return Err(DecodeError::new("the silent verifiers are not verifiers in ascending order"));
+            if !verifiers.is_sorted_by(|a, b| a < b) {
+                return Err(DecodeError::new("the silent verifiers are not in ascending order"));
             }
             Delivery::SilentVerifiers(verifiers)
         }
         PeerFrame::Forwarded(batch) => {
-            if !replica.genesis.is_sequencer(from) || !replica.genesis.is_sequencer(replica.node) {
+            if !replica.get_membership().roster.nodes.is_sequencer(from) || replica.role != Role::Sequencer {
                 return Err(DecodeError::new("only sequencers exchange forwarded batches"));
             }
             let envelope_count = batch.envelopes.len();

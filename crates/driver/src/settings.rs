@@ -1,11 +1,11 @@
-//! Turns the `[tuning]` table and the genesis into the settings of each part of a node.
+//! Turns the `[tuning]` table and the latest epoch into the settings of each part of a node.
 
 use std::time::Duration;
 
 use attestlog_catchup::CatchUpConfig;
 use attestlog_config::TuningConfig;
 use attestlog_consensus::{CoreConfig, StateSyncThreshold};
-use attestlog_types::Genesis;
+use attestlog_types::epoch::EpochChain;
 
 use crate::ProbeSettings;
 
@@ -26,9 +26,9 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
-    pub fn new(tuning: &TuningConfig, genesis: &Genesis) -> Self {
+    pub fn new(tuning: &TuningConfig, epochs: &EpochChain) -> Self {
         Self {
-            core: create_core_config(tuning, genesis),
+            core: create_core_config(tuning, epochs),
             catch_up: create_catch_up_config(tuning),
             probe: ProbeSettings::default(),
             forwarding_min_connections: tuning
@@ -52,9 +52,9 @@ fn create_sync_threshold(tuning: &TuningConfig, account_count: u64) -> StateSync
     StateSyncThreshold { cost_per_account: 0, fixed_cost, ..Default::default() }
 }
 
-fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
-    let mut defaults = CoreConfig::for_verifier_count(genesis.get_verifiers().len());
-    if genesis.block_interval_ms.is_none() {
+fn create_core_config(tuning: &TuningConfig, epochs: &EpochChain) -> CoreConfig {
+    let mut defaults = CoreConfig::for_verifier_count(epochs.get_latest().get_verifiers().len());
+    if epochs.get_latest().block_interval_ms.is_none() {
         defaults.max_block_operations = MAX_PIPELINED_BLOCK_OPERATIONS;
     }
     let to_us = |duration: Duration| duration.as_micros() as u64;
@@ -72,7 +72,7 @@ fn create_core_config(tuning: &TuningConfig, genesis: &Genesis) -> CoreConfig {
         // An operator who allows a slow network more time for finality means these too.
         short_term_us: defaults.short_term_us.max(progress_timeout_us * 4 / 5),
         starvation_us: defaults.starvation_us.max(2 * progress_timeout_us),
-        state_sync_threshold: Some(create_sync_threshold(tuning, genesis.account_count)),
+        state_sync_threshold: Some(create_sync_threshold(tuning, epochs.get_genesis().account_count)),
         has_history_gate: true,
         ..defaults
     }

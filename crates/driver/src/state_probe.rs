@@ -3,7 +3,7 @@
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::StateSyncThreshold;
 use attestlog_replica::Replica;
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, Role};
 
 use crate::{CatchUpEvent, NodeSettings, PeerFrame};
 
@@ -35,10 +35,10 @@ impl StateProbe {
     /// would wait for one that is connected while it loads.
     pub fn new(replica: &Replica, settings: &NodeSettings, wall_us: u64) -> Option<Self> {
         let genesis = &replica.genesis;
-        let should_probe = !genesis.is_sequencer(replica.node)
+        let should_probe = replica.role != Role::Sequencer
             && genesis.account_count >= settings.probe.min_account_count
             && wall_us >= replica.chain.get_head().timestamp_us + settings.probe.min_log_age_us;
-        let verifiers = genesis.get_verifiers();
+        let verifiers = replica.get_committee().get_verifiers();
         let peers = verifiers.clone().cycle().skip(usize::from(replica.node) + 1).take(verifiers.len());
         let unanswered_peers: Vec<_> =
             peers.filter(|peer| *peer != replica.node).take(MAX_ASKED_PEERS).collect();
@@ -60,7 +60,7 @@ impl StateProbe {
         let is_state_sync_due = matches!(reply, SyncReply::Head { header, certificate }
             if self.threshold.is_exceeded(&own_head, header, genesis.account_count)
                 && certificate.check_finalizes(header).is_ok()
-                && certificate.verify(genesis).is_ok());
+                && replica.get_membership().epochs.verify_certificate(certificate).is_ok());
         (is_state_sync_due || self.unanswered_peers.is_empty()).then_some(!is_state_sync_due)
     }
 }

@@ -60,7 +60,18 @@ struct Session {
 
 pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, service: Arc<NodeService>) {
     let (mut node_budget, party_hasher) = (NodeBudget::new(), RandomState::new());
-    while let Some(connection) = listener.accept().await {
+    let mut memberships = shared.membership.subscribe();
+    loop {
+        let connection = tokio::select! {
+            Ok(()) = memberships.changed() => {
+                if let Err(error) = listener.set_key(&memberships.borrow_and_update().key) {
+                    shared.send_event(Event::Failure(error.into()));
+                }
+                continue;
+            }
+            connection = listener.accept() => connection,
+        };
+        let Some(connection) = connection else { return };
         let ClientConnection { sender, reader, scopes, remote_address, credential } = connection;
         let budget =
             node_budget.create_connection_budget(credential, remote_address.ip(), shared.get_monotonic_us());

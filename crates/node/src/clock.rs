@@ -11,7 +11,7 @@ use attestlog_config::files::{read_optional_toml, write_toml};
 use attestlog_driver::PeerFrame;
 use attestlog_network::PeerNetwork;
 use attestlog_types::health::HealthProblem;
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -73,14 +73,18 @@ pub struct SharedClock {
 }
 
 impl SharedClock {
-    pub fn open(genesis: Arc<Genesis>, node: NodeIndex, node_directory: PathBuf) -> Self {
+    pub fn open(committee: Arc<Committee>, node: NodeIndex, node_directory: PathBuf) -> Self {
         let anchor = StoredOffset::load(&node_directory.join(ANCHOR_FILE_NAME)).unwrap_or_else(|error| {
             tracing::warn!("taking the time from the verifiers: {error:#}");
             None
         });
-        let clock = NodeClock::new(genesis, node, anchor.map(|it| it.offset_us), MachineTime::read());
+        let clock = NodeClock::new(committee, node, anchor.map(|it| it.offset_us), MachineTime::read());
         let offset_us = clock.get_offset_us().into();
         Self { clock: Mutex::new(clock), offset_us, node_directory, network: OnceLock::new() }
+    }
+
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        self.clock.lock().set_committee(committee);
     }
 
     /// Returns the cluster's time in microseconds since the Unix epoch.
@@ -152,7 +156,7 @@ fn run_step(shared: &Shared, network: &PeerNetwork) -> Option<i64> {
         tracing::warn!(step_seconds = step_us as f64 / 1e6, "stepped to the verifiers' time");
     }
     if let Some(request) = request {
-        let verifiers = replica.genesis.get_verifiers().filter(|verifier| *verifier != replica.node);
+        let verifiers = replica.get_committee().get_verifiers().filter(|verifier| *verifier != replica.node);
         send_frame(network, verifiers, &PeerFrame::Clock(request));
     }
     anchor_us

@@ -1,6 +1,5 @@
 //! The consensus thread: passes events and timer expiries to the driver.
 
-use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use attestlog_consensus::{Input, Message};
@@ -53,6 +52,7 @@ pub async fn run_event_loop(
                     continue;
                 }
                 Event::PoolGrew => DriverEvent::PoolGrew,
+                Event::EpochProofs(proofs) => DriverEvent::EpochProofs(proofs),
                 Event::Shutdown => DriverEvent::Shutdown,
                 Event::Failure(error) => return Err(error),
             };
@@ -73,7 +73,7 @@ fn handle_peer_input(
     host: &mut NodeHost,
     peer: NodeIndex,
     input: Input,
-) -> Result<(), Infallible> {
+) -> anyhow::Result<()> {
     match input {
         Input::Message {
             message: Message::Block(_) | Message::Chain(_) | Message::FinalBlocks { .. },

@@ -46,6 +46,8 @@ struct FaultSettings {
     censored_signer: Option<SignerIndex>,
     client_lie: Option<clients::ClientLie>,
     flood: Option<flood::Flood>,
+    /// Acts as the binary of the next protocol version. It must be set before the start.
+    next_protocol_version: bool,
     relay: Option<relay::RelayFault>,
     sequencer: Option<sequencer::SequencerFault>,
 }
@@ -61,6 +63,9 @@ pub fn start_injection(
 ) -> Result<Arc<dyn FileSystem>> {
     let mut last_text = String::new();
     reload_settings(&node_directory, &mut last_text)?;
+    if get_settings().next_protocol_version {
+        attestlog_types::protocol_version::enable_test_version();
+    }
     std::thread::Builder::new().name("faults".into()).spawn(move || {
         loop {
             std::thread::sleep(RELOAD_INTERVAL);

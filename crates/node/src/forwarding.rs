@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use attestlog_driver::{BATCH_INTERVAL_US, poll_forwarded_frames};
 use attestlog_network::PeerNetwork;
+use attestlog_types::Role;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -15,7 +16,7 @@ use crate::shared::Shared;
 /// Starts a sequencer's task on `runtime`.
 pub fn start_forwarding(shared: &Arc<Shared>, network: &PeerNetwork, runtime: &Handle) {
     let (replica, network) = (shared.replica.clone(), network.clone());
-    if !replica.genesis.is_sequencer(replica.node) {
+    if replica.role != Role::Sequencer {
         return;
     }
     runtime.spawn(async move {

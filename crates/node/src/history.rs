@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Returns `None` on a sequencer, whose cores limit the rate of payments.
 pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
     let replica = &shared.replica;
-    if replica.genesis.is_sequencer(replica.node) {
+    if replica.role == attestlog_types::Role::Sequencer {
         return Ok(None);
     }
     let index = Arc::new(HistoryIndex::open(

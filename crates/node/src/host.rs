@@ -1,15 +1,15 @@
 //! Gives the driver this process's sockets, threads and clocks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
+use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Core, CoreStatus, ExecutionResult, Input, Message, Report, Time};
-use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, PeerFrame, ServerJob};
+use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::{PeerNetwork, Route};
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Budget, Certificate, Hash, NodeIndex};
+use attestlog_types::{Block, Budget, Certificate, Hash, Membership, NodeIndex, PublicKey, SigningKey};
 
 use crate::journal::{Completion, Journal};
 use crate::metrics::Stage;
@@ -45,6 +45,7 @@ pub struct NodeHost {
     pub network: PeerNetwork,
     /// The bytes of all frames so far that had a single recipient.
     pub unicast_bytes: usize,
+    directory: ClusterDirectory,
     /// By kind and offender.
     report_budgets: BTreeMap<(&'static str, Option<u64>), Budget>,
     executor: Arc<WorkQueue<ExecutionJob>>,
@@ -55,11 +56,12 @@ pub struct NodeHost {
 impl NodeHost {
     pub fn new(
         shared: Arc<Shared>,
+        directory: ClusterDirectory,
         network: PeerNetwork,
         journal: Arc<Journal>,
         executor: Arc<WorkQueue<ExecutionJob>>,
     ) -> Self {
-        shared.status.lock().vote_heights = vec![0; shared.replica.genesis.get_verifiers().len()];
+        shared.status.lock().set_committee(&shared.replica.get_committee());
         #[cfg(feature = "fault-injection")]
         crate::faults::start_flooding(&shared, network.clone());
         Self {
@@ -67,6 +69,7 @@ impl NodeHost {
             journal,
             network,
             unicast_bytes: 0,
+            directory,
             report_budgets: BTreeMap::new(),
             executor,
             block_arrivals: VecDeque::new(),
@@ -76,7 +79,7 @@ impl NodeHost {
 
 impl Host for NodeHost {
     /// A worker's failure arrives as `Event::Failure`.
-    type Error = Infallible;
+    type Error = anyhow::Error;
 
     fn read_clocks(&self) -> Time {
         self.shared.read_clocks()
@@ -100,11 +103,7 @@ impl Host for NodeHost {
         self.network.select_route(frame_bytes)
     }
 
-    fn persist_records(
-        &mut self,
-        records: Vec<Record>,
-        sync_sequence: Option<u64>,
-    ) -> Result<(), Infallible> {
+    fn persist_records(&mut self, records: Vec<Record>, sync_sequence: Option<u64>) -> anyhow::Result<()> {
         self.journal.push_records(records, sync_sequence.map_or(Completion::None, Completion::Sequence));
         Ok(())
     }
@@ -120,6 +119,25 @@ impl Host for NodeHost {
 
     fn push_catch_up_event(&mut self, event: CatchUpEvent) {
         self.shared.send_catch_up_event(event, None);
+    }
+
+    fn load_key(&mut self, public_key: &PublicKey) -> Option<SigningKey> {
+        let key = self.directory.find_node_key(&self.shared.replica.get_membership().own.name, public_key);
+        key.inspect_err(|error| tracing::error!("{error:#}")).ok().flatten()
+    }
+
+    fn apply_membership(&mut self, membership: &Arc<Membership>) -> anyhow::Result<()> {
+        self.network.set_roster(membership.roster.clone(), &membership.key)?;
+        self.shared.clock.set_committee(membership.committee.clone());
+        self.shared.status.lock().set_committee(&membership.committee);
+        self.shared.liveness.set_committee(&membership.committee);
+        self.shared.metrics.remove_node_series();
+        self.shared.membership.send_replace(membership.clone());
+        Ok(())
+    }
+
+    fn convert_membership_error(&mut self, error: MembershipError) -> anyhow::Error {
+        error.into()
     }
 
     fn store_report(&mut self, report: Report) {
@@ -161,10 +179,12 @@ impl Host for NodeHost {
     fn observe_final_blocks(&mut self, blocks: &[Arc<Block>], certificate: &Certificate) {
         let shared = &self.shared;
         let mut board = shared.status.lock();
-        certificate.iter_signers().for_each(|signer| {
-            let vote_height = &mut board.vote_heights[usize::from(signer)];
-            *vote_height = certificate.vote.height.max(*vote_height);
-        });
+        for signer in certificate.iter_signers() {
+            // The signers of an ended epoch may have left.
+            if let Some(vote_height) = board.vote_heights.get_mut(usize::from(signer)) {
+                *vote_height = certificate.vote.height.max(*vote_height);
+            }
+        }
         for block in blocks {
             shared.metrics.final_entries.inc_by(block.get_header().entry_count.into());
             if let Some((_, arrival)) = self.block_arrivals.iter().find(|(hash, _)| *hash == block.get_hash())
@@ -179,14 +199,15 @@ impl Host for NodeHost {
 
     fn observe_core(&mut self, core: &Core) {
         self.shared.record_network_statistics(&self.network);
-        self.shared.metrics.peers.record_budgets(&self.shared.replica.genesis, &self.network);
+        self.shared.metrics.peers.record_budgets(&self.shared.replica.get_committee(), &self.network);
         let mut board = self.shared.status.lock();
         for (height, seen_height) in board.vote_heights.iter_mut().zip(core.get_last_vote_heights()) {
             *height = (*height).max(*seen_height);
         }
-        let (genesis, skipped_sequencers) = (&self.shared.replica.genesis, core.list_skipped_sequencers());
+        let (committee, skipped_sequencers) =
+            (&self.shared.replica.get_committee(), core.list_skipped_sequencers());
         self.shared.metrics.skipped_sequencers.report_sequencers(
-            genesis,
+            committee,
             skipped_sequencers,
             &board.problems,
         );

@@ -9,6 +9,7 @@
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
 //! | `clients` | the client port, forwarding and HTTP |
 //! | `clock` | keeping the cluster's time |
+//! | `epochs` | the members' addresses, and epoch proofs while the log stands still |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history`, `history-merge` | an observer's account history index |
 
@@ -20,6 +21,7 @@ mod catch_up_server;
 mod client_budget;
 mod clients;
 mod clock;
+mod epochs;
 mod event_loop;
 mod execution;
 #[cfg(feature = "fault-injection")]
@@ -43,4 +45,5 @@ mod status;
 mod work_queue;
 
 pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock};
+pub use epochs::{ProofFetch, load_membership};
 pub use startup::run_node;

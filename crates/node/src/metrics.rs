@@ -73,6 +73,9 @@ pub struct Metrics {
     pub clock_seconds: FloatGauge,
     pub clock_offset_seconds: FloatGauge,
     pub view: Gauge,
+    pub epoch: Gauge,
+    pub protocol_version: Gauge,
+    pub latest_protocol_version: Gauge,
     pub ready: Gauge,
     pub voting: Gauge,
     pub leading: Gauge,
@@ -137,6 +140,13 @@ impl Metrics {
                 "The wall clock minus the cluster's time",
             ),
             view: register_metric(registry, "view", "Current view"),
+            epoch: register_metric(registry, "epoch", "Latest epoch that the node knows"),
+            protocol_version: register_metric(registry, "protocol_version", "Protocol version of that epoch"),
+            latest_protocol_version: register_metric(
+                registry,
+                "latest_protocol_version",
+                "Latest protocol version that the binary speaks",
+            ),
             ready: register_metric(registry, "ready", "1 if the node answers reads"),
             voting: register_metric(registry, "voting", "1 if the verifier votes"),
             leading: register_metric(registry, "leading", "1 if the sequencer leads the current view"),
@@ -189,6 +199,12 @@ impl Metrics {
             peers: PeerMetrics::new(registry),
             registry: owned_registry,
         }
+    }
+
+    /// Removes the gauges that name other nodes, some of which may have left. The next refresh restores the rest.
+    pub fn remove_node_series(&self) {
+        self.liveness.iter().for_each(|liveness| liveness.verifier_live.clear());
+        self.skipped_sequencers.remove_series();
     }
 
     pub fn record_stage(&self, stage: Stage, duration: Duration) {

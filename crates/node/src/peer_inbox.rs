@@ -5,23 +5,24 @@
 
 use std::collections::VecDeque;
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, NodeTable};
 use parking_lot::Mutex;
 
 /// Each non-empty queue has exactly one notification in the driver's event queue.
 pub struct PeerInbox<T> {
-    /// By node index.
-    queues: Vec<Mutex<VecDeque<T>>>,
+    queues: NodeTable<Mutex<VecDeque<T>>>,
+}
+
+impl<T> Default for PeerInbox<T> {
+    fn default() -> Self {
+        Self { queues: NodeTable::default() }
+    }
 }
 
 impl<T> PeerInbox<T> {
-    pub fn new(node_count: usize) -> Self {
-        Self { queues: (0..node_count).map(|_| Mutex::default()).collect() }
-    }
-
     /// Calls `notify` unless a notification for `peer` is outstanding.
     pub fn push_item(&self, peer: NodeIndex, item: T, notify: impl FnOnce()) {
-        let mut queue = self.queues[usize::from(peer)].lock();
+        let mut queue = self.queues[peer].lock();
         queue.push_back(item);
         let was_empty = queue.len() == 1;
         drop(queue);
@@ -32,7 +33,7 @@ impl<T> PeerInbox<T> {
 
     /// Consumes the notification for `peer`, and calls `notify` if more items wait.
     pub fn pop_item(&self, peer: NodeIndex, notify: impl FnOnce()) -> Option<T> {
-        let mut queue = self.queues[usize::from(peer)].lock();
+        let mut queue = self.queues[peer].lock();
         let (item, has_more) = (queue.pop_front(), !queue.is_empty());
         drop(queue);
         if has_more {
@@ -48,7 +49,7 @@ mod tests {
 
     #[test]
     fn backlog_of_one_peer_delays_another_by_one_item() {
-        let (inbox, mut notifications) = (PeerInbox::new(2), VecDeque::new());
+        let (inbox, mut notifications) = (PeerInbox::default(), VecDeque::new());
         for (peer, item) in (0..100).map(|item| (0, item)).chain([(1, 1000), (1, 1001)]) {
             inbox.push_item(peer, item, || notifications.push_back(peer));
         }

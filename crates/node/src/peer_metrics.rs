@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use attestlog_network::{Lane, PeerNetwork};
-use attestlog_types::Genesis;
+use attestlog_types::Committee;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
@@ -34,11 +34,11 @@ impl PeerMetrics {
         }
     }
 
-    pub fn record_budgets(&self, genesis: &Genesis, network: &PeerNetwork) {
+    pub fn record_budgets(&self, committee: &Committee, network: &PeerNetwork) {
         let roles = [
-            ("verifier", genesis.get_verifiers()),
-            ("sequencer", genesis.get_sequencers()),
-            ("observer", genesis.get_observers()),
+            ("verifier", committee.get_verifiers()),
+            ("sequencer", committee.get_sequencers()),
+            ("observer", committee.get_observers()),
         ];
         for lane in Lane::ALL {
             let raise_total = |family: &SecondsFamily, label, value: &str, total: Duration| {
@@ -50,8 +50,8 @@ impl PeerMetrics {
                 let mut max_time = Duration::ZERO;
                 for peer in peers {
                     let statistics = network.get_budget_statistics(peer, lane);
-                    if genesis.is_sequencer(peer) || !statistics.throttled_time.is_zero() {
-                        let name = &genesis.get_node(peer).name;
+                    if committee.is_sequencer(peer) || !statistics.throttled_time.is_zero() {
+                        let name = &committee.get_node(peer).name;
                         raise_total(&self.throttled_seconds, "peer", name, statistics.throttled_time);
                     }
                     max_time = max_time.max(statistics.processor_time);

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use attestlog_consensus::{Input, Message};
-use attestlog_driver::{Delivery, FrameSummary, PeerFrame, route_disconnection, route_frame};
+use attestlog_driver::{
+    Delivery, FrameSummary, PeerFrame, route_disconnection, route_frame, select_epoch_proofs,
+};
 use attestlog_network::{FrameClass, Lane, PeerHandler};
-use attestlog_types::{DecodeError, NodeIndex};
+use attestlog_types::{DecodeError, NodeIndex, NodeTable, PublicKey};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -19,16 +21,23 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// What a small frame counts for.
 const MIN_FRAME_COST_BYTES: usize = 4 << 10;
 
+/// By lane.
+struct QueueBudgets([Arc<Semaphore>; Lane::ALL.len()]);
+
+impl Default for QueueBudgets {
+    fn default() -> Self {
+        Self(Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES))))
+    }
+}
+
 pub struct PeerReceiver {
     shared: Arc<Shared>,
-    /// By node index and lane.
-    queue_budgets: Vec<[Arc<Semaphore>; Lane::ALL.len()]>,
+    queue_budgets: NodeTable<QueueBudgets>,
 }
 
 impl PeerReceiver {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let create_budgets = |_| Lane::ALL.map(|_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES)));
-        Self { queue_budgets: shared.replica.genesis.get_nodes().map(create_budgets).collect(), shared }
+        Self { queue_budgets: NodeTable::default(), shared }
     }
 
     fn decode_and_deliver(
@@ -52,7 +61,7 @@ impl PeerReceiver {
     }
 
     fn log_dropped_frame(&self, from: NodeIndex, error: &DecodeError) {
-        let peer = &self.shared.replica.genesis.get_node(from).name;
+        let peer = self.shared.replica.get_membership().roster.format_name(from);
         tracing::warn!(peer, %error, "dropped a frame");
     }
 
@@ -92,17 +101,17 @@ impl PeerReceiver {
 impl PeerHandler for PeerReceiver {
     fn classify_frame(&self, from: NodeIndex, lane: Lane, frame: &[u8]) -> FrameClass {
         let replica = &self.shared.replica;
-        FrameSummary::from_bytes(frame, lane).classify(&replica.genesis, from, replica.node).unwrap_or_else(
-            |error| {
+        FrameSummary::from_bytes(frame, lane)
+            .classify(&replica.get_membership().roster.nodes, from, replica.node)
+            .unwrap_or_else(|error| {
                 self.log_dropped_frame(from, &error);
                 FrameClass::Forbidden
-            },
-        )
+            })
     }
 
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
         let cost = frame.len().max(MIN_FRAME_COST_BYTES) as u32;
-        let budget = &self.queue_budgets[usize::from(from)][lane as usize];
+        let budget = &self.queue_budgets[from].0[lane as usize];
         let Ok(permit) = budget.clone().try_acquire_many_owned(cost) else {
             return;
         };
@@ -114,6 +123,18 @@ impl PeerHandler for PeerReceiver {
     #[cfg(feature = "fault-injection")]
     fn alter_relayed_shard(&self, message: Bytes) -> Option<Bytes> {
         crate::faults::alter_relayed_shard(message)
+    }
+
+    fn encode_epoch_proofs(&self, key: &PublicKey, from_epoch: u64) -> Option<Vec<u8>> {
+        let membership = self.shared.replica.get_membership();
+        let configs = membership.epochs.get_committees().iter().rev().map(|committee| committee.get_config());
+        let is_known = membership
+            .scheduled
+            .iter()
+            .chain(configs)
+            .flat_map(|it| &it.nodes)
+            .any(|it| it.public_key == *key);
+        is_known.then(|| borsh::to_vec(&select_epoch_proofs(&membership.epochs, from_epoch)).ok()).flatten()
     }
 
     fn handle_connected(&self, peer: NodeIndex) {

@@ -67,7 +67,7 @@ impl NodeService {
     /// the client's latest header.
     fn is_gated_sequencer(&self) -> bool {
         let (shared, replica) = (&self.shared, &self.shared.replica);
-        replica.genesis.is_sequencer(replica.node)
+        replica.role == attestlog_types::Role::Sequencer
             && shared.readable_height.borrow().is_none()
             && shared.status.lock().core.is_some_and(|core| core.follows_log)
     }

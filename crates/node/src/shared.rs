@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use attestlog_consensus::{Input, Time};
 use attestlog_driver::CatchUpEvent;
 use attestlog_replica::Replica;
-use attestlog_types::NodeIndex;
+use attestlog_types::epoch::EpochProof;
+use attestlog_types::{Membership, NodeIndex};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
@@ -30,6 +31,8 @@ pub enum Event {
     PoolGrew,
     /// The builder has spent this time on useless envelopes that the standby forwarded.
     ForwardedWaste(NodeIndex, Duration),
+    /// They are not verified.
+    EpochProofs(Vec<Arc<EpochProof>>),
     Shutdown,
     /// The node cannot continue safely.
     Failure(anyhow::Error),
@@ -44,6 +47,8 @@ pub struct Shared {
     pub status: Mutex<StatusBoard>,
     /// The published height, or `None` while the node must not answer reads.
     pub readable_height: watch::Sender<Option<u64>>,
+    /// A copy of the replica's, for the tasks that wait for changes.
+    pub membership: watch::Sender<Arc<Membership>>,
     pub commit_heights: CommitHeightExchange,
     pub events: mpsc::UnboundedSender<Event>,
     /// A message's permit bounds the bytes that wait for the core.

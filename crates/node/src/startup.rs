@@ -16,6 +16,7 @@ use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
 use attestlog_storage::{
     RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
+use attestlog_types::Role;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -27,6 +28,7 @@ use crate::catch_up_probe::should_load_state;
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::clock::{SharedClock, start_clock};
+use crate::epochs::{ProofFetch, load_membership, start_epoch_threads};
 use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
 use crate::forwarding::start_forwarding;
@@ -51,40 +53,47 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Runs the node `name` until SIGTERM, SIGINT or a failure.
 pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let genesis = directory.load_genesis()?;
-    let node = genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
-    let (config, key) = (directory.load_node_config(name)?, directory.load_node_key(name)?);
-    anyhow::ensure!(
-        key.get_public_key() == genesis.get_node(node).public_key,
-        "the key of {name} is not the one in the genesis"
-    );
+    // A mistyped name must not create a data directory.
+    directory
+        .find_member(&directory.load_epoch_chain()?, name)
+        .map(drop)
+        .or_else(|error| directory.get_node_key_path(name).exists().then_some(()).ok_or(error))?;
+    let config = directory.load_node_config(name)?;
     check_address_space()?;
     let data_directory = directory.get_data_directory(name)?;
     let file_system = Arc::new(RealFileSystem);
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
-    let store = retry_while_locked(|| {
+    let mut store = retry_while_locked(|| {
         open_store(file_system.clone(), &data_directory, genesis.clone(), create_storage_config(&config))
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
-    let settings = NodeSettings::new(&config.tuning, &genesis);
+    let membership =
+        load_membership(directory, name, (&store.reader, &mut store.writer), ProofFetch::IfNeeded)?;
+    let settings = NodeSettings::new(&config.tuning, &membership.epochs);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
-    let metrics = Metrics::new(genesis.is_sequencer(node));
+    let metrics = Metrics::new(membership.own.role == Role::Sequencer);
     let shared = Arc::new(Shared {
-        replica: Arc::new(Replica::new(genesis.clone(), node, key, store.reader, &store.recovered)),
+        replica: Arc::new(Replica::new(membership.clone(), store.reader, &store.recovered)),
         data_directory,
-        liveness: VerifierLiveness::new(&genesis, &settings.core),
+        liveness: VerifierLiveness::new(&membership.committee, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
         metrics,
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         commit_heights: CommitHeightExchange::new(),
         events: event_sender,
-        peer_inbox: PeerInbox::new(genesis.nodes.len()),
+        peer_inbox: PeerInbox::default(),
         catch_up_events: catch_up_sender,
         catch_up_server: CatchUpServer::new(settings.serve_bytes_per_second),
-        clock: SharedClock::open(genesis.clone(), node, directory.get_node_directory(name)),
+        clock: SharedClock::open(
+            membership.committee.clone(),
+            membership.own.id,
+            directory.get_node_directory(name),
+        ),
+        membership: watch::Sender::new(membership.clone()),
         start: Instant::now(),
     });
     let thread_count = get_worker_thread_count(config.worker_threads);
@@ -107,7 +116,9 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let bulk_runtime = create_runtime("bulk", thread_count)?;
     let runtimes =
         Runtimes { control: control_runtime.handle().clone(), background: bulk_runtime.handle().clone() };
-    let network = start_peer_network(&shared, directory, name, runtimes)?;
+    let receiver = Arc::new(PeerReceiver::new(shared.clone()));
+    let network = PeerNetwork::start(directory.load_peer_config(&membership)?, runtimes, receiver)?;
+    start_epoch_threads(&shared, directory, &network)?;
     shared.commit_heights.set_network(network.clone());
     start_clock(&shared, network.clone())?;
     start_catch_up_server(&shared, network.clone())?;
@@ -141,30 +152,13 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
 
     let result = control_runtime.block_on(async {
         forward_signals(&shared)?;
-        run_event_loop(driver, NodeHost::new(shared, network, journal, executor), events).await
+        run_event_loop(driver, NodeHost::new(shared, directory.clone(), network, journal, executor), events)
+            .await
     });
     for runtime in [client_runtime, bulk_runtime, control_runtime] {
         runtime.shutdown_background();
     }
     result
-}
-
-/// Connects to the other nodes, and follows changes of their addresses.
-fn start_peer_network(
-    shared: &Arc<Shared>,
-    directory: &ClusterDirectory,
-    name: &str,
-    runtimes: Runtimes,
-) -> Result<PeerNetwork> {
-    let genesis = &shared.replica.genesis;
-    let addresses = directory.load_addresses()?;
-    let peer_config = directory.load_peer_config(name, genesis, &addresses)?;
-    let network = PeerNetwork::start(peer_config, runtimes, Arc::new(PeerReceiver::new(shared.clone())))?;
-    let watched_network = network.clone();
-    directory.watch_addresses(addresses, move |node, addresses| {
-        watched_network.set_peer_address(node, addresses.peer.clone());
-    })?;
-    Ok(network)
 }
 
 /// A killed node keeps its lock until the kernel has freed its memory, after it already appears to be gone.
@@ -266,7 +260,7 @@ async fn start_client_servers(
     config: &NodeConfig,
 ) -> Result<()> {
     let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
-    let budget = DescriptorBudget::for_node(replica.genesis.nodes.len())?;
+    let budget = DescriptorBudget::for_node(replica.get_committee().get_nodes().len())?;
     let tokens = Arc::new(directory.open_token_store()?);
     let client_tokens = tokens.clone();
     let authorize = move |token: &str| tokens.authorize(token);
@@ -274,7 +268,7 @@ async fn start_client_servers(
 
     let listener = ClientListener::bind(
         &addresses.client.to_string(),
-        &replica.key,
+        &replica.get_membership().key,
         replica.genesis.get_cluster_id(),
         Arc::new(move |credential| client_tokens.authorize_credential(credential)),
         ClientLimits {

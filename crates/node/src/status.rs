@@ -6,7 +6,9 @@ mod quorum;
 use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
+use attestlog_types::Committee;
 use attestlog_types::health::{HeadTracker, ProblemBoard};
+use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
 
 use crate::metrics::LivenessMetrics;
@@ -37,9 +39,16 @@ pub struct StatusBoard {
     housekeeping_monotonic_us: Option<u64>,
 }
 
+impl StatusBoard {
+    pub fn set_committee(&mut self, committee: &Committee) {
+        self.vote_heights
+            .resize(committee.get_verifiers().next_back().map_or(0, |last| usize::from(last) + 1), 0);
+    }
+}
+
 impl Shared {
     pub fn build_status(&self) -> NodeStatus {
-        let replica = &self.replica;
+        let (replica, committee) = (&self.replica, self.replica.get_committee());
         let ready = self.readable_height.borrow().is_some();
         let head = replica.chain.get_head();
         let ranges = replica.chain.get_reader().get_ranges();
@@ -55,12 +64,16 @@ impl Shared {
             remaining_seconds: None,
         });
         NodeStatus {
-            name: replica.genesis.get_node(replica.node).name.clone(),
+            name: committee.get_node(replica.node).name.clone(),
             ready,
             voting: ready && board.core.is_some_and(|core| core.voting),
             head: ready.then_some(head),
+            epoch: committee.epoch,
+            protocol_version: committee.get_config().protocol_version,
+            latest_protocol_version: get_latest_version(),
+            binary_version: env!("CARGO_PKG_VERSION").into(),
             view: board.core.map_or(0, |core| core.view),
-            sequencer: board.core.map_or(replica.genesis.get_view_sequencer(0), |core| core.sequencer),
+            sequencer: board.core.map_or(committee.get_view_sequencer(0), |core| core.sequencer),
             history_start_height: ranges.last().map_or(head.height + 1, |range| range.first_height),
             history_safe: ready && board.is_history_safe,
             catch_up: board.catch_up.clone().or(replay_progress),
@@ -73,7 +86,7 @@ impl Shared {
 
     /// Refreshes the gauges that nothing updates between scrapes.
     pub fn refresh_gauges(&self) {
-        let (metrics, genesis) = (&self.metrics, &self.replica.genesis);
+        let (metrics, committee) = (&self.metrics, &self.replica.get_committee());
         let status = self.build_status();
         let core = self.status.lock().core;
         let head = self.replica.chain.get_head();
@@ -84,12 +97,15 @@ impl Shared {
         metrics.clock_offset_seconds.set(wall_seconds - self.clock.get_time_us() as f64 / 1e6);
         metrics.certified_height.set(core.map_or(0, |core| core.certified_height) as i64);
         metrics.view.set(status.view as i64);
+        metrics.epoch.set(status.epoch as i64);
+        metrics.protocol_version.set(status.protocol_version.into());
+        metrics.latest_protocol_version.set(status.latest_protocol_version.into());
         metrics.ready.set(status.ready.into());
         metrics.voting.set(status.voting.into());
         metrics.leading.set(core.is_some_and(|core| core.leading).into());
         metrics.pool_operations.set(self.replica.submissions.lock().get_pending_operation_count() as i64);
 
-        metrics.stake.set(genesis.get_stake(self.replica.node).try_into().unwrap_or(i64::MAX));
+        metrics.stake.set(committee.get_stake(self.replica.node).try_into().unwrap_or(i64::MAX));
         metrics.amnesiac.set(core.is_some_and(|core| core.amnesiac).into());
         let stall_reason = core.and_then(|core| core.stall_reason);
         metrics.diverged.set(matches!(stall_reason, Some(StallReason::Divergence { .. })).into());
@@ -119,16 +135,16 @@ impl Shared {
     }
 
     fn refresh_liveness(&self, metrics: &LivenessMetrics) {
-        let (genesis, now) = (&self.replica.genesis, self.read_clocks());
+        let (committee, now) = (&self.replica.get_committee(), self.read_clocks());
         let is_log_stalled = self.status.lock().head.get_stall_us(now.monotonic_us) > STALL_AGE_US;
         let mut live_stake = 0;
-        for verifier in genesis.get_verifiers() {
+        for verifier in committee.get_verifiers() {
             let is_live = self.liveness.is_live(verifier, is_log_stalled, now.monotonic_us);
-            let labels = [("verifier", genesis.get_node(verifier).name.clone())];
+            let labels = [("verifier", committee.get_node(verifier).name.clone())];
             metrics.verifier_live.get_or_create(&labels).set(is_live.into());
-            live_stake += if is_live { genesis.get_stake(verifier) } else { 0 };
+            live_stake += if is_live { committee.get_stake(verifier) } else { 0 };
         }
-        metrics.live_stake_ratio.set(live_stake as f64 / genesis.get_total_stake() as f64);
+        metrics.live_stake_ratio.set(live_stake as f64 / committee.get_total_stake() as f64);
     }
 
     /// Samples the final head, and shows that the driver runs.

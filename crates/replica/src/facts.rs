@@ -25,10 +25,10 @@ impl Replica {
             let (Header { epoch, timestamp_us, .. }, block_hash) = (header, header.compute_hash());
             Ok(Claim { epoch, height, block_hash, timestamp_us, fact: read_fact(ledger, subject, height)? })
         })?;
-        let committee = self.genesis.get_first_committee();
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
         let signature =
             (with_signature && committee.epoch == claim.epoch && committee.is_verifier(self.node))
-                .then(|| claim.sign(committee, &self.key));
+                .then(|| claim.sign(committee, key));
         Ok((head, Answer::Fact { claim: Box::new(claim), signature }))
     }
 }

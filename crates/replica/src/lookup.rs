@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
 use attestlog_types::{
-    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Operation, TransferId,
+    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Membership, Operation, TransferId,
 };
 
 use crate::Replica;
@@ -54,9 +54,10 @@ impl Replica {
         found.sort_unstable();
         found.dedup();
         self.add_receipts(&found, &mut answer);
-        let verifier_statement = self.genesis.is_verifier(self.node) && !absent_ids.is_empty();
-        answer.absence = verifier_statement
-            .then(|| AbsenceStatement::sign(&self.genesis, self.node, &self.key, absent_ids));
+        let Membership { committee, key, .. } = &*self.get_membership();
+        let verifier_statement = committee.is_verifier(self.node) && !absent_ids.is_empty();
+        answer.absence =
+            verifier_statement.then(|| AbsenceStatement::sign(committee, self.node, key, absent_ids));
         Ok((head, answer))
     }
 

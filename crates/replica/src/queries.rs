@@ -156,8 +156,9 @@ impl Replica {
     fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {
         let (head, account) =
             self.read_ledger(|ledger, head| ledger.read_account(request.account, head.height))?;
-        let denial = (account.is_none() && self.genesis.is_verifier(self.node))
-            .then(|| AccountDenial::sign(&self.genesis, self.node, &self.key, request, head.height));
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
+        let denial = (account.is_none() && committee.is_verifier(self.node))
+            .then(|| AccountDenial::sign(committee, self.node, key, request, head.height));
         Ok((head, Answer::AccountDenials(Vec::from_iter(denial))))
     }
 
@@ -200,7 +201,7 @@ impl Replica {
         }
         if self.needs_verification(certificate) {
             let describe_error = |error| QueryError::Invalid(format!("certificate is invalid: {error}"));
-            certificate.verify(&self.genesis).map_err(describe_error)?;
+            self.get_membership().epochs.verify_certificate(certificate).map_err(describe_error)?;
             let mut votes = self.verified_votes.lock();
             votes.truncate(MAX_VERIFIED_VOTES - 1);
             votes.push_front(certificate.vote);

@@ -9,7 +9,8 @@ use attestlog_ledger::{HeightPin, Ledger, SignerTable};
 use attestlog_storage::LogReader;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{
-    Block, Certificate, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, NodeIndex, SigningKey, Vote,
+    Block, Certificate, Committee, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, Membership, NodeIndex, Role,
+    Vote,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -22,7 +23,9 @@ const POOL_CAPACITY: usize = 2 * MAX_BLOCK_ENTRIES;
 pub struct Replica {
     pub genesis: Arc<Genesis>,
     pub node: NodeIndex,
-    pub key: SigningKey,
+    /// It never changes. The role in the current epoch is in `get_committee`.
+    pub role: Role,
+    membership: RwLock<Arc<Membership>>,
     /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s.
     pub ledger: RwLock<Option<Ledger>>,
     pub chain: FinalChain,
@@ -38,18 +41,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(
-        genesis: Arc<Genesis>,
-        node: NodeIndex,
-        key: SigningKey,
-        reader: LogReader,
-        recovered: &RecoveredState,
-    ) -> Self {
+    pub fn new(membership: Arc<Membership>, reader: LogReader, recovered: &RecoveredState) -> Self {
+        let genesis = membership.epochs.get_genesis().clone();
         Self {
             screening_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
             genesis,
-            node,
-            key,
+            node: membership.own.id,
+            role: membership.own.role,
+            membership: RwLock::new(membership),
             ledger: RwLock::new(None),
             chain: FinalChain::new(reader, recovered.final_header, recovered.final_certificate.clone()),
             submissions: Mutex::new(Submissions::new(POOL_CAPACITY)),
@@ -58,6 +57,20 @@ impl Replica {
             commit_height: Mutex::default(),
             is_state_damaged: AtomicBool::new(false),
         }
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.membership.read().clone()
+    }
+
+    /// Only the driver calls it.
+    pub fn set_membership(&self, membership: Arc<Membership>) {
+        *self.membership.write() = membership;
+    }
+
+    /// Returns the latest committee, with the joining and leaving nodes as observers. It holds this node.
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.membership.read().committee.clone()
     }
 
     /// Performs `Action::Finalize`: makes `blocks` and their state visible in one step, then sends receipts.

@@ -7,8 +7,9 @@ use attestlog_config::TuningConfig;
 use attestlog_consensus::CoreConfig;
 use attestlog_driver::{NodeSettings, ProbeSettings};
 use attestlog_storage::{RetentionConfig, StorageConfig};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{Genesis, GenesisNode, NodeIndex, Role};
+use attestlog_types::{GenesisNode, NodeIndex, Role};
 
 use crate::{Behavior, MILLISECOND, Strategy, Usage};
 
@@ -64,7 +65,7 @@ impl Setup {
     pub fn new(seed: u64, stakes: &[u64], sequencer_count: usize) -> Self {
         let tuning = TuningConfig::default();
         let genesis = TestCluster::new(stakes, sequencer_count, 0).genesis;
-        let NodeSettings { core, probe, .. } = NodeSettings::new(&tuning, &genesis);
+        let NodeSettings { core, probe, .. } = NodeSettings::new(&tuning, &EpochChain::new(genesis));
         Self {
             seed,
             stakes: stakes.to_vec(),
@@ -98,12 +99,8 @@ impl Setup {
         }
     }
 
-    pub(crate) fn create_node_settings(&self, genesis: &Genesis) -> NodeSettings {
-        NodeSettings {
-            core: self.core.clone(),
-            probe: self.probe,
-            ..NodeSettings::new(&self.tuning, genesis)
-        }
+    pub(crate) fn create_node_settings(&self, epochs: &EpochChain) -> NodeSettings {
+        NodeSettings { core: self.core.clone(), probe: self.probe, ..NodeSettings::new(&self.tuning, epochs) }
     }
 
     pub(crate) fn create_storage_config(&self, seed: u64) -> StorageConfig {

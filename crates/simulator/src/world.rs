@@ -10,6 +10,7 @@ use attestlog_consensus::Message;
 use attestlog_driver::{CatchUpEvent, DriverEvent, PeerFrame};
 use attestlog_network::dissemination::SessionId;
 use attestlog_types::NodeIndex;
+use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -82,6 +83,7 @@ pub(crate) enum Task {
 pub(crate) struct World {
     pub setup: Setup,
     pub cluster: Rc<TestCluster>,
+    pub keys: TestKeys,
     pub now_us: u64,
     pub rng: SmallRng,
     pub network: Network,
@@ -102,6 +104,7 @@ impl World {
         let cluster = Rc::new(setup.create_cluster());
         let nodes = cluster.genesis.get_nodes().chain(setup.twins.iter().copied()).collect();
         Self {
+            keys: TestKeys::new(&cluster),
             now_us: 0,
             rng: SmallRng::seed_from_u64(setup.seed),
             network: Network::new(nodes),

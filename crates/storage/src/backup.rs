@@ -12,6 +12,7 @@ use attestlog_types::Genesis;
 use crate::archive::open_archive_on;
 use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments, list_uncovered_heights};
 use crate::config::StorageConfig;
+use crate::epochs::{EPOCH_DIRECTORY, write_proof};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, FileSystem};
 use crate::manifest::{Condition, MANIFEST_NAME, Manifest};
@@ -116,6 +117,7 @@ fn copy_files(
     if let Some(snapshot) = snapshot {
         snapshot.copy_to(&snapshots)?;
     }
+    source.get_epochs().get_proofs(0).iter().try_for_each(|proof| write_proof(destination, proof))?;
     create_manifest(source).write(destination, source.log.genesis.get_cluster_id())?;
     Ok(summary)
 }
@@ -140,7 +142,9 @@ impl BackupSummary {
 fn remove_copied_files(destination: &Directory) -> Result<()> {
     destination.remove_file(MANIFEST_NAME)?;
     destination.sync()?;
-    for directory in [SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY].map(|name| destination.join(name)) {
+    for directory in
+        [SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY, EPOCH_DIRECTORY].map(|name| destination.join(name))
+    {
         directory.list_files()?.iter().try_for_each(|name| directory.remove_file(name))?;
     }
     Ok(())

@@ -12,6 +12,7 @@ mod chain;
 mod changed_byte;
 mod config;
 mod container;
+mod epochs;
 mod error;
 mod file_system;
 mod holdings;

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -12,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
 use crate::chain::{BlockSource, Chain};
+use crate::epochs::read_epochs;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::holdings::HistoryPolicy;
@@ -61,6 +63,7 @@ pub(crate) struct LogState {
 
 pub(crate) struct Log {
     pub genesis: Arc<Genesis>,
+    pub epochs: RwLock<EpochChain>,
     pub directory: Directory,
     pub segment_directory: Directory,
     pub state: RwLock<LogState>,
@@ -206,6 +209,7 @@ impl Log {
     ) -> Self {
         let frame_count = (cache_bytes / CACHE_BYTES_PER_FRAME).max(MIN_CACHED_FRAME_COUNT);
         Self {
+            epochs: RwLock::new(read_epochs(&directory, genesis.clone())),
             genesis,
             segment_directory: directory.join(SEGMENT_DIRECTORY),
             directory,

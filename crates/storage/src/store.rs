@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, list_segments};
 use crate::config::StorageConfig;
+use crate::epochs::EPOCH_DIRECTORY;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, FileSystem, OpenMode};
 use crate::journal::{JOURNAL_DIRECTORY, JournalFiles, JournalWriter, ScanMode, replay_journal};
@@ -20,7 +21,7 @@ use crate::reader::LogReader;
 use crate::segment::SegmentFile;
 use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
 
-const SUBDIRECTORIES: [&str; 3] = [JOURNAL_DIRECTORY, SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY];
+const SUBDIRECTORIES: [&str; 4] = [JOURNAL_DIRECTORY, SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY, EPOCH_DIRECTORY];
 
 /// The parts of an open data directory. It stays locked until all of them are dropped.
 pub struct Store {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Genesis, NodeIndex, Signature, SigningKey, VerifyError};
+use crate::{Committee, Domain, NodeIndex, Signature, SigningKey, VerifyError};
 
 const DOMAIN: Domain = Domain::new("attestlog/2/account-denial");
 
@@ -25,19 +25,19 @@ pub struct AccountDenial {
 
 impl AccountDenial {
     pub fn sign(
-        genesis: &Genesis,
+        committee: &Committee,
         verifier: NodeIndex,
         key: &SigningKey,
         request: &DenialRequest,
         height: u64,
     ) -> Self {
-        Self { verifier, height, signature: genesis.sign_value(key, &DOMAIN, &(request, height)) }
+        Self { verifier, height, signature: committee.sign_value(key, &DOMAIN, &(request, height)) }
     }
 
-    pub fn verify(&self, genesis: &Genesis, request: &DenialRequest) -> Result<(), VerifyError> {
-        if !genesis.is_verifier(self.verifier) {
+    pub fn verify(&self, committee: &Committee, request: &DenialRequest) -> Result<(), VerifyError> {
+        if !committee.is_verifier(self.verifier) {
             return Err(VerifyError::NotVerifier(self.verifier));
         }
-        genesis.verify_value(self.verifier, &DOMAIN, &(request, self.height), &self.signature)
+        committee.verify_value(self.verifier, &DOMAIN, &(request, self.height), &self.signature)
     }
 }

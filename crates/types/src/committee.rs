@@ -60,6 +60,20 @@ impl Committee {
         &self.config
     }
 
+    /// Returns this committee with `guests` as further observers. `get_config` does not list them.
+    pub fn with_observers(&self, guests: impl IntoIterator<Item = Member>) -> Self {
+        let mut committee = self.clone();
+        for guest in guests {
+            let (index, key) = (usize::from(guest.id), guest.public_key.decompress());
+            committee.nodes = committee.nodes.chain([guest.id]).collect();
+            committee.observers = committee.observers.chain([guest.id]).collect();
+            committee.members.resize(committee.members.len().max(index + 1), None);
+            committee.members[index] =
+                Some(Arc::new((Member { role: Role::Observer, stake: 0, ..guest }, key)));
+        }
+        committee
+    }
+
     pub fn get_cluster_id(&self) -> Hash {
         self.base_header.cluster_id
     }

@@ -28,6 +28,8 @@ pub enum ProblemKind {
     /// The consensus thread has stopped handling events.
     Unresponsive,
     TokenFile,
+    /// An epoch has removed the node.
+    Retired,
     Fork,
     Divergence,
     /// The gateway has served blocks that the log no longer contains.

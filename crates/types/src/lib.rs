@@ -31,6 +31,7 @@ pub mod health;
 pub mod holdings;
 pub mod manifest;
 pub mod manifest_builder;
+pub mod membership;
 #[cfg(feature = "fault-injection")]
 pub mod mock_signature;
 mod node_list;
@@ -76,6 +77,7 @@ pub use error::{DecodeError, VerifyError};
 pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex, Role};
 pub use hash::{Domain, Hash};
 pub use header::{FORMAT_2, FORMAT_VERSION, Header, HeaderOptions};
+pub use membership::Membership;
 pub use node_list::NodeList;
 pub use node_table::NodeTable;
 pub use operation::{KeyHash, Operation, OperationKind};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::epoch::EpochProof;
 use crate::{Block, Certificate, Header};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +18,8 @@ pub enum Record {
     Finality(Certificate),
     /// Continues the chain from a final header whose state came from peers, leaving a gap below it.
     Checkpoint { header: Box<Header>, certificate: Certificate },
+    /// Ends the latest stored epoch. It is durable before any later record, and never pruned.
+    Epoch(Arc<EpochProof>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -329,6 +329,12 @@ pub struct NodeStatus {
     pub voting: bool,
     /// The final head, while `ready`.
     pub head: Option<Header>,
+    /// The latest epoch that the server knows, and its protocol version.
+    pub epoch: u64,
+    pub protocol_version: u16,
+    /// The latest protocol version that the binary speaks, and the binary's release.
+    pub latest_protocol_version: u16,
+    pub binary_version: String,
     pub view: u64,
     pub sequencer: NodeIndex,
     /// The lowest height from which the node holds every block.
@@ -342,7 +348,7 @@ pub struct NodeStatus {
     pub clock_us: u64,
     /// The mean time from receiving a proposal to its finality, over about the last second.
     pub finality_latency_us: u64,
-    /// By verifier index: the highest height at which this node saw that verifier's vote.
+    /// By verifier id: the highest height at which this node saw that verifier's vote.
     pub vote_heights: Vec<u64>,
 }
 

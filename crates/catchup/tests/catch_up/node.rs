@@ -24,8 +24,11 @@ impl Node {
         let (genesis, config) = (&keys.genesis, StorageConfig::new_small(index.into()));
         let store = open_store(Arc::new(disk.clone()), Path::new("/data"), genesis.clone(), config).unwrap();
         let key = keys.node_keys[usize::from(index)].clone();
-        let replica =
-            Arc::new(Replica::new(genesis.clone(), index, key, store.reader.clone(), &store.recovered));
+        let replica = Arc::new(Replica::new(
+            attestlog_types::Membership::from_genesis(genesis.clone(), index, key),
+            store.reader.clone(),
+            &store.recovered,
+        ));
         let read_accounts = || Ok(generate_accounts(genesis.account_count));
         let ledger =
             recover_ledger(genesis, &LedgerConfig::default(), &store.reader, &store.snapshots, read_accounts);

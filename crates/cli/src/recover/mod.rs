@@ -9,8 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::create_recovery_records;
+use attestlog_node::{ProofFetch, load_membership};
 use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
 use attestlog_types::record::Record;
+use attestlog_types::{Role, get_view_epoch};
 use clap::Args;
 use serde_json::json;
 
@@ -43,14 +45,17 @@ pub struct RecoverArguments {
 pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
     let genesis = directory.load_genesis()?;
-    let node = (genesis.find_node(name).filter(|node| genesis.is_verifier(*node))).with_context(|| {
-        format!("the genesis has no verifier named {name:?}; other roles need no recovery")
-    })?;
+    ensure!(
+        directory.find_member(&directory.load_epoch_chain()?, name).is_ok_and(|it| it.role == Role::Verifier),
+        "the cluster has no verifier named {name:?}; other roles need no recovery"
+    );
     let path = directory.get_data_directory(name)?;
     let mut store = open_store(Arc::new(RealFileSystem), &path, genesis.clone(), StorageConfig::default())
         .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
 
-    let mut survey = Survey::collect(&directory, &genesis, node, &store.recovered)?;
+    let membership =
+        load_membership(&directory, name, (&store.reader, &mut store.writer), ProofFetch::Always)?;
+    let mut survey = Survey::collect(&directory, &membership, &store.recovered)?;
     ensure!(
         survey.has_running_node() || arguments.last_view.is_some(),
         "no node is reachable; start the nodes that still have their disks, or pass --last-view"
@@ -63,6 +68,12 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     ensure!(
         last_view >= view,
         "--last-view is {last_view}, but the log of {view_holder} reaches view {view}"
+    );
+
+    let epoch = membership.committee.epoch;
+    ensure!(
+        get_view_epoch(last_view.saturating_add(VIEW_MARGIN)) == epoch,
+        "--last-view is {last_view}, which leaves no view of epoch {epoch}"
     );
 
     let lock = survey.select_lock()?;

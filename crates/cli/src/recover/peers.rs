@@ -11,7 +11,7 @@ use attestlog_config::{ClusterDirectory, NodeAddresses};
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
 use attestlog_network::{Lane, PeerHandler, PeerNetwork, Runtimes};
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Membership, NodeIndex};
 use bytes::Bytes;
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -25,7 +25,7 @@ const MAX_QUEUED_FRAMES: usize = 64;
 pub struct PeerClient {
     network: PeerNetwork,
     frames: mpsc::Receiver<(NodeIndex, Bytes)>,
-    addresses: Vec<NodeAddresses>,
+    addresses: BTreeMap<NodeIndex, NodeAddresses>,
     runtime: Runtime,
 }
 
@@ -41,15 +41,14 @@ impl PeerHandler for FrameSender {
 }
 
 impl PeerClient {
-    pub fn start(directory: &ClusterDirectory, genesis: &Arc<Genesis>, node: NodeIndex) -> Result<Self> {
-        let (name, addresses) = (&genesis.get_node(node).name, directory.load_addresses()?);
-        let config = directory.load_peer_config(name, genesis, &addresses)?;
-        let addresses = addresses.list_nodes(genesis)?;
+    pub fn start(directory: &ClusterDirectory, membership: &Membership) -> Result<Self> {
+        let config = directory.load_peer_config(membership)?;
+        let addresses = directory.load_roster_addresses(&membership.roster)?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let runtimes = Runtimes { control: runtime.handle().clone(), background: runtime.handle().clone() };
         let (sender, frames) = mpsc::sync_channel(MAX_QUEUED_FRAMES + 2 * addresses.len());
         let network = PeerNetwork::start(config, runtimes, Arc::new(FrameSender(sender)))?;
-        Ok(Self { network, frames, addresses: addresses.into_iter().cloned().collect(), runtime })
+        Ok(Self { network, frames, addresses, runtime })
     }
 
     /// Returns those of `nodes` with an open port. While a node loads its state, only its client port is open.
@@ -58,7 +57,7 @@ impl PeerClient {
             matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_))).then_some(node)
         };
         let ports = nodes.flat_map(|node| {
-            let NodeAddresses { peer, client, .. } = &self.addresses[usize::from(node)];
+            let NodeAddresses { peer, client, .. } = &self.addresses[&node];
             [(node, peer.clone()), (node, client.clone())]
         });
         let results =

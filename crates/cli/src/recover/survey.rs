@@ -10,7 +10,7 @@ use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Certificates, Message, read_stored_certificates};
 use attestlog_storage::read_recovered_state;
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Block, Certificate, Genesis, Hash, NodeIndex, Phase, Vote};
+use attestlog_types::{Block, Certificate, Hash, Membership, NodeIndex, Phase, Vote};
 
 use super::peers::PeerClient;
 
@@ -29,7 +29,7 @@ pub struct AdoptedLock {
 }
 
 pub struct Survey<'a> {
-    genesis: &'a Genesis,
+    membership: &'a Membership,
     peers: PeerClient,
     running_nodes: BTreeSet<NodeIndex>,
     /// For each node that answered or whose disk was read, the highest view that it proved.
@@ -43,28 +43,27 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// `recovered` is the disk of `own_node`, which is stopped.
+    /// `recovered` is the disk of the node of `membership`, which is stopped.
     pub fn collect(
         directory: &ClusterDirectory,
-        genesis: &'a Arc<Genesis>,
-        own_node: NodeIndex,
+        membership: &'a Membership,
         recovered: &RecoveredState,
     ) -> Result<Self> {
         let mut survey = Self {
-            genesis,
-            peers: PeerClient::start(directory, genesis, own_node)?,
+            membership,
+            peers: PeerClient::start(directory, membership)?,
             running_nodes: BTreeSet::new(),
             views: BTreeMap::new(),
             certificates: BTreeMap::new(),
             blocks: BTreeMap::new(),
             final_height: 0,
         };
-        survey.add_disk(own_node, recovered);
+        survey.add_disk(membership.own.id, recovered);
         survey.ask_started_nodes();
         for node in survey.iter_unreachable_nodes().collect::<Vec<_>>() {
             // Most nodes have no data directory on this machine.
-            if let Ok(path) = directory.get_data_directory(&genesis.get_node(node).name)
-                && let Ok(recovered) = read_recovered_state(&path, genesis.clone())
+            if let Ok(path) = directory.get_data_directory(&survey.get_name(node))
+                && let Ok(recovered) = read_recovered_state(&path, membership.epochs.get_genesis().clone())
             {
                 survey.add_disk(node, &recovered);
             }
@@ -96,12 +95,16 @@ impl<'a> Survey<'a> {
     }
 
     fn add_certificates(&mut self, node: NodeIndex, certificates: Certificates) {
-        let handover = certificates.handover.filter(|handover| handover.has_valid_timeouts(self.genesis));
-        let mut view = handover.as_ref().map_or(0, |handover| handover.get_next_view());
+        let Membership { epochs, committee, .. } = self.membership;
+        let handover = certificates.handover.filter(|handover| handover.has_valid_timeouts(committee));
+        let mut view =
+            handover.as_ref().map_or(committee.get_base_view(), |handover| handover.get_next_view());
         let candidates =
             [certificates.lock, certificates.finality, handover.and_then(|handover| handover.lock)];
         for certificate in candidates.into_iter().flatten() {
-            if self.certificates.contains_key(&certificate.vote) || certificate.verify(self.genesis).is_ok() {
+            if self.certificates.contains_key(&certificate.vote)
+                || epochs.verify_certificate(&certificate).is_ok()
+            {
                 view = view.max(certificate.vote.view);
                 self.certificates
                     .entry(certificate.vote)
@@ -114,7 +117,7 @@ impl<'a> Survey<'a> {
     }
 
     fn iter_unreachable_nodes(&self) -> impl Iterator<Item = NodeIndex> {
-        self.genesis.get_nodes().filter(|node| !self.views.contains_key(node))
+        self.membership.committee.get_nodes().filter(|node| !self.views.contains_key(node))
     }
 
     pub fn list_unreachable_nodes(&self) -> Vec<String> {
@@ -201,6 +204,6 @@ impl<'a> Survey<'a> {
     }
 
     fn get_name(&self, node: NodeIndex) -> String {
-        self.genesis.get_node(node).name.clone()
+        self.membership.committee.get_node(node).name.clone()
     }
 }

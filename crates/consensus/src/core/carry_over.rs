@@ -82,7 +82,7 @@ impl Core {
         self.examine_reports(carry_over);
         carry_over.target = self.choose_target(carry_over);
         let reporters = &carry_over.examined_reporters;
-        if !self.committee.is_quorum(self.sum_stake(reporters.iter().copied())) {
+        if !self.committee.is_quorum(self.sum_stake(reporters.iter().copied())) && !self.follows_boundary() {
             return None;
         }
         let quorum_us = *carry_over.quorum_us.get_or_insert(self.clock.get_now_us());
@@ -165,6 +165,7 @@ impl Core {
     fn can_carry_over(&self, node: &TreeNode) -> bool {
         let failures = self.failed_blocks.get_failures(get_block_id(&node.block));
         node.verdict != Verdict::Failed
+            && node.block.get_header().epoch == self.committee.epoch
             && !failures.has_blocking_dissent
             && failures.failed_view_count < MAX_FAILED_VIEWS
             && node.block.get_height() <= self.get_certified_height() + MAX_ATTESTED_DEPTH

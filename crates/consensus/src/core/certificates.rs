@@ -74,7 +74,7 @@ impl Core {
         if let Some(known) = known.find(|known| known.vote == certificate.vote) {
             return Some(known.clone());
         }
-        certificate.verify(&self.committee).ok()?;
+        self.membership.epochs.verify_certificate(certificate).ok()?;
         store.remember_verified(certificate);
         Some(certificate.clone())
     }
@@ -93,7 +93,8 @@ impl Core {
         let is_deferrable = self.role == Role::Verifier
             && certificate.vote.phase == Phase::Commit
             && certificate.vote.view == self.rules.get_view()
-            && from == self.get_view_sequencer();
+            && from == self.get_view_sequencer()
+            && !self.is_boundary(get_view_block(&certificate.vote).block);
         if is_deferrable {
             self.certificates.deferred_finality = Some(certificate);
         } else {
@@ -148,6 +149,12 @@ impl Core {
             }
         }
         if phase == Phase::Commit {
+            // An ended epoch has no final block above its boundary.
+            if let Some(proof) = self.membership.epochs.get_proof(certificate.vote.get_epoch())
+                && lock.block.height > proof.boundary.height
+            {
+                return;
+            }
             // By A2, no later view certifies a height below a final one. Hashes are kept only for recent heights.
             if let Some(known) = self.get_highest_finality().map(|known| known.vote)
                 && known.view != lock.view

@@ -6,6 +6,7 @@ mod carry_over;
 mod certificates;
 mod complaints;
 mod divergence;
+mod epochs;
 mod equivocation;
 mod execution;
 mod fetch;
@@ -26,7 +27,7 @@ mod votes;
 use std::sync::Arc;
 
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Committee, Domain, Genesis, Hash, NodeIndex, Role, SigningKey};
+use attestlog_types::{Committee, Domain, Genesis, Hash, Membership, NodeIndex, Role, SigningKey};
 
 pub use self::block_time::compute_max_block_age_us;
 use crate::block_tree::{BlockId, BlockTree};
@@ -44,8 +45,11 @@ const SAMPLER_SEED_DOMAIN: Domain = Domain::new("attestlog/1/sampler-seed");
 pub struct Core {
     config: CoreConfig,
     genesis: Arc<Genesis>,
+    membership: Arc<Membership>,
+    /// That of `membership`.
     committee: Arc<Committee>,
     node: NodeIndex,
+    /// The role in the current epoch. A node that joins or leaves is an observer.
     role: Role,
     key: SigningKey,
     clock: Clock,
@@ -88,17 +92,16 @@ pub struct Core {
 
 impl Core {
     /// The executor starts at `recovered.final_header`. `nonce` must be unpredictable and never reused.
-    /// Panics unless `node` is a node of `genesis`.
+    /// The epoch proofs of `membership` must be durable.
     pub fn new(
         mut config: CoreConfig,
-        genesis: Arc<Genesis>,
-        node: NodeIndex,
-        key: SigningKey,
+        membership: Arc<Membership>,
         recovered: RecoveredState,
         nonce: [u8; 32],
         now: Time,
     ) -> Self {
-        let committee = genesis.get_first_committee().clone();
+        let (genesis, committee) = (membership.epochs.get_genesis().clone(), membership.committee.clone());
+        let (node, key) = (membership.own.id, membership.key.clone());
         // An envelope that expired before it counted as starved could never give a listed sequencer its turn back.
         config.starvation_us = config.starvation_us.min(u64::from(genesis.id_window_after_ms) * 1000 / 3);
         // Peers see the nonce, but not its signature.
@@ -116,7 +119,7 @@ impl Core {
             judge: complaints::Judge::new(&config, committee.get_sequencers().len()),
             skips: Default::default(),
             overdue: Default::default(),
-            rules: SigningRules::new(committee.get_base_header().compute_hash(), Default::default()),
+            rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
             certificates: Default::default(),
             view: view::ViewState::new(now.monotonic_us),
             handshake: restart::Handshake::new(nonce),
@@ -140,6 +143,7 @@ impl Core {
             crash_injector: crate::faults::CrashInjector::new(config.faults.crash_point),
             config,
             genesis,
+            membership,
             committee,
         };
         core.restore_history_gate(&recovered);
@@ -196,6 +200,7 @@ impl Core {
             Input::StateDamaged => {
                 self.start_state_sync(StateSyncReason::Diverged, self.tree.get_final_height())
             }
+            Input::MembershipChanged(membership) => self.handle_membership(membership),
             Input::HistoryChecked => self.handle_history_checked(),
             Input::EndTerm => self.sequencer.is_shutting_down = true,
         }
@@ -235,6 +240,8 @@ impl Core {
             Message::BlocksUnavailable { from_height, final_height } => {
                 self.replay.record_unavailable(from, from_height, final_height, self.clock.get_now_us());
             }
+            // The driver answers these.
+            Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us } => self.outbox.send(Recipients::Node(from), Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.judge.links.record_pong(from, sent_us, self.clock.get_now_us()),
@@ -265,8 +272,11 @@ impl Core {
             self.admit_unproven_timeouts();
             self.advance_investigation();
             self.advance_term();
-            self.send_heartbeat();
             self.search_overdue_envelope();
+        }
+        // Verifiers would time out of the first view of a joining sequencer that they had not heard.
+        if self.membership.own.role == Role::Sequencer {
+            self.send_heartbeat();
         }
         self.finalize_blocks();
         self.schedule_execution();
@@ -275,6 +285,8 @@ impl Core {
             self.advance_judge();
             self.enforce_starvation();
             self.advance_verifier();
+        } else if self.membership.own.role == Role::Verifier {
+            self.advance_guest_verifier();
         }
         self.advance_history_gate();
         self.advance_fetcher();

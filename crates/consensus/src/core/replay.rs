@@ -364,7 +364,8 @@ impl Core {
         let is_linked = (proof.descendants.len() as u64) < REPLAY_WINDOW_BLOCKS / 2
             && blocks.last().is_some_and(|block| *block.get_header() == proof.header)
             && blocks.windows(2).all(|pair| get_parent_id(&pair[1]) == get_block_id(&pair[0]))
-            && proof.check_links(&self.committee).is_ok();
+            && (self.membership.epochs.select_committee(proof.get_certified_header()))
+                .is_ok_and(|committee| proof.check_links(committee).is_ok());
         let Some(certificate) = proof.certificate.as_ref().filter(|_| is_linked) else { return false };
         self.detect_amnesia_in_certificate(certificate);
         self.verify_certificate(certificate).inspect(|verified| self.adopt_certificate(verified)).is_some()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use attestlog_types::record::{DiskCondition, RecoveredState};
-use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role};
+use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role, get_view_epoch};
 
 use super::Core;
 use crate::handover::get_view_block;
@@ -47,12 +47,17 @@ impl Core {
             (DiskCondition::Damaged, _) => Some("synced data is missing or corrupt".to_owned()),
             (DiskCondition::Restored, _) => Some("the data directory was restored from a backup".to_owned()),
             (DiskCondition::Intact, Err(error)) => Some(format!("the vote record does not decode: {error}")),
+            (DiskCondition::Intact, Ok(stored))
+                if get_view_epoch(stored.get_last_view()) > self.committee.epoch =>
+            {
+                Some("the proof of the vote record's epoch is missing".to_owned())
+            }
             (DiskCondition::Intact, Ok(_)) => None,
         };
         let stored = decoded.unwrap_or_default();
         self.verifier.writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
         self.verifier.tips = stored.votes.tips;
-        self.rules = SigningRules::new(self.committee.get_base_header().compute_hash(), stored.votes.record);
+        self.rules = SigningRules::new(self.genesis.get_header().compute_hash(), stored.votes.record);
         #[cfg(feature = "fault-injection")]
         self.rules.disable_rule(self.config.faults.disabled_rule);
 
@@ -61,15 +66,19 @@ impl Core {
                 node.is_persisted = true;
             }
         }
-        for certificate in recovered.final_certificate.iter().chain(&stored.lock) {
+        let (membership, epoch) = (self.membership.clone(), self.committee.epoch);
+        membership.epochs.get_proofs(0).iter().for_each(|proof| self.adopt_boundary(proof));
+        let certificates = recovered.final_certificate.iter().chain(&stored.lock);
+        for certificate in certificates.filter(|certificate| certificate.vote.get_epoch() <= epoch) {
             self.adopt_certificate(certificate);
         }
-        if let Some(handover) = stored.handover {
+        if let Some(handover) = stored.handover.filter(|it| get_view_epoch(it.timeouts.view) == epoch) {
             self.adopt_handover(handover);
         }
-        match (self.role, amnesia_reason) {
-            (Role::Verifier, Some(reason)) => self.declare_amnesia(reason),
-            (Role::Sequencer, _) => self.replace_term(),
+        // A verifier that is no member of this epoch may have voted in a later one.
+        match amnesia_reason {
+            Some(reason) if membership.own.role == Role::Verifier => self.declare_amnesia(reason),
+            _ if self.role == Role::Sequencer => self.replace_term(),
             _ => {}
         }
     }
@@ -77,7 +86,14 @@ impl Core {
     pub(super) fn is_ready(&self) -> bool {
         self.state_sync.is_none()
             && self.tree.get_fork_height().is_none()
+            && !self.may_have_missed_epoch()
+            && self.find_retirement().is_none()
             && self.handshake.ready_height.is_some_and(|height| self.tree.get_final_height() >= height)
+    }
+
+    /// The next epoch may have final blocks, and an earlier process may have answered reads from them.
+    fn may_have_missed_epoch(&self) -> bool {
+        self.find_unproven_boundary().is_some() && self.rules.is_handshake_at(self.tree.get_final_block())
     }
 
     fn can_answer_handshake(&self) -> bool {
@@ -113,7 +129,7 @@ impl Core {
             return;
         }
         if self.committee.is_quorum(self.get_handshake_stake()) {
-            self.rules.complete_handshake();
+            self.rules.complete_handshake(self.committee.is_verifier(self.node));
             self.handshake.ready_height = Some(self.rules.get_lock().block.height);
             self.view.failed_view_count = 0;
         } else if self.clock.poll_periodic(&mut self.handshake.request_us, self.config.resend_interval_us) {
@@ -160,7 +176,7 @@ impl Core {
         };
         if self.rules.is_unrecorded(signature)
             && certificate.iter_signers().any(|signer| signer == self.node)
-            && certificate.verify(&self.committee).is_ok()
+            && self.membership.epochs.verify_certificate(certificate).is_ok()
         {
             self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
         }
@@ -184,7 +200,14 @@ impl Core {
         self.rules.declare_amnesia();
         self.outbox.discard_held_messages();
         self.verifier.reset_view();
+        self.restart_handshake();
+        // A joining verifier starts with an empty disk by design.
+        if self.membership.is_member() {
+            self.emit_report(Report::Amnesia { reason });
+        }
+    }
+
+    pub(super) fn restart_handshake(&mut self) {
         self.handshake = Handshake::new(NONCE_DOMAIN.hash_bytes(&self.handshake.nonce).0);
-        self.emit_report(Report::Amnesia { reason });
     }
 }

@@ -13,7 +13,9 @@ impl Core {
         let (ready, amnesiac) =
             (self.is_ready() && self.is_history_gate_open(), self.rules.get_record().is_amnesiac);
         let is_caught_up = ready && !self.has_long_backlog();
-        let open_view = if self.role == Role::Sequencer { self.find_open_view() } else { None };
+        // A leaving sequencer forwards its pool and its clients' envelopes to the new committee.
+        let open_view =
+            if self.membership.own.role == Role::Sequencer { self.find_open_view() } else { None };
         CoreStatus {
             view: self.rules.get_view(),
             sequencer: self.get_view_sequencer(),
@@ -36,7 +38,8 @@ impl Core {
     /// actions of the last input. It is `None` on other roles, and while the verifier cannot know: during the
     /// restart handshake, and as an amnesiac. The driver publishes it before it performs those actions.
     pub fn get_commit_height(&self) -> Option<u64> {
-        let can_know = self.role == Role::Verifier && !self.rules.get_record().is_amnesiac;
+        // A former verifier answers too: its height leads a reader of an ended epoch to the boundary.
+        let can_know = self.membership.own.role == Role::Verifier && !self.rules.get_record().is_amnesiac;
         let (fence, sent_commit) =
             (self.rules.get_fence().filter(|_| can_know)?, self.outbox.get_sent_commit());
         // A lock that outranks a final block descends from it, so the highest rank gives a sufficient height.
@@ -70,6 +73,9 @@ impl Core {
         let total_stake = self.committee.get_total_stake();
         if let Some(height) = self.tree.get_fork_height() {
             return Some(StallReason::Fork { height });
+        }
+        if let Some(epoch) = self.find_retirement() {
+            return Some(StallReason::Retired { epoch });
         }
         if !self.handshake.is_complete() {
             return Some(StallReason::AwaitingHandshake {

@@ -93,7 +93,8 @@ impl Core {
         }
         self.announce_base();
         let base = self.rules.get_base();
-        let follows_scheduled_handover = self.is_ending_on_schedule(self.find_previous_led_view(view));
+        let follows_scheduled_handover =
+            self.follows_boundary() || self.is_ending_on_schedule(self.find_previous_led_view(view));
         self.sequencer.term = Some(Term {
             stage: Stage::Preparing(CarryOver::new(base, follows_scheduled_handover)),
             follows_scheduled_handover,
@@ -255,10 +256,11 @@ impl Core {
         let path = self.tree.get_path(base, tip).unwrap_or_default();
         let blocks: Vec<_> = path.into_iter().map(|node| node.block.clone()).collect();
         // After a scheduled handover the previous sequencer finalizes the base. Otherwise the base would
-        // have to wait for the next block, for which the window may have no room.
+        // have to wait for the next block, for which the window may have no room. A boundary has no next block.
         let unfinalized_blocks = base.height.saturating_sub(self.get_certified_height());
-        let is_base_orphaned =
-            !term.follows_scheduled_handover || cutting::is_window_full(&self.config, unfinalized_blocks);
+        let is_base_orphaned = !term.follows_scheduled_handover
+            || self.is_boundary(base)
+            || cutting::is_window_full(&self.config, unfinalized_blocks);
         if blocks.is_empty() && unfinalized_blocks > 0 && is_base_orphaned {
             self.propose_base(term);
         }
@@ -290,6 +292,7 @@ impl Core {
             || self.executor.is_tracing()
             || self.executor.is_checking()
             || !self.is_applied(term.tip)
+            || self.is_boundary(term.tip)
         {
             return;
         }

@@ -7,7 +7,7 @@ use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
 use super::Core;
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
-use crate::rules::{Chain, Refusal, Rule, SigningRules, ViewBlock};
+use crate::rules::{BlockEpoch, Chain, Refusal, Rule, SigningRules, ViewBlock};
 use crate::safety_store::{SafetyWriter, StoredVotes};
 use crate::{
     ComplaintReason, MAX_REPORTED_TIPS, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature,
@@ -98,6 +98,11 @@ impl Chain<Hash> for LocalChain<'_> {
         self.tree.is_descendant(block, ancestor)
     }
 
+    fn find_epoch(&self, block: BlockId) -> Option<BlockEpoch> {
+        let header = self.tree.find_header(block)?;
+        Some(BlockEpoch { epoch: header.epoch, is_boundary: header.is_boundary() })
+    }
+
     fn is_reproduced(&self, block: BlockId) -> bool {
         let is_accepted =
             |verdict| verdict == Verdict::Matched || (verdict == Verdict::Failed && !self.requires_match);
@@ -115,6 +120,7 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
 
 impl Core {
     pub(super) fn advance_verifier(&mut self) {
+        self.rules.end_amnesia(&LocalChain::new(&self.tree, &self.rules));
         self.send_requested_report();
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
@@ -132,6 +138,14 @@ impl Core {
         }
         if !batch.messages.is_empty() || !self.verifier.writer.is_record_written(self.rules.get_record()) {
             self.sync_and_send(batch);
+        }
+    }
+
+    /// A verifier outside the committee signs nothing, but its disk must say whether it is amnesiac.
+    pub(super) fn advance_guest_verifier(&mut self) {
+        self.rules.end_amnesia(&LocalChain::new(&self.tree, &self.rules));
+        if !self.verifier.writer.is_record_written(self.rules.get_record()) {
+            self.sync_and_send(SignedBatch::default());
         }
     }
 

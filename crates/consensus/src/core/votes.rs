@@ -27,6 +27,10 @@ impl VoteCollector {
         }
     }
 
+    pub fn reserve_ids(&mut self, id_limit: usize) {
+        self.last_vote_heights.resize(self.last_vote_heights.len().max(id_limit), 0);
+    }
+
     pub fn open_tally(&mut self, vote: Vote) {
         self.tallies.entry(vote).or_default();
     }
@@ -124,7 +128,13 @@ mod tests {
             unfinalized_blocks: Vec::new(),
         };
         let (key, now) = (node_keys[4].clone(), Time { monotonic_us: 0, wall_us: 0 });
-        let mut core = Core::new(CoreConfig::default(), committee.clone(), 4, key, recovered, [0; 32], now);
+        let mut core = Core::new(
+            CoreConfig::default(),
+            attestlog_types::Membership::from_genesis(committee.clone(), 4, key),
+            recovered,
+            [0; 32],
+            now,
+        );
         for view in 1_000..2_000 {
             let vote = Vote { view, ..VOTE };
             core.handle_vote(0, vote, vote.sign(&committee, &node_keys[0]));

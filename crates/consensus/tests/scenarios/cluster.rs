@@ -8,7 +8,9 @@ use attestlog_consensus::{
 };
 use attestlog_types::record::Record;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
-use attestlog_types::{Block, Certificate, Envelope, Genesis, Header, NodeIndex, Operation, TransferId};
+use attestlog_types::{
+    Block, Certificate, Envelope, Genesis, Header, Membership, NodeIndex, Operation, TransferId,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -108,7 +110,13 @@ impl Cluster {
         let node = &mut self.nodes[usize::from(index)];
         let (recovered, log) = node.disk.recover_state(&self.genesis);
         let executor = Executor::new(recovered.final_header);
-        let core = Core::new(self.config.clone(), self.genesis.clone(), index, key, recovered, nonce, now);
+        let core = Core::new(
+            self.config.clone(),
+            Membership::from_genesis(self.genesis.clone(), index, key),
+            recovered,
+            nonce,
+            now,
+        );
         node.process =
             Some(Process { core, executor, log, executor_free_us: 0, tick_us: 0, paused_inputs: None });
         node.incarnation += 1;

@@ -48,7 +48,7 @@ impl Disk {
         for record in &self.records {
             match record {
                 Record::Block(block) => drop(blocks.insert(block.get_hash(), block.clone())),
-                Record::Safety { .. } => {}
+                Record::Safety { .. } | Record::Epoch(_) => {}
                 Record::Finality(certificate) => {
                     let mut hash = certificate.vote.block_hash;
                     let mut chain = Vec::new();

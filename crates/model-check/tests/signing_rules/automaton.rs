@@ -7,8 +7,9 @@ use std::collections::HashMap;
 use std::hash::Hash;
 
 use attestlog_consensus::rules::{Rank, SigningRules, ViewBlock, VoteRecord};
+use attestlog_types::VIEWS_PER_EPOCH;
 
-use crate::bounds::{Bounds, Disk, GENESIS, GENESIS_LOCK, Lock};
+use crate::bounds::{Bounds, Disk, GENESIS, Lock};
 
 pub type StateIndex = u32;
 
@@ -16,15 +17,18 @@ pub type StateIndex = u32;
 pub const COMPLETE_HANDSHAKE: usize = 0;
 pub const RESTART: usize = 1;
 pub const RESTART_WITH_AMNESIA: usize = 2;
+pub const COMPLETE_HANDSHAKE_WITHOUT_STAKE: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Input {
-    CompleteHandshake,
+    CompleteHandshake { has_stake: bool },
+    EndAmnesia,
     Restart { has_amnesia: bool },
     Timeout,
     Attest(Lock),
     Commit(Lock),
     ObserveLock(Lock),
+    ObserveBoundary(Lock),
     ObserveHandover { ended_view: u64, base: Lock },
 }
 
@@ -140,18 +144,23 @@ fn number_distinct_values<T: Eq + Hash>(values: impl Iterator<Item = T>) -> Vec<
 
 fn list_inputs(bounds: &Bounds) -> Vec<Input> {
     let mut inputs = vec![
-        Input::CompleteHandshake,
+        Input::CompleteHandshake { has_stake: true },
         Input::Restart { has_amnesia: false },
         Input::Restart { has_amnesia: true },
+        Input::CompleteHandshake { has_stake: false },
+        Input::EndAmnesia,
         Input::Timeout,
     ];
     let locks = bounds.list_locks();
     inputs.extend(
         locks.iter().flat_map(|&lock| [Input::Attest(lock), Input::Commit(lock), Input::ObserveLock(lock)]),
     );
-    for ended_view in 1..bounds.get_last_view() {
-        let bases =
-            [GENESIS_LOCK].into_iter().chain(locks.iter().copied().filter(|lock| lock.view <= ended_view));
+    let boundaries =
+        locks.iter().filter(|lock| lock.view < VIEWS_PER_EPOCH && bounds.is_boundary(lock.block.hash));
+    inputs.extend(boundaries.map(|lock| Input::ObserveBoundary(*lock)));
+    for ended_view in bounds.list_ended_views() {
+        let bases = bounds.list_handover_bases(ended_view).into_iter();
+
         inputs.extend(bases.map(|base| Input::ObserveHandover { ended_view, base }));
     }
     inputs
@@ -165,7 +174,13 @@ fn create_rules(bounds: &Bounds, record: VoteRecord<u8>) -> SigningRules<u8> {
 
 fn apply_input(bounds: &Bounds, mut rules: SigningRules<u8>, input: Input) -> Option<SigningRules<u8>> {
     match input {
-        Input::CompleteHandshake => rules.get_fence().is_none().then(|| rules.complete_handshake())?,
+        Input::CompleteHandshake { has_stake } => {
+            let is_used =
+                has_stake || bounds.honest_stakes.contains(&0) || bounds.get_stakes(u64::MAX).0.contains(&0);
+            (is_used && rules.get_fence().is_none()).then(|| rules.complete_handshake(has_stake))?
+        }
+        Input::EndAmnesia => rules.end_amnesia(bounds),
+        Input::ObserveBoundary(finality) => rules.observe_boundary(finality),
         Input::Restart { has_amnesia } => {
             // Inputs that no scheduled restart uses would only keep states apart.
             let is_used =
@@ -184,9 +199,13 @@ fn apply_input(bounds: &Bounds, mut rules: SigningRules<u8>, input: Input) -> Op
     Some(rules)
 }
 
-/// Keeps what the core stores: the vote record, the lock and the certificate that opened the view.
+/// Keeps what the core stores: the vote record, the epoch's proof, the lock and the certificate that opened the view.
 fn restore_rules(bounds: &Bounds, stored: &SigningRules<u8>) -> SigningRules<u8> {
     let mut rules = create_rules(bounds, stored.get_record().clone());
+    if stored.get_epoch() > 0 {
+        // The stored lock then outranks the boundary, if it is another block.
+        rules.observe_boundary(ViewBlock { view: 1, block: stored.get_lock().block });
+    }
     rules.observe_lock(stored.get_lock());
     if rules.get_view() < stored.get_view() {
         rules.observe_handover(stored.get_view() - 1, ViewBlock { view: 0, block: stored.get_base() });

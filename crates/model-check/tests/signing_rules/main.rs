@@ -3,6 +3,7 @@
 //! `--nocapture` prints state counts and counterexamples, and `--ignored` runs the larger bounds.
 
 mod automaton;
+mod boundaries;
 mod bounds;
 mod model;
 mod signatures;
@@ -24,6 +25,7 @@ const THREE_HONEST: Bounds = Bounds {
     parents: FORK,
     view_count: 2,
     restarts: &[],
+    next_epoch: None,
     disabled_rule: None,
 };
 /// Quorums have two or three honest members.

@@ -4,22 +4,30 @@
 //! any sequence of certificates and then sign, and no execution is lost. Likewise a restart includes its
 //! handshake: the replies that reveal least are those sent at the moment of the crash.
 //!
+//! A verifier that needs another handshake after a boundary runs it in a step of its own.
+//!
 //! A signature that can complete no certificate is left out if the automaton proves that it only restricts
 //! its signer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use attestlog_consensus::rules::Chain;
+use attestlog_types::get_view_epoch;
 use parking_lot::RwLock;
 use stateright::{Model, Property};
 
-use crate::automaton::{Automaton, COMPLETE_HANDSHAKE, Input, RESTART, RESTART_WITH_AMNESIA, StateIndex};
+use crate::automaton::{
+    Automaton, COMPLETE_HANDSHAKE, COMPLETE_HANDSHAKE_WITHOUT_STAKE, Input, RESTART, RESTART_WITH_AMNESIA,
+    StateIndex,
+};
 use crate::bounds::{Bounds, Disk};
 use crate::signatures::{Statement, StatementSet, Statements, iter_members};
 
 pub const AGREEMENT: &str = "no two final blocks conflict";
 pub const VALIDITY: &str = "every final block is reproducible";
+pub const EPOCHS: &str = "every final block is certified by the committee of its epoch";
+pub const COMMON_VIEW: &str = "certificates can bring every verifier to the highest view";
 pub const FINALITY: &str = "a block becomes final in the last view";
 pub const REJOIN: &str = "the verifier that restarted last completes a finality certificate";
 
@@ -44,7 +52,7 @@ pub enum Step {
         statements: StatementSet,
         next: StateIndex,
     },
-    /// An amnesiac rejoins without signing, and can then answer a handshake.
+    /// An amnesiac rejoins without signing, or a verifier repeats its handshake in the next epoch.
     Rejoin {
         verifier: usize,
         next: StateIndex,
@@ -68,8 +76,8 @@ pub struct Cluster {
     pub bounds: Bounds,
     pub automaton: Automaton,
     statements: Statements,
-    /// By view: the statements of that view and later ones.
-    statements_from_view: Vec<StatementSet>,
+    /// By view with votes: the statements of that view and later ones.
+    statements_from_view: BTreeMap<u64, StatementSet>,
     simulation: Vec<Vec<bool>>,
     step_cache: RwLock<StepCache>,
 }
@@ -78,7 +86,8 @@ impl Cluster {
     pub fn new(bounds: Bounds) -> Self {
         let statements = Statements::new(&bounds);
         let select_from_view = |view| statements.select(|statement| statement.get_view() >= view);
-        let statements_from_view = (0..=bounds.get_last_view()).map(select_from_view).collect();
+        let statements_from_view =
+            bounds.list_views().into_iter().map(|view| (view, select_from_view(view))).collect();
         let automaton = Automaton::new(&bounds);
         let simulation = automaton.compute_simulation();
         Self {
@@ -93,7 +102,15 @@ impl Cluster {
 
     /// Returns the states that observing any sequence of certificates leads to, `start` included.
     fn list_observers(&self, start: StateIndex, certified: StatementSet) -> Vec<StateIndex> {
-        let is_observation = |input| matches!(input, Input::ObserveLock(_) | Input::ObserveHandover { .. });
+        let is_observation = |input| {
+            matches!(
+                input,
+                Input::ObserveLock(_)
+                    | Input::ObserveHandover { .. }
+                    | Input::ObserveBoundary(_)
+                    | Input::EndAmnesia
+            )
+        };
         let observations = self.list_constructible_inputs(certified, is_observation);
         let (mut states, mut next_index) = (vec![start], 0);
         while let Some(&state) = states.get(next_index) {
@@ -106,6 +123,14 @@ impl Cluster {
             next_index += 1;
         }
         states
+    }
+
+    fn has_stake(&self, verifier: usize, view: u64) -> bool {
+        self.bounds.get_stakes(view).0[verifier] > 0
+    }
+
+    fn get_statements_from(&self, view: u64) -> StatementSet {
+        self.statements_from_view.range(view..).next().map_or(0, |(_, statements)| *statements)
     }
 
     fn list_constructible_inputs(
@@ -129,7 +154,7 @@ impl Cluster {
         let mut steps = Vec::new();
         for observer in self.list_observers(start, certified) {
             let output = self.automaton.get_output(observer);
-            for &input_index in &signatures {
+            for &input_index in signatures.iter().filter(|_| self.has_stake(verifier, output.view)) {
                 let Some(next) = self.automaton.apply_input(observer, input_index) else { continue };
                 let input = self.automaton.inputs[input_index];
                 let statements = match (input, output.timeout_rank) {
@@ -181,17 +206,33 @@ impl Cluster {
         }
         let mut verifiers = state.verifiers;
         verifiers[verifier] = self.automaton.apply_input(stored, input).expect("the restart is scheduled");
-        for observer in self.list_observers(verifiers[verifier], state.certified) {
+        let states = self.list_handshake_states(&verifiers, verifier, state.certified);
+        steps.extend(states.into_iter().map(|next| Step::Restart { verifier, next }));
+    }
+
+    /// Returns the states in which `verifier` can be right after a handshake with the other `verifiers`.
+    fn list_handshake_states(
+        &self,
+        verifiers: &[StateIndex],
+        verifier: usize,
+        certified: StatementSet,
+    ) -> Vec<StateIndex> {
+        let complete_handshake = |observer| {
             let adopted = self.automaton.get_output(observer);
             let has_replied = |member: usize| {
                 let reply = self.automaton.get_output(verifiers[member]);
                 !reply.is_amnesiac && reply.view <= adopted.view && reply.lock_rank <= adopted.lock_rank
             };
-            if self.statements.quorums.iter().any(|quorum| iter_members(*quorum).all(has_replied)) {
-                let next = self.automaton.apply_input(observer, COMPLETE_HANDSHAKE);
-                steps.push(Step::Restart { verifier, next: next.expect("the handshake is open") });
-            }
-        }
+            let quorums = self.statements.get_quorums(adopted.view);
+            let has_stake = self.has_stake(verifier, adopted.view);
+            let input = if has_stake { COMPLETE_HANDSHAKE } else { COMPLETE_HANDSHAKE_WITHOUT_STAKE };
+            let has_quorum = quorums.iter().any(|quorum| iter_members(*quorum).all(has_replied));
+            self.automaton.apply_input(observer, input).filter(|_| has_quorum)
+        };
+        self.list_observers(verifiers[verifier], certified)
+            .into_iter()
+            .filter_map(complete_handshake)
+            .collect()
     }
 
     fn add_rejoin_steps(&self, state: &State, verifier: usize, steps: &mut Vec<Step>) {
@@ -213,7 +254,7 @@ impl Cluster {
             let can_go_back = restarts.any(|(restarted, disk)| restarted == verifier && disk != Disk::Intact);
             let view =
                 if can_go_back { 0 } else { self.automaton.get_output(state.verifiers[verifier]).view };
-            *possible |= self.statements_from_view[view as usize];
+            *possible |= self.get_statements_from(view);
         }
         self.statements.find_certified(&possible) & !state.certified
     }
@@ -224,6 +265,23 @@ impl Cluster {
             self.bounds.is_descendant(first, second) || self.bounds.is_descendant(second, first)
         };
         blocks.iter().all(|first| blocks.iter().all(|second| is_on_one_chain(*first, *second)))
+    }
+
+    /// Verifiers that are stuck in different views can form neither a lock nor a handover certificate.
+    fn has_common_view(&self, state: &State) -> bool {
+        let verifiers = &state.verifiers[..self.bounds.honest_stakes.len()];
+        let get_view = |state: &StateIndex| self.automaton.get_output(*state).view;
+        let highest_view = verifiers.iter().map(get_view).max().expect("the bounds have a verifier");
+        let can_follow = |start: &StateIndex| {
+            self.list_observers(*start, state.certified)
+                .iter()
+                .any(|observer| get_view(observer) >= highest_view)
+        };
+        // In the first epoch, every verifier starts in the same view by construction.
+        verifiers
+            .iter()
+            .filter(|it| get_view_epoch(get_view(it)) > 0 && get_view(it) < highest_view)
+            .all(can_follow)
     }
 
     fn can_restarted_verifier_finalize(&self, state: &State) -> bool {
@@ -259,8 +317,14 @@ impl Model for Cluster {
             .clone()
             .for_each(|verifier| self.add_signing_steps(state, verifier, open_statements, steps));
         if let Some((verifier, disk)) = self.bounds.get_restart(state.restart_count.into()) {
-            verifiers.for_each(|verifier| self.add_rejoin_steps(state, verifier, steps));
+            verifiers.clone().for_each(|verifier| self.add_rejoin_steps(state, verifier, steps));
             self.add_restart_steps(state, verifier, disk, steps);
+        }
+        if self.bounds.next_epoch.is_some() && state.restart_count > 0 {
+            for verifier in verifiers {
+                let states = self.list_handshake_states(&state.verifiers, verifier, state.certified);
+                steps.extend(states.into_iter().map(|next| Step::Rejoin { verifier, next }));
+            }
         }
     }
 
@@ -294,8 +358,16 @@ impl Model for Cluster {
                     .list_final_blocks(state.certified)
                     .contains(&model.bounds.get_invalid_block())
             }),
+            Property::always(EPOCHS, |model: &Self, state: &State| {
+                let is_foreign = |statement| {
+                    let get_epoch = |block| model.bounds.find_epoch(block).map(|it| it.epoch);
+                    matches!(statement, Statement::Commit(it) if get_epoch(it.block) != Some(get_view_epoch(it.view)))
+                };
+                state.certified & model.statements.select(is_foreign) == 0
+            }),
+            Property::always(COMMON_VIEW, Self::has_common_view),
             Property::sometimes(FINALITY, |model: &Self, state: &State| {
-                let last_statements = model.statements_from_view[model.bounds.get_last_view() as usize];
+                let last_statements = model.get_statements_from(model.bounds.get_last_view());
                 !model.statements.list_final_blocks(state.certified & last_statements).is_empty()
             }),
         ];

@@ -1,7 +1,8 @@
 //! The signatures that the adversary holds, and the certificates that it can form from them.
 
-use attestlog_consensus::rules::Rank;
+use attestlog_consensus::rules::{Rank, Rule};
 use attestlog_types::testing::TestCluster;
+use attestlog_types::{VIEWS_PER_EPOCH, get_view_epoch};
 
 use crate::automaton::Input;
 use crate::bounds::{Block, Bounds, FIRST_VIEW, GENESIS_LOCK, Lock};
@@ -34,8 +35,9 @@ impl Statement {
 
 pub struct Statements {
     list: Vec<Statement>,
-    /// The minimal sets of honest verifiers that the Byzantine verifier completes to a quorum.
-    pub quorums: Vec<VerifierSet>,
+    /// By epoch: its statements, and the minimal sets of honest verifiers that the Byzantine one completes to a quorum.
+    epochs: [(StatementSet, Vec<VerifierSet>); 2],
+    opens_epoch_by_lock: bool,
 }
 
 impl Statements {
@@ -43,14 +45,23 @@ impl Statements {
         let locks = bounds.list_locks();
         let mut list: Vec<_> =
             locks.iter().flat_map(|&lock| [Statement::Attest(lock), Statement::Commit(lock)]).collect();
-        for view in FIRST_VIEW..bounds.get_last_view() {
-            let mut ranks: Vec<_> = [GENESIS_LOCK].iter().chain(&locks).map(Lock::get_rank).collect();
-            ranks.retain(|rank| rank.view <= view);
+        for view in bounds.list_ended_views().into_iter().filter(|view| *view >= FIRST_VIEW) {
+            let mut ranks: Vec<_> = bounds.list_handover_bases(view).iter().map(Lock::get_rank).collect();
             ranks.dedup();
             list.extend(ranks.into_iter().map(|lock_rank| Statement::Timeout { view, lock_rank }));
         }
         assert!(list.len() <= StatementSet::BITS as usize, "{} statements exceed a StatementSet", list.len());
-        Self { list, quorums: list_quorums(bounds) }
+        let opens_epoch_by_lock = bounds.disabled_rule == Some(Rule::E2);
+        let mut statements = Self { list, epochs: Default::default(), opens_epoch_by_lock };
+        statements.epochs = [0, 1].map(|epoch| {
+            let selected = statements.select(|statement| get_view_epoch(statement.get_view()) == epoch);
+            (selected, list_quorums(bounds.get_stakes(epoch * VIEWS_PER_EPOCH)))
+        });
+        statements
+    }
+
+    pub fn get_quorums(&self, view: u64) -> &[VerifierSet] {
+        &self.epochs[get_view_epoch(view) as usize].1
     }
 
     pub fn select(&self, is_selected: impl Fn(Statement) -> bool) -> StatementSet {
@@ -68,17 +79,34 @@ impl Statements {
 
     /// Returns the statements that a quorum has signed, given those of each honest verifier.
     pub fn find_certified(&self, signed: &[StatementSet]) -> StatementSet {
-        let intersect =
-            |quorum| iter_members(quorum).fold(StatementSet::MAX, |common, member| common & signed[member]);
-        self.quorums.iter().fold(0, |certified, quorum| certified | intersect(*quorum))
+        let mut certified = 0;
+        for (statements, quorums) in &self.epochs {
+            for quorum in quorums {
+                certified |=
+                    iter_members(*quorum).fold(*statements, |common, member| common & signed[member]);
+            }
+        }
+        certified
     }
 
     /// Returns whether the adversary can construct `input` from the `certified` statements.
     pub fn can_construct(&self, input: Input, certified: StatementSet) -> bool {
         let is_certified = |statement| certified & self.select(|other| other == statement) != 0;
+        let opens_epoch = |lock| {
+            is_certified(Statement::Commit(lock))
+                || (self.opens_epoch_by_lock && is_certified(Statement::Attest(lock)))
+        };
+        // A handover certificate without a lock has the boundary as its base.
+        let is_base_lock = |lock: Lock| {
+            lock == GENESIS_LOCK
+                || (lock.view == VIEWS_PER_EPOCH
+                    && self.list.iter().any(|statement| {
+                        matches!(statement, Statement::Commit(it) if it.block == lock.block && opens_epoch(*it))
+                    }))
+        };
         // A finality certificate counts as a lock.
         let is_lock = |lock| {
-            lock == GENESIS_LOCK
+            is_base_lock(lock)
                 || is_certified(Statement::Attest(lock))
                 || is_certified(Statement::Commit(lock))
         };
@@ -88,7 +116,12 @@ impl Statements {
                 let timeout = Statement::Timeout { view: ended_view, lock_rank: base.get_rank() };
                 is_lock(base) && (ended_view < FIRST_VIEW || is_certified(timeout))
             }
-            Input::CompleteHandshake | Input::Restart { .. } | Input::Timeout | Input::Attest(_) => true,
+            Input::ObserveBoundary(lock) => opens_epoch(lock),
+            Input::CompleteHandshake { .. }
+            | Input::EndAmnesia
+            | Input::Restart { .. }
+            | Input::Timeout
+            | Input::Attest(_) => true,
         }
     }
 
@@ -107,14 +140,14 @@ pub fn iter_members(set: VerifierSet) -> impl Iterator<Item = usize> {
 }
 
 /// Uses the production quorum arithmetic.
-fn list_quorums(bounds: &Bounds) -> Vec<VerifierSet> {
-    let mut stakes = [bounds.honest_stakes, &[bounds.byzantine_stake]].concat();
+fn list_quorums((honest_stakes, byzantine_stake): (&[u64], u64)) -> Vec<VerifierSet> {
+    let mut stakes = [honest_stakes, &[byzantine_stake]].concat();
     stakes.retain(|stake| *stake > 0);
     let genesis = TestCluster::new(&stakes, 1, 0).genesis;
     let is_quorum = |set| {
-        let honest_stake: u64 = iter_members(set).map(|member| bounds.honest_stakes[member]).sum();
-        genesis.is_quorum(honest_stake + bounds.byzantine_stake)
+        let honest_stake: u64 = iter_members(set).map(|member| honest_stakes[member]).sum();
+        genesis.is_quorum(honest_stake + byzantine_stake)
     };
     let is_minimal = |set: VerifierSet| iter_members(set).all(|member| !is_quorum(set ^ 1 << member));
-    (0..1 << bounds.honest_stakes.len()).filter(|set| is_quorum(*set) && is_minimal(*set)).collect()
+    (0..1 << honest_stakes.len()).filter(|set| is_quorum(*set) && is_minimal(*set)).collect()
 }

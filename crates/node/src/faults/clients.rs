@@ -93,8 +93,8 @@ impl LyingService {
                 (*account, *proof) = (None, None)
             }
             (ClientLie::Absence, Query::Lookup { ids }, Answer::Lookup(answer)) => {
-                let Replica { genesis, node, key, .. } = &*self.replica;
-                let absence = Some(AbsenceStatement::sign(genesis, *node, key, ids));
+                let attestlog_types::Membership { committee, own, key, .. } = &*self.replica.get_membership();
+                let absence = Some(AbsenceStatement::sign(committee, own.id, key, ids));
                 *answer = LookupAnswer { absence, ..LookupAnswer::default() };
             }
             _ => return false,

@@ -92,7 +92,7 @@ fn falsify_message(replica: &Replica, fault: VoteFault, message: &mut Message) {
         (VoteFault::InvalidSignature, Message::Timeout(timeout)) => timeout.signature.signature.0[32] ^= 1,
         (VoteFault::OtherBlock, Message::Vote { vote, signature }) => {
             vote.block_hash.0[0] ^= 1;
-            *signature = vote.sign(&replica.genesis, &replica.key);
+            *signature = vote.sign(&replica.get_committee(), &replica.get_membership().key);
         }
         _ => {}
     }

@@ -54,7 +54,7 @@ pub fn start_flooding(shared: &Arc<Shared>, network: PeerNetwork) {
 }
 
 fn fill_queues(replica: &Replica, network: &PeerNetwork, frames: &[(Lane, Bytes)]) {
-    for peer in replica.genesis.get_nodes().filter(|peer| *peer != replica.node) {
+    for peer in replica.get_committee().get_nodes().filter(|peer| *peer != replica.node) {
         for lane in Lane::ALL {
             let lane_frames = frames.iter().filter(|frame| frame.0 == lane);
             let send_frames =
@@ -66,15 +66,19 @@ fn fill_queues(replica: &Replica, network: &PeerNetwork, frames: &[(Lane, Bytes)
 
 /// Returns a block of about 60 kB for each of `envelope_count`.
 fn build_costly_block(replica: &Replica, envelope_count: usize) -> Arc<Block> {
-    let operation =
-        Operation::new_add_signer(TransferId::new(1, 1), replica.key.get_public_key(), Permissions::ALL);
+    let operation = Operation::new_add_signer(
+        TransferId::new(1, 1),
+        replica.get_membership().key.get_public_key(),
+        Permissions::ALL,
+    );
     let envelopes = vec![forge_envelope(replica, vec![operation; 1024]); envelope_count];
     let parent = Header { height: u64::from(u32::MAX), ..*replica.genesis.get_header() };
     Arc::new(build_unexecuted_block(&parent, parent.timestamp_us + 1, &envelopes))
 }
 
 fn forge_envelope(replica: &Replica, operations: Vec<Operation>) -> Envelope {
-    Envelope::sign(&replica.genesis, 0, &replica.key, operations).expect("the operations are valid")
+    Envelope::sign(&replica.genesis, 0, &replica.get_membership().key, operations)
+        .expect("the operations are valid")
 }
 
 fn create_frames(
@@ -82,7 +86,7 @@ fn create_frames(
     flood: Flood,
     [small_block, large_block]: &[Arc<Block>; 2],
 ) -> Vec<(Lane, Bytes)> {
-    let (replica, genesis) = (&shared.replica, &shared.replica.genesis);
+    let (replica, committee) = (&shared.replica, &shared.replica.get_committee());
     let head = replica.chain.get_head();
     let proof = Box::new(FinalityProof { header: head, descendants: Vec::new(), certificate: None });
     let final_blocks =
@@ -100,8 +104,8 @@ fn create_frames(
         height: head.height + 1,
         block_hash: head.parent_hash,
     };
-    let signature = vote.sign(genesis, &replica.key);
-    let certificate = Certificate::new(vote, genesis.get_verifiers().map(|verifier| (verifier, signature)));
+    let signature = vote.sign(committee, &replica.get_membership().key);
+    let certificate = Certificate::new(vote, committee.get_verifiers().map(|verifier| (verifier, signature)));
     let mut messages = vec![
         Message::Certificate(certificate),
         Message::HandshakeRequest { nonce: [0; 32] },
@@ -111,9 +115,15 @@ fn create_frames(
     ];
     let request = SyncRequest::Blocks { first_height: 1, last_height: head.height, is_backfill: false };
     let mut frames = vec![final_blocks, PeerFrame::Sync(SyncMessage::Request(request))];
-    if genesis.is_sequencer(replica.node) {
+    if committee.is_sequencer(replica.node) {
         messages.extend([small_block, large_block].map(|block| Message::Proposal {
-            proposal: Proposal::sign(genesis, &replica.key, view, block.get_height(), block.get_hash()),
+            proposal: Proposal::sign(
+                committee,
+                &replica.get_membership().key,
+                view,
+                block.get_height(),
+                block.get_hash(),
+            ),
             block: Some(block.clone()),
         }));
         frames.push(PeerFrame::Forwarded(forge_batch(replica, shared.read_clocks().wall_us / 1000)));

@@ -96,7 +96,7 @@ impl SequencerFault {
     pub(super) fn alter_actions(self, replica: &Replica, view: u64, actions: &mut Vec<Action>) {
         let mut state = STATE.lock();
         let state = state.get_or_insert_default();
-        let is_leading = replica.genesis.get_view_sequencer(view) == replica.node;
+        let is_leading = replica.get_committee().get_view_sequencer(view) == replica.node;
         for action in std::mem::take(actions) {
             match self {
                 Self::DelayMs(_) | Self::DelayCertificatesMs(_) => state.delay_action(self, action, actions),
@@ -178,7 +178,7 @@ impl LiarState {
             (Recipients::All | Recipients::Verifiers, message) => {
                 actions.push(send_message(Recipients::Verifiers, message))
             }
-            (Recipients::Node(node), message) if replica.genesis.is_verifier(node) => {
+            (Recipients::Node(node), message) if replica.get_committee().is_verifier(node) => {
                 actions.push(send_message(to, message))
             }
             _ => {}
@@ -201,7 +201,7 @@ impl LiarState {
 
     fn hide_lock(&mut self, replica: &Replica, actions: &mut Vec<Action>) {
         let has_quorum = |_: &Vote, signatures: &mut BTreeMap<NodeIndex, Signature>| {
-            replica.genesis.check_quorum(signatures.keys().copied()).is_ok()
+            replica.get_committee().check_quorum(signatures.keys().copied()).is_ok()
         };
         for (vote, signatures) in self.attestations.extract_if(.., has_quorum) {
             if vote.phase == Phase::Commit
@@ -254,8 +254,13 @@ impl LiarState {
             parent.delta_hash,
             parent.state_root,
         );
-        let proposal =
-            Proposal::sign(&replica.genesis, &replica.key, proposal.view, proposal.height, block.get_hash());
+        let proposal = Proposal::sign(
+            &replica.get_committee(),
+            &replica.get_membership().key,
+            proposal.view,
+            proposal.height,
+            block.get_hash(),
+        );
         Action::Disseminate(Message::Proposal { proposal, block: Some(Arc::new(block)) })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_consensus::ComplaintReason;
 use attestlog_types::health::{ProblemBoard, ProblemKind};
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use prometheus_client::encoding::EncodeMetric;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,15 +23,19 @@ impl SkippedSequencers {
         ))
     }
 
+    pub fn remove_series(&self) {
+        self.0.clear();
+    }
+
     pub fn report_sequencers(
         &self,
-        genesis: &Genesis,
+        committee: &Committee,
         mut reasons: BTreeMap<NodeIndex, ComplaintReason>,
         problems: &ProblemBoard,
     ) {
         // That is an ordinary failover, after which the sequencer keeps its turns.
         reasons.retain(|_, reason| *reason != ComplaintReason::Silent);
-        let get_name = |sequencer: NodeIndex| &genesis.get_node(sequencer).name;
+        let get_name = |sequencer: NodeIndex| &committee.get_node(sequencer).name;
         let messages = reasons.iter().map(|(sequencer, reason)| {
             format!("{} is skipped, because {}", get_name(*sequencer), reason.describe())
         });
@@ -45,7 +49,7 @@ impl SkippedSequencers {
             return;
         }
         // Series at 0 let a dashboard tell a healthy cluster from a missing metric.
-        for sequencer in genesis.get_sequencers() {
+        for sequencer in committee.get_sequencers() {
             for reason in ComplaintReason::ALL.iter().filter(|reason| **reason != ComplaintReason::Silent) {
                 let labels =
                     [("sequencer", get_name(sequencer).clone()), ("reason", <&str>::from(reason).into())];

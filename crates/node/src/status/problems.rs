@@ -44,6 +44,7 @@ impl Shared {
             StallReason::AwaitingBlocks { .. } => ProblemKind::Replay,
             StallReason::Divergence { .. } => ProblemKind::Divergence,
             StallReason::Fork { .. } => ProblemKind::Fork,
+            StallReason::Retired { .. } => ProblemKind::Retired,
             StallReason::NoSequencer => ProblemKind::NoSequencer,
             StallReason::NoQuorum { view } => {
                 return Some(HealthProblem::new(
@@ -62,7 +63,7 @@ impl Shared {
         if !core.ready && !core.amnesiac {
             return Some(HealthProblem::new(ProblemKind::Replay, format!("catching up, {progress}")));
         }
-        (self.replica.genesis.is_verifier(self.replica.node) && !core.voting).then(|| {
+        (self.replica.get_committee().is_verifier(self.replica.node) && !core.voting).then(|| {
             let cause = match core.amnesiac {
                 true => "it has lost its vote record, and waits until its earlier votes cannot matter",
                 false => "it is catching up, or waits for the first view after its restart",

@@ -23,20 +23,21 @@ pub(super) struct SilenceReport {
 impl Shared {
     /// Does nothing unless this is a sequencer that lacks a quorum.
     pub(super) fn report_silent_verifiers(&self, network: &PeerNetwork) {
-        let (genesis, node, now_us) = (&self.replica.genesis, self.replica.node, self.get_monotonic_us());
+        let (committee, node, now_us) =
+            (&self.replica.get_committee(), self.replica.node, self.get_monotonic_us());
         let mut board = self.status.lock();
         let lacks_quorum =
             board.core.is_some_and(|core| matches!(core.stall_reason, Some(StallReason::NoQuorum { .. })));
         let is_due =
             board.silence_report.as_ref().is_none_or(|sent| now_us >= sent.monotonic_us + REPORT_INTERVAL_US);
-        if !(genesis.is_sequencer(node) && lacks_quorum && is_due) {
+        if !(committee.is_sequencer(node) && lacks_quorum && is_due) {
             return;
         }
         let verifiers = self.list_silent_verifiers(now_us);
         let frame = PeerFrame::SilentVerifiers(verifiers.clone());
         board.silence_report = Some(SilenceReport { sequencer: node, verifiers, monotonic_us: now_us });
         drop(board);
-        send_frame(network, genesis.get_verifiers().chain(genesis.get_observers()), &frame);
+        send_frame(network, committee.get_verifiers().chain(committee.get_observers()), &frame);
     }
 
     pub fn record_silent_verifiers(&self, sequencer: NodeIndex, verifiers: Vec<NodeIndex>) {
@@ -45,36 +46,42 @@ impl Shared {
     }
 
     pub(super) fn describe_missing_quorum(&self, board: &StatusBoard, view: u64, now_us: u64) -> String {
-        let (genesis, node) = (&self.replica.genesis, self.replica.node);
-        let total_stake = genesis.get_total_stake();
+        let (committee, node) = (&self.replica.get_committee(), self.replica.node);
+        let total_stake = committee.get_total_stake();
         let quorum_stake = 2 * u128::from(total_stake) / 3 + 1;
         let summary = format!(
             "the log has stopped in view {view}: a quorum needs stake {quorum_stake} of {total_stake}"
         );
         let (sequencer, silent_verifiers) = match &board.silence_report {
-            _ if genesis.is_sequencer(node) => (node, self.list_silent_verifiers(now_us)),
-            Some(report) if now_us < report.monotonic_us + MAX_REPORT_AGE_US => {
-                (report.sequencer, report.verifiers.clone())
+            _ if committee.is_sequencer(node) => (node, self.list_silent_verifiers(now_us)),
+            Some(report)
+                if now_us < report.monotonic_us + MAX_REPORT_AGE_US
+                    && committee.is_member(report.sequencer) =>
+            {
+                (
+                    report.sequencer,
+                    report.verifiers.iter().copied().filter(|it| committee.is_verifier(*it)).collect(),
+                )
             }
             _ => return summary,
         };
-        let silent_stake: u64 = silent_verifiers.iter().map(|verifier| genesis.get_stake(*verifier)).sum();
-        let (live_stake, name) = (total_stake - silent_stake, &genesis.get_node(sequencer).name);
+        let silent_stake: u64 = silent_verifiers.iter().map(|verifier| committee.get_stake(*verifier)).sum();
+        let (live_stake, name) = (total_stake - silent_stake, &committee.get_node(sequencer).name);
         let mut message =
             format!("{summary}, and verifiers with stake {live_stake} of {total_stake} respond to {name}");
-        if genesis.is_quorum(live_stake) {
+        if committee.is_quorum(live_stake) {
             message += " but do not vote for one block; compare their clocks and their status";
         }
         if silent_stake > 0 {
             let names =
-                format_list(silent_verifiers.iter().map(|verifier| &genesis.get_node(*verifier).name));
+                format_list(silent_verifiers.iter().map(|verifier| &committee.get_node(*verifier).name));
             message += &format!(" (down, cut off or not voting: {names})");
         }
         message
     }
 
     fn list_silent_verifiers(&self, now_us: u64) -> Vec<NodeIndex> {
-        let verifiers = self.replica.genesis.get_verifiers();
+        let verifiers = self.replica.get_committee().get_verifiers();
         verifiers.filter(|verifier| !self.liveness.is_live(*verifier, true, now_us)).collect()
     }
 }

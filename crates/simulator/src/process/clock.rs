@@ -58,8 +58,10 @@ impl MachineClock {
     }
 
     pub fn start_node_clock(&mut self, world: &World, node: NodeIndex) {
-        let (genesis, now) = (world.cluster.genesis.clone(), self.read_machine_time(world));
-        (self.node_clock, self.next_step_us) = (Some(NodeClock::new(genesis, node, self.anchor_us, now)), 0);
+        let (committee, now) =
+            (world.cluster.genesis.get_first_committee().clone(), self.read_machine_time(world));
+        (self.node_clock, self.next_step_us) =
+            (Some(NodeClock::new(committee, node, self.anchor_us, now)), 0);
     }
 
     pub fn reboot(&mut self, world: &World) {
@@ -85,7 +87,7 @@ impl Machine {
         let request = node_clock.run_step(now, replica.chain.get_head().timestamp_us);
         (clock.anchor_us, clock.next_step_us) = (node_clock.get_anchor_us(), world.now_us + STEP_INTERVAL_US);
         let Some(request) = request else { return };
-        for verifier in replica.genesis.get_verifiers().filter(|verifier| *verifier != self.node) {
+        for verifier in replica.get_committee().get_verifiers().filter(|verifier| *verifier != self.node) {
             world.send_frame(self.index, verifier, PeerFrame::Clock(request), 0);
         }
     }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
-use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, PeerFrame, ServerJob};
+use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, NodeIndex};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
 use super::workers::{Completion, Workers};
 use super::{Exit, Machine};
@@ -33,7 +33,7 @@ impl Host for SimulatedHost<'_> {
         match self.select_route(frame.compute_length()) {
             Route::Relayed => self.workers.relay.send_stripes(self.machine, self.world, frame),
             Route::Direct(_) => {
-                let (nodes, sender) = (self.world.cluster.genesis.get_nodes(), self.machine.node);
+                let (nodes, sender) = (self.workers.relay.roster.nodes.get_nodes(), self.machine.node);
                 self.send_frame(nodes.filter(|peer| *peer != sender), frame);
             }
         }
@@ -59,6 +59,24 @@ impl Host for SimulatedHost<'_> {
     fn push_catch_up_event(&mut self, event: CatchUpEvent) {
         let delay_us = self.world.draw_delay(self.world.setup.max_execution_delay_us);
         self.machine.schedule_task(self.world, delay_us, Task::CatchUpEvent(Box::new(event)));
+    }
+
+    fn load_key(&mut self, public_key: &PublicKey) -> Option<SigningKey> {
+        Some(self.world.keys.get_key(public_key).clone())
+    }
+
+    fn apply_membership(&mut self, membership: &Arc<Membership>) -> Result<(), Exit> {
+        self.workers.relay.set_membership(self.world, membership);
+        self.machine
+            .clock
+            .node_clock
+            .iter_mut()
+            .for_each(|clock| clock.set_committee(membership.committee.clone()));
+        Ok(())
+    }
+
+    fn convert_membership_error(&mut self, error: MembershipError) -> Exit {
+        panic!("node {} cannot continue: {error}", self.machine.node)
     }
 
     fn store_report(&mut self, report: Report) {

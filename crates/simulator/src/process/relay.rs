@@ -1,12 +1,13 @@
 //! Runs the production `Disseminator` in virtual time.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_driver::PeerFrame;
 use attestlog_network::RoutePolicy;
 use attestlog_network::dissemination::{Action, DisseminationMethod, Disseminator, SessionId, Transmission};
 use attestlog_replica::Replica;
-use attestlog_types::NodeIndex;
+use attestlog_types::{Membership, NodeIndex, Roster};
 use bytes::Bytes;
 use rand::Rng;
 
@@ -22,6 +23,8 @@ pub(crate) enum RelayTask {
 }
 
 pub(super) struct Relay {
+    pub roster: Arc<Roster>,
+    is_relayed: bool,
     pub route_policy: RoutePolicy,
     disseminator: Disseminator,
     /// Stands for the monotonic time 0. Only differences from it are used.
@@ -35,17 +38,22 @@ impl Relay {
         // An adversary decides on each recipient's copy, which relays would not permit.
         let is_relayed = config.method == DisseminationMethod::Stripes && machine.adversary.is_none();
         let session = world.get_session(machine.index, machine.boot_count);
+        let Membership { roster, key, .. } = &*replica.get_membership();
         Self {
-            route_policy: RoutePolicy::new(&replica.genesis, replica.node, config, is_relayed),
-            disseminator: Disseminator::new(
-                replica.genesis.get_first_committee().clone(),
-                replica.node,
-                replica.key.clone(),
-                session,
-            ),
+            roster: roster.clone(),
+            is_relayed,
+            route_policy: RoutePolicy::new(&roster.nodes, replica.node, config, is_relayed),
+            disseminator: Disseminator::new(roster.nodes.clone(), replica.node, key.clone(), session),
             origin: Instant::now(),
             repair_timer: Timer::default(),
         }
+    }
+
+    pub fn set_membership(&mut self, world: &World, Membership { roster, own, key, .. }: &Membership) {
+        let config = &world.setup.tuning.dissemination;
+        self.route_policy = RoutePolicy::new(&roster.nodes, own.id, config, self.is_relayed);
+        self.disseminator.set_members(roster.nodes.clone(), key.clone());
+        self.roster = roster.clone();
     }
 
     pub fn set_session(&mut self, peer: NodeIndex, session: SessionId) {
@@ -53,7 +61,7 @@ impl Relay {
     }
 
     pub fn send_stripes(&mut self, machine: &mut Machine, world: &mut World, frame: &PeerFrame) {
-        let verifiers = world.cluster.genesis.get_verifiers();
+        let verifiers = self.roster.nodes.get_verifiers();
         let candidates: Vec<_> = verifiers
             .filter(|verifier| world.network.is_connected(machine.index, (*verifier).into()))
             .collect();

@@ -29,8 +29,8 @@ pub(super) struct Startup {
     snapshots: SnapshotStore,
 }
 
-fn create_settings(machine: &Machine, world: &World) -> NodeSettings {
-    let mut settings = world.setup.create_node_settings(&world.cluster.genesis);
+fn create_settings(machine: &Machine, world: &World, replica: &Replica) -> NodeSettings {
+    let mut settings = world.setup.create_node_settings(&replica.get_membership().epochs);
     if machine.adversary.as_ref().is_some_and(|adversary| adversary.ignores_term_limit()) {
         (settings.core.term_us, settings.core.min_term_us) = (u64::MAX / 2, u64::MAX / 2);
         settings.core.short_term_us = u64::MAX >> 20;
@@ -56,8 +56,12 @@ impl NodeRuntime {
             world.record_coverage("start from a damaged disk");
         }
 
-        let replica = Arc::new(Replica::new(genesis.clone(), node, key, store.reader, &recovered));
-        let settings = create_settings(machine, world);
+        let replica = Arc::new(Replica::new(
+            attestlog_types::Membership::from_genesis(genesis.clone(), node, key),
+            store.reader,
+            &recovered,
+        ));
+        let settings = create_settings(machine, world, &replica);
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
         let resources = Resources {
             replica: replica.clone(),

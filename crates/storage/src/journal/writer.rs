@@ -163,6 +163,7 @@ impl JournalWriter {
                 self.pending.payload.push_safety(*key, value);
                 self.pending.safety.push((*key, value.clone()));
             }
+            Record::Epoch(proof) => self.log.store_epoch_proof(proof)?,
             Record::Finality(certificate) => self.append_finality(certificate)?,
             Record::Checkpoint { header, certificate } => self.append_checkpoint(header, certificate)?,
         }

@@ -56,11 +56,11 @@ fn verify_links(
     for pair in blocks.windows(2) {
         pair[1].get_header().check_parent(pair[0].get_header(), &pair[0].get_header().compute_hash())?;
     }
-    let mut signatures = SignatureBatch::default();
+    let (epochs, mut signatures) = (reader.get_epochs(), SignatureBatch::default());
     for (block, certificate) in blocks.iter().zip(certificates) {
         if let Some(certificate) = certificate {
             certificate.check_finalizes(block.get_header())?;
-            certificate.add_to_batch(&reader.log.genesis, &mut signatures)?;
+            certificate.add_to_batch(epochs.select_committee(block.get_header())?, &mut signatures)?;
         }
     }
     signatures.verify()
