@@ -36,7 +36,7 @@ pub async fn render_submitted_reply<T: Serialize>(
 ) -> Response {
     // Apart from the reads' jobs, so that readers cannot delay payments. The connection limit bounds the queue.
     static RUNNING_JOBS: Semaphore = Semaphore::const_new(8);
-    let render_reply = || (axum::Extension(Submitted), Json(build_reply())).into_response();
+    let render_reply = || create_submitted_reply(Json(build_reply()));
     if !is_large {
         return render_reply();
     }
@@ -46,6 +46,11 @@ pub async fn render_submitted_reply<T: Serialize>(
         render_reply()
     });
     job.await.unwrap_or_else(|error| report_lost_results(&error.to_string()))
+}
+
+/// Like [`render_submitted_reply`], for a `body` that is ready.
+pub fn create_submitted_reply(body: impl IntoResponse) -> Response {
+    (axum::Extension(Submitted), body).into_response()
 }
 
 fn report_lost_results(cause: &str) -> Response {

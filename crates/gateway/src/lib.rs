@@ -4,6 +4,7 @@ mod block_tail;
 mod command;
 mod health;
 mod metrics;
+mod proofs;
 mod reads;
 mod request;
 mod statements;

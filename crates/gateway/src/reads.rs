@@ -6,16 +6,15 @@ use std::time::Duration;
 
 use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
-use attestlog_client::{LookupResult, Reader, UnknownReason};
+use attestlog_client::{LookupResult, Reader};
 use attestlog_types::health::{HealthProblem, ProblemKind};
-use attestlog_types::wire::{
-    Answer, BlockSelector, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryError, QueryReply,
-};
+use attestlog_types::wire::{Answer, BlockSelector, MAX_LOOKUP_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId};
 
 use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
+use crate::proofs::prove_lookup;
 use crate::status::read_status;
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -92,10 +91,8 @@ impl VerifiedReads {
             Query::Account { id, with_proof } => return read_account(reader, id, with_proof).await,
             Query::Lookup { ids } => {
                 let (height, results) = self.read_id_results(&ids).await?;
-                return Ok(QueryReply {
-                    height,
-                    answer: Answer::Lookup(build_lookup_answer(&ids, &results)),
-                });
+                let answer = prove_lookup(reader, &ids, &results).await;
+                return Ok(QueryReply { height, answer: Answer::RelayedLookup(Box::new(answer)) });
             }
             Query::Finality(selector) => Answer::Finality(Box::new(reader.read_finality(selector).await?)),
             Query::Blocks { from_height, max_bytes, wait_ms } => {
@@ -217,22 +214,6 @@ async fn read_account(reader: &Reader, id: u64, with_proof: bool) -> Result<Quer
     let (account, terms_proof) = (read.get_state().copied(), terms_proof.map(Box::new));
     let proof = with_proof.then(|| read.build_proof()).flatten().map(Box::new);
     Ok(QueryReply { height: read.height, answer: Answer::Account { account, proof, terms_proof } })
-}
-
-fn build_lookup_answer(ids: &[TransferId], results: &[LookupResult]) -> LookupAnswer {
-    let mut answer = LookupAnswer::default();
-    for (id, result) in ids.iter().zip(results) {
-        match result {
-            LookupResult::Found(receipt) => answer.receipts.push(receipt.to_portable().into()),
-            LookupResult::Unconfirmed => answer.unavailable.push(*id),
-            LookupResult::Unknown(UnknownReason::HistoryPruned) => {
-                answer.unavailable.push(*id);
-                answer.pruned.push(*id);
-            }
-            LookupResult::Expired | LookupResult::Unknown(_) | LookupResult::Pending => {}
-        }
-    }
-    answer
 }
 
 #[async_trait]

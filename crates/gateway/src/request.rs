@@ -8,7 +8,7 @@ use attestlog_api::extract::check_item_count;
 use attestlog_api::json::Hex;
 use attestlog_client::generate_id;
 use attestlog_config::TokenGrant;
-use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation};
+use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation, Permissions};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -109,7 +109,7 @@ impl<'a> Converter<'a> {
             };
             let refuse = |(field, cause): (&str, String)| locate(field, Problem::unprocessable(cause));
             let kind = self.resolve_kind(item).map_err(|cause| refuse(("kind", cause.into())))?;
-            self.check_access(kind, item)
+            check_access(self.grant, kind, item.account_kind)
                 .map_err(|(field, cause)| locate(field, Problem::new(StatusCode::FORBIDDEN, cause)))?;
             let is_first = operations.last().is_none_or(|previous| !previous.linked);
             let idempotency_key =
@@ -122,7 +122,7 @@ impl<'a> Converter<'a> {
             let linked = self
                 .resolve_link(item, index + 1 == items.len())
                 .map_err(|cause| refuse(("linked", cause.into())))?;
-            operations.push(Operation { linked, idempotency_key, ..operation });
+            operations.push(mark_operation(self.grant, Operation { linked, idempotency_key, ..operation }));
         }
         Ok(operations)
     }
@@ -134,21 +134,6 @@ impl<'a> Converter<'a> {
             }
             (kind, route_kind) => kind.or(route_kind).ok_or("missing field"),
         }
-    }
-
-    /// The ledger checks the rest through the mask: whether the debit account is an issuer depends on its state.
-    fn check_access(&self, kind: Kind, item: &OperationFields) -> Result<(), (&'static str, String)> {
-        let (scope, kind_name) = (kind.get_scope(), kind.get_fields().0);
-        if !self.grant.has_scope(scope) {
-            let cause =
-                format!("{kind_name} needs the {} scope, which the token does not have", scope.get_name());
-            return Err(("kind", cause));
-        }
-        if kind == Kind::OpenAccount && item.account_kind == Some(AccountKind::Issuer) {
-            let cause = "no token scope opens an issuer; run `attestlog open-account --issuer` with an administrator's key";
-            return Err(("account_kind", cause.into()));
-        }
-        Ok(())
     }
 
     fn resolve_key(&self, item: &OperationFields, is_first: bool) -> Result<Option<KeyHash>, String> {
@@ -173,6 +158,54 @@ impl<'a> Converter<'a> {
             linked => Ok(linked.unwrap_or(is_implied)),
         }
     }
+}
+
+/// The ledger checks the rest through the mask: whether the debit account is an issuer depends on its state.
+fn check_access(
+    grant: &TokenGrant,
+    kind: Kind,
+    account_kind: Option<AccountKind>,
+) -> Result<(), (&'static str, String)> {
+    let (scope, kind_name) = (kind.get_scope(), kind.get_fields().0);
+    if !grant.has_scope(scope) {
+        let cause =
+            format!("{kind_name} needs the {} scope, which the token does not have", scope.get_name());
+        return Err(("kind", cause));
+    }
+    if kind == Kind::OpenAccount && account_kind == Some(AccountKind::Issuer) {
+        let cause = "no token scope opens an issuer; run `attestlog open-account --issuer` with an administrator's key";
+        return Err(("account_kind", cause.into()));
+    }
+    Ok(())
+}
+
+/// Sets the origin and the mask, which no request may choose.
+fn mark_operation(_grant: &TokenGrant, operation: Operation) -> Operation {
+    Operation { origin: 0, mask: Permissions::UNRESTRICTED, ..operation }
+}
+
+/// Returns an operation of a binary request as the gateway signs it for `grant`. `key` is the text of its
+/// idempotency key, without which a token could bind another namespace's keys.
+pub(crate) fn authorize_operation(
+    grant: &TokenGrant,
+    operation: Operation,
+    key: Option<&str>,
+) -> Result<Operation, Problem> {
+    let refuse =
+        |cause: String| Problem::new(StatusCode::FORBIDDEN, format!("operation {}: {cause}", operation.id));
+    let name = operation.kind.get_name();
+    let kind = Kind::ALL.into_iter().find(|kind| kind.get_fields().0 == name);
+    let kind =
+        kind.ok_or_else(|| refuse(format!("no token scope allows {name}; sign it with a key of your own")))?;
+    check_access(grant, kind, Some(operation.get_account_settings().1))
+        .map_err(|(_, cause)| refuse(cause))?;
+    if operation.idempotency_key != key.and_then(|key| KeyHash::new(&grant.key_namespace, key).ok()) {
+        let namespace = &grant.key_namespace;
+        return Err(refuse(format!(
+            "its key is not in the token's namespace; set key_namespace to {namespace}"
+        )));
+    }
+    Ok(mark_operation(grant, operation))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -1,5 +1,7 @@
 //! `POST /v1/transfers`, `POST /v1/operations` and `POST /v1/envelopes`.
 
+mod binary;
+
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,11 +11,10 @@ use attestlog_api::json::SubmitResults;
 use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
 use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
-use attestlog_types::Operation;
+use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use futures_util::TryFutureExt;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -51,6 +52,8 @@ pub(crate) fn create_submit_routes(
         .routes(routes!(submit_transfers))
         .routes(routes!(submit_operations))
         .routes(routes!(submit_envelope))
+        .routes(routes!(binary::submit_binary_operations))
+        .routes(routes!(binary::submit_binary_envelope))
         .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, background_reader, metrics })))
 }
 
@@ -101,16 +104,17 @@ async fn submit_envelope(
     let with_receipts = parameters.receipts.unwrap_or(true);
     let envelope = request.into_envelope()?;
     let operations = envelope.get_operations().to_vec();
-    let submission = async {
-        let signer = envelope.get_signer();
-        let outcomes = state.submitter.submit_envelope(envelope).await?;
-        // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
-        if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
-            return Err(SubmitError::RevokedSigner(signer.to_string()));
-        }
-        Ok(outcomes)
-    };
-    state.run_submission(operations, with_receipts, submission.map_err(convert_submit_error)).await
+    state.run_submission(operations, with_receipts, relay_envelope(&state.submitter, envelope)).await
+}
+
+async fn relay_envelope(submitter: &Submitter, envelope: Envelope) -> Result<Vec<Outcome>, Problem> {
+    let signer = envelope.get_signer();
+    let outcomes = submitter.submit_envelope(envelope).await.map_err(convert_submit_error)?;
+    // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
+    if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
+        return Err(convert_submit_error(SubmitError::RevokedSigner(signer.to_string())));
+    }
+    Ok(outcomes)
 }
 
 impl SharedState {
@@ -121,16 +125,20 @@ impl SharedState {
         parameters: SubmitParameters,
     ) -> Result<Response, Problem> {
         let with_receipts = parameters.receipts.unwrap_or(false);
-        if self.submitter.get_reader().are_operations_old(&operations) {
-            let retry = Box::pin(self.answer_old_retry(party, operations.clone()));
-            return self.run_submission(operations, with_receipts, retry).await;
+        let submission = self.submit_or_look_up(&self.submitter, party, operations.clone());
+        self.run_submission(operations, with_receipts, submission).await
+    }
+
+    async fn submit_or_look_up(
+        &self,
+        submitter: &Submitter,
+        party: Party,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Outcome>, Problem> {
+        if submitter.get_reader().are_operations_old(&operations) {
+            return Box::pin(self.answer_old_retry(party, operations)).await;
         }
-        self.run_submission(
-            operations.clone(),
-            with_receipts,
-            self.submitter.submit(operations).map_err(convert_submit_error),
-        )
-        .await
+        submitter.submit(operations).await.map_err(convert_submit_error)
     }
 
     /// Such a retry is a read of the sealed log, and must not delay payments.
