@@ -1,55 +1,81 @@
-"""Times the client's public interface against a local cluster: python benchmark.py CLUSTER_DIRECTORY GATEWAY_URL"""
+"""Sends open-loop payments through the asyncio client, one for each call, and then follows them in the log.
 
-import itertools
-import statistics
+Usage: python benchmark.py CLUSTER_DIRECTORY GATEWAY_URL ACCOUNT_COUNT RATE SECONDS. It moves money.
+"""
+
+import asyncio
+import json
+import random
 import sys
 import time
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from attestlog import Client, Genesis, Signer, Status, create_transfer
+from attestlog import AsyncClient, Client, Genesis, Status, create_transfer
+
+WARM_UP_SECONDS = 2
 
 
-def measure_call(name: str, call: Callable[[], object], repeat_count: int = 3) -> None:
-    wall_times, cpu_times = [], []
-    for _ in range(repeat_count):
-        wall_start, cpu_start = time.perf_counter(), time.process_time()
-        call()
-        wall_times.append(1000 * (time.perf_counter() - wall_start))
-        cpu_times.append(1000 * (time.process_time() - cpu_start))
-    wall, cpu = statistics.median(wall_times), statistics.median(cpu_times)
-    print(f"{name:34} wall {wall:9.1f} ms (max {max(wall_times):9.1f})  CPU {cpu:9.1f} ms", flush=True)
+def select_accounts(account_count: int) -> tuple[int, int]:
+    """The payee's distribution is log-uniform, so a few accounts are far busier than the rest."""
+    payee = int(account_count ** random.random())
+    return (payee + int(random.random() * (account_count - 1))) % account_count + 1, payee
 
 
-def submit_transfers(client: Client, count: int) -> None:
-    outcomes = client.submit_operations([create_transfer(1 + index % 99, 100, 1) for index in range(count)])
-    if any(outcome.status is not Status.COMMITTED for outcome in outcomes):
-        raise RuntimeError(f"not all of {count} transfers were committed")
+async def measure_payments(pay: Callable[[], Awaitable[bool]], rate: int, seconds: int) -> dict[str, float]:
+    """Latency runs from a payment's scheduled time. `pay` returns whether it committed."""
+    warm_up_count, total_count = rate * WARM_UP_SECONDS, rate * (WARM_UP_SECONDS + seconds)
+    latencies, failed_count, sent_count = [], 0, 0
+    start_time, start_cpu_time = time.perf_counter(), time.process_time()
+
+    async def run_payment(index: int) -> None:
+        nonlocal failed_count
+        is_committed = await pay()
+        failed_count += not is_committed
+        if index >= warm_up_count:
+            latencies.append(time.perf_counter() - start_time - index / rate)
+
+    async with asyncio.TaskGroup() as tasks:
+        while sent_count < total_count:
+            # Without a bound, an overloaded loop would start ever more tasks before it finishes any.
+            due_count = min(total_count, sent_count + 500, int((time.perf_counter() - start_time) * rate))
+            for index in range(sent_count, due_count):
+                tasks.create_task(run_payment(index))
+            sent_count = due_count
+            await asyncio.sleep(0.001)
+    latencies.sort()
+    return {
+        "final_per_second": round((total_count - failed_count) / (time.perf_counter() - start_time)),
+        "p50_ms": round(1000 * latencies[len(latencies) // 2], 1),
+        "p99_ms": round(1000 * latencies[len(latencies) * 99 // 100], 1),
+        "failed_count": failed_count,
+        "cpu_us_per_payment": round(1e6 * (time.process_time() - start_cpu_time) / total_count, 1),
+    }
 
 
-def read_entries(client: Client, position: int, count: int) -> None:
-    for _ in itertools.islice(client.follow_log(position), count):
-        pass
+def measure_following(client: Client, first_position: int) -> int:
+    """Returns entries a second."""
+    end_position, start_time = client.read_head().end_position, time.perf_counter()
+    for entry in client.follow_log(first_position):
+        if entry.position + 1 == end_position:
+            break
+    return round((end_position - first_position) / (time.perf_counter() - start_time))
 
 
-def run_benchmark(directory: Path, gateway_url: str) -> None:
+def run_benchmark(directory: Path, url: str, account_count: int, rate: int, seconds: int) -> None:
     genesis = Genesis.load_file(directory / "genesis.json")
     token = (directory / "client/token").read_text().strip()
-    signer = Signer.load_file(genesis, directory / "client/operator.key")
-    client = Client(genesis, gateway_urls=[gateway_url], gateway_token=token, signer=signer)
-    start = client.read_head()
-    measure_call("submit 1", partial(submit_transfers, client, 1), 100)
-    measure_call("follow 100 blocks of 1", partial(read_entries, client, start.end_position, 100))
-    measure_call("read_account", partial(client.read_account, 1), 100)
-    measure_call("submit 20,000", partial(submit_transfers, client, 20_000))
-    measure_call("follow 60,000", partial(read_entries, client, start.end_position + 100, 60_000))
-    position = client.read_head().end_position
-    measure_call("submit 250", partial(submit_transfers, client, 250), 40)
-    measure_call("follow 40 blocks of 250", partial(read_entries, client, position, 10_000))
-    block_count = client.read_head().height - start.height
-    measure_call(f"verify_chain of about {block_count} blocks", partial(client.verify_chain, start))
+    client = Client(genesis, gateway_urls=[url], gateway_token=token)
+    async_client = AsyncClient(genesis, gateway_urls=[url], gateway_token=token)
+
+    async def pay() -> bool:
+        outcome = await async_client.submit_operation(create_transfer(*select_accounts(account_count), 1))
+        return outcome.status is Status.COMMITTED
+
+    first_position = client.read_head().end_position
+    figures = asyncio.run(measure_payments(pay, rate, seconds))
+    print(json.dumps(figures | {"followed_per_second": measure_following(client, first_position)}))
 
 
 if __name__ == "__main__":
-    run_benchmark(Path(sys.argv[1]), sys.argv[2])
+    run_benchmark(Path(sys.argv[1]), sys.argv[2], *map(int, sys.argv[3:]))

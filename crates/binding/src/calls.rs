@@ -50,7 +50,7 @@ async fn run_read(client: &Client, method: &str, arguments: Arguments<'_>) -> Re
             respond_with(OutcomeList::new(client.look_up_outcomes(&items).await?))
         }
         "read_account" => {
-            respond_with(client.read_account(arguments.decode()?).await?.map(AccountRecord::new))
+            respond_with(client.read_account(arguments.decode()?).await?.map(AccountRecord::from_read))
         }
         "read_head" => respond_with(HeaderRecord::new(&client.read_head().await?)),
         "read_block" => respond_with(BlockRecord::new(&*client.read_block(arguments.decode()?).await?, 0)),
@@ -93,7 +93,7 @@ pub(crate) fn run_verification(verifier: &ProofVerifier, method: &str, arguments
         }
         "verify_balance" => {
             let (proof, account_id): (Bytes, u64) = arguments.decode()?;
-            respond_with(AccountRecord::new(verifier.verify_balance(&proof, account_id)?))
+            respond_with(AccountRecord::new(verifier.verify_balance(&proof, account_id)?, None))
         }
         "verify_blocks" => {
             let (blocks, finality_proof): (Vec<Bytes>, Bytes) = arguments.decode()?;

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use attestlog_client::http::{ClientError, OutcomeReport, ProvenAccount};
+use attestlog_client::http::{AccountRead, ClientError, OutcomeReport, ProvenAccount};
 use attestlog_client::{Outcome, Receipt};
 use attestlog_types::wire::{LoggedEntry, encode_frame};
 use attestlog_types::{
-    AbsenceStatement, Block, Currency, Effect, Genesis, Hash, Header, NodeIndex, Operation, OperationKind,
-    PublicKey, ResultCode, SignerIndex, TransferId,
+    AbsenceStatement, AccountState, Block, Currency, Effect, Genesis, Hash, Header, NodeIndex, Operation,
+    OperationKind, PublicKey, ResultCode, SignerIndex, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -185,10 +185,20 @@ pub(crate) struct AccountRecord {
     height: u64,
     timestamp_us: u64,
     proof: Bytes,
+    is_frozen_for_debits: bool,
+    is_frozen_for_credits: bool,
+    held: Option<i128>,
+    available: Option<i128>,
+    min_balance: Option<i128>,
+    max_balance: Option<i128>,
 }
 
 impl AccountRecord {
-    pub fn new(ProvenAccount { account, proof }: ProvenAccount) -> Self {
+    pub fn from_read(AccountRead { state, proof }: AccountRead) -> Self {
+        Self::new(ProvenAccount { account: state.account, proof }, Some(state))
+    }
+
+    pub fn new(ProvenAccount { account, proof }: ProvenAccount, state: Option<AccountState>) -> Self {
         let Header { height, timestamp_us, .. } = proof.finality.header;
         Self {
             id: account.id,
@@ -199,6 +209,12 @@ impl AccountRecord {
             height,
             timestamp_us,
             proof: encode_frame(&proof),
+            is_frozen_for_debits: account.is_frozen_for_debits(),
+            is_frozen_for_credits: account.is_frozen_for_credits(),
+            held: state.map(|state| state.terms.held.into()),
+            available: state.map(|state| state.get_available()),
+            min_balance: state.and_then(|state| state.get_min_balance()).map(i128::from),
+            max_balance: state.and_then(|state| state.get_max_balance()).map(i128::from),
         }
     }
 }

@@ -40,7 +40,7 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tokio::time::Instant;
 
-pub use accounts::ProvenAccount;
+pub use accounts::{AccountRead, ProvenAccount};
 pub use collector::OutcomeReport;
 pub use connector::Authorities;
 pub use error::ClientError;

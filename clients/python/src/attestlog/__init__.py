@@ -1,20 +1,26 @@
 """A client for the attestlog payment log that verifies every outcome, balance and block."""
 
-from .blocks import Block, Entry, Header, Result
+from .async_client import AsyncClient
+from .blocks import Block, Entry, Header, Movement, Result
 from .client import Client
 from .errors import AttestlogError, LogDivergedError, RequestError, UnavailableError, VerificationError
-from .follower import Cursor, LogFollower
+from .follower import AsyncLogFollower, Cursor, LogFollower
 from .genesis import Genesis, Verifier
 from .operations import (
     Kind,
     Operation,
     Permissions,
     create_add_signer,
+    create_capture,
     create_freeze,
+    create_hold,
     create_open_account,
     create_revoke_signer,
+    create_set_limits,
+    create_set_permissions,
     create_transfer,
     create_unfreeze,
+    create_void,
     deserialize_operations,
     generate_id,
     serialize_operations,
@@ -26,6 +32,8 @@ from .signer import Signer
 __all__ = [
     "AbsenceStatement",
     "Account",
+    "AsyncClient",
+    "AsyncLogFollower",
     "AttestlogError",
     "Block",
     "Client",
@@ -36,6 +44,7 @@ __all__ = [
     "Kind",
     "LogDivergedError",
     "LogFollower",
+    "Movement",
     "Operation",
     "Outcome",
     "Permissions",
@@ -49,11 +58,16 @@ __all__ = [
     "VerificationError",
     "Verifier",
     "create_add_signer",
+    "create_capture",
     "create_freeze",
+    "create_hold",
     "create_open_account",
     "create_revoke_signer",
+    "create_set_limits",
+    "create_set_permissions",
     "create_transfer",
     "create_unfreeze",
+    "create_void",
     "deserialize_operations",
     "generate_id",
     "serialize_operations",

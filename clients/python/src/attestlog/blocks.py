@@ -1,20 +1,15 @@
-"""Headers, log entries and block bodies."""
+"""Headers, log entries and blocks."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from typing import NamedTuple
-from uuid import UUID
+from typing import Any, NamedTuple
 
-from ._encoding import SIGNATURE_SIZE, Decoder, compute_hash
-from ._merkle import compute_entries_root
-from .errors import VerificationError
-from .operations import LINKED_FLAG, REFERENCE_FLAG, Kind, Operation
+from ._messages import Reader, call_function, encode_option
+from .operations import KINDS, OPERATION_LAYOUT, Operation, decode_id
 
-FORMAT_VERSION = 1
-HEADER_LAYOUT = struct.Struct("<H32sQQ32sQQI32s32s32s32s")
-ENTRY_LAYOUT = struct.Struct("<16sQQQ16sHB?HB")
-_COMPACT_PREFIX = struct.Struct("<BBB16s")
+ENTRY_LAYOUT = struct.Struct(f"<QQQ{OPERATION_LAYOUT.format[1:]}HBQ?16s?QQQQ?Q")
+_HEADER_LAYOUT = struct.Struct("<H32sQQ32sQQI32s32s32s32s")
 
 
 class Result(IntEnum):
@@ -36,6 +31,18 @@ class Result(IntEnum):
     CAPACITY_EXCEEDED = 15
     LAST_ADMINISTRATOR = 16
     NOT_FROZEN = 17
+    DUPLICATE_KEY = 18
+    UNKNOWN_HOLD = 19
+    HOLD_EXPIRED = 20
+    EXCEEDS_HOLD = 21
+    BALANCE_LIMIT_EXCEEDED = 22
+    BATCH_CONFLICT = 23
+    INVALID_EPOCH_CONFIG = 24
+    MISSING_APPROVAL = 25
+    STALE_EPOCH = 26
+    CHANGE_PENDING = 27
+    NO_SCHEDULED_CHANGE = 28
+    MEMBERS_NOT_READY = 29
 
     @property
     def is_outcome(self) -> bool:
@@ -43,7 +50,6 @@ class Result(IntEnum):
         return self not in (Result.DUPLICATE, Result.OUT_OF_WINDOW)
 
 
-_KINDS = tuple(Kind)
 _RESULTS = tuple(Result)
 
 
@@ -60,10 +66,13 @@ class Header(NamedTuple):
     entries_root: bytes
     delta_hash: bytes
     state_root: bytes
+    next_epoch_hash: bytes | None = None
+    skip_hash: bytes | None = None
+    tables_hash: bytes | None = None
 
     @property
     def block_hash(self) -> bytes:
-        return compute_hash("header", HEADER_LAYOUT.pack(*self))
+        return call_function("hash_header", encode_header(self)).read_hash()
 
     @property
     def end_position(self) -> int:
@@ -71,13 +80,29 @@ class Header(NamedTuple):
         return self.first_position + self.entry_count
 
 
+class Movement(NamedTuple):
+    debit: int
+    credit: int
+    amount: int
+
+
 class Entry(NamedTuple):
+    """Count money by `movement`: for `up_to` and a capture it is not in the operation, and a hold has none."""
+
     position: int
     height: int
     timestamp_us: int
     operation: Operation
     signer_index: int
     result: Result
+    movement: Movement | None = None
+    released_amount: int = 0
+    """What a capture, void or expiry returned to the payer."""
+    origin: int = 0
+    """The id of the API token for which a gateway signed, or 0."""
+    key_hash: bytes | None = None
+    first_position: int | None = None
+    """For `DUPLICATE_KEY`, the position of the group that bound the key."""
 
 
 class Block(NamedTuple):
@@ -85,76 +110,38 @@ class Block(NamedTuple):
     entries: list[Entry]
 
 
-def decode_header(data: bytes) -> Header:
-    """Decodes the header at the start of `data`."""
-    return Header(*HEADER_LAYOUT.unpack(Decoder(data).read_bytes(HEADER_LAYOUT.size)))
+def encode_header(header: Header) -> bytes:
+    return _HEADER_LAYOUT.pack(*header[:-3]) + b"".join(encode_option(value, bytes) for value in header[-3:])
 
 
-def check_child(parent: Header, child: Header) -> None:
-    expected_fields = {
-        "version": max(parent.version, min(child.version, 2)),
-        "cluster_id": parent.cluster_id,
-        "epoch": parent.epoch,
-        "height": parent.height + 1,
-        "parent_hash": parent.block_hash,
-        "first_position": parent.end_position,
-    }
-    for name, expected in expected_fields.items():
-        if getattr(child, name) != expected:
-            raise VerificationError(f"{name} at height {child.height} does not follow from height {parent.height}")
-    if child.timestamp_us <= parent.timestamp_us:
-        raise VerificationError(f"timestamp_us at height {child.height} is not above its parent's")
+def read_header(reader: Reader) -> Header:
+    fields = reader.read_fields(_HEADER_LAYOUT)
+    return Header._make((*fields, *(reader.read_option(Reader.read_hash) for _ in range(3))))
 
 
-def decode_entry(encoded: bytes, header: Header, index: int) -> Entry:
-    raw_id, debit, credit, amount, reference, code, kind, linked, signer_index, result = ENTRY_LAYOUT.unpack(encoded)
-    position = header.first_position + index
-    try:
-        operation = Operation(
-            UUID(int=int.from_bytes(raw_id)), debit, credit, amount, reference, code, _KINDS[kind], linked
+def read_block(reader: Reader) -> Block:
+    header, _ = read_header(reader), reader.read_hash()
+    return Block(header, list(read_entries(reader)))
+
+
+def read_entries(reader: Reader) -> Iterator[Entry]:
+    """Advances `reader` at once, and decodes each entry when it is requested."""
+    return _decode_entries(ENTRY_LAYOUT.iter_unpack(reader.read_bytes(ENTRY_LAYOUT.size)))
+
+
+def read_entry(reader: Reader) -> Entry:
+    [entry] = _decode_entries((reader.read_fields(ENTRY_LAYOUT),))
+    return entry
+
+
+def _decode_entries(rows: Iterable[tuple[Any, ...]]) -> Iterator[Entry]:
+    # This loop sets a follower's speed, and `tuple.__new__` skips a Python call for each named tuple.
+    create_tuple = tuple.__new__
+    for row in rows:
+        operation = create_tuple(Operation, (decode_id(row[3]), *row[4:9], KINDS[row[9]], *row[10:13]))
+        movement = create_tuple(Movement, row[19:22]) if row[18] else None
+        key_hash, first_position = row[17] if row[16] else None, row[24] if row[23] else None
+        yield create_tuple(
+            Entry,
+            (*row[:3], operation, row[13], _RESULTS[row[14]], movement, row[22], row[15], key_hash, first_position),
         )
-        return Entry(position, header.height, header.timestamp_us, operation, signer_index, _RESULTS[result])
-    except IndexError:
-        raise VerificationError(f"entry at position {position} has unknown kind {kind} or result {result}") from None
-
-
-def verify_block_contents(header: Header, block: bytes) -> Block:
-    """Checks the body and results of `block` against its trusted `header`."""
-    body_end = len(block) - header.entry_count
-    body, results = block[HEADER_LAYOUT.size : body_end], block[body_end:]
-    if body_end < HEADER_LAYOUT.size or compute_hash("body", body) != header.body_hash:
-        raise VerificationError(f"body at height {header.height} does not match body_hash")
-    # Only entries_root covers the result bytes.
-    entries = list(_iter_encoded_entries(body, results))
-    if compute_entries_root(entries) != header.entries_root:
-        raise VerificationError(f"results at height {header.height} do not match entries_root")
-    return Block(header, [decode_entry(entry, header, index) for index, entry in enumerate(entries)])
-
-
-def _iter_encoded_entries(body: bytes, results: bytes) -> Iterator[bytes]:
-    """`body` must match a certified body_hash, so it is canonical and this hot loop needs no bounds checks."""
-    offset, result_decoder, from_bytes = 0, Decoder(results), int.from_bytes
-    while offset < len(body):
-        signer_index, count = struct.unpack_from("<HH", body, offset)
-        offset += 4
-        for result in result_decoder.read_bytes(count):
-            flags, account_sizes, value_sizes, raw_id = _COMPACT_PREFIX.unpack_from(body, offset)
-            debit_start = offset + _COMPACT_PREFIX.size
-            credit_start = debit_start + (account_sizes & 15)
-            amount_start = credit_start + (account_sizes >> 4)
-            code_start = amount_start + (value_sizes & 15)
-            reference_start = code_start + (value_sizes >> 4)
-            offset = reference_start + (16 if flags & REFERENCE_FLAG else 0)
-            yield ENTRY_LAYOUT.pack(
-                raw_id,
-                from_bytes(body[debit_start:credit_start], "little"),
-                from_bytes(body[credit_start:amount_start], "little"),
-                from_bytes(body[amount_start:code_start], "little"),
-                body[reference_start:offset],  # `pack` pads an absent reference with zeros.
-                from_bytes(body[code_start:reference_start], "little"),
-                flags & 15,
-                flags & LINKED_FLAG,
-                signer_index,
-                result,
-            )
-        offset += SIGNATURE_SIZE

@@ -16,10 +16,6 @@ class LogDivergedError(AttestlogError):
 class UnavailableError(AttestlogError):
     """No server returned a verifiable reply before the timeout."""
 
-    def __init__(self, message: str, retry_after: float = 0.0) -> None:
-        super().__init__(message)
-        self.retry_after = retry_after
-
 
 class RequestError(AttestlogError):
     """Servers refused the request with a 4xx status that a retry does not change. This is not a proof."""

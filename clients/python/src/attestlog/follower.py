@@ -1,19 +1,14 @@
 """Follows the log, and stops if it no longer extends what was delivered."""
 
 import re
-import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from typing import Self
 
-from ._chain_reader import ChainReader
-from ._transport import Deadline, Server, ServerPool, get_field
-from .blocks import Block, Entry, Header
-from .errors import LogDivergedError, VerificationError
-
-_MAX_POLL_SECONDS = 2.0
-_MIN_POLL_SECONDS = 0.05
+from ._core import ClientCore
+from ._messages import Reader, encode_bytes, encode_integer, encode_option
+from .blocks import Entry, read_entries, read_header
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,97 +31,68 @@ class Cursor:
         return cls(int(match[1]), int(match[2]), int(match[3]), bytes.fromhex(match[4]))
 
 
-class LogFollower(Iterator[Entry]):
-    """The iterator of `Client.follow_log`, for one thread. It can be used again after an UnavailableError."""
-
-    def __init__(self, servers: ServerPool, chain: ChainReader, cursor: Cursor, timeout: float) -> None:
-        self._servers = servers
-        self._chain = chain
-        self._cursor = cursor
-        self._timeout = timeout
-        # The last block of the verified hash chain that starts at the cursor's block.
-        self._tip: Header | None = None
-        # False while blocks are known to follow the tip, which a long poll would delay.
-        self._is_idle = False
-        self._queue: deque[tuple[Entry, bytes]] = deque()
+class _Follower:
+    def __init__(self, core: ClientCore, cursor: Cursor) -> None:
+        if len(cursor.block_hash) != 32:
+            raise ValueError(f"the cursor's block_hash must have 32 bytes, got {len(cursor.block_hash)}")
+        integers = (encode_integer(name, getattr(cursor, name)) for name in ("position", "height", "timestamp_us"))
+        self._core = core
+        self._first_cursor = cursor
+        self._encoded_cursor = b"".join(integers) + cursor.block_hash
+        # Where the native library continues, after the entries of `_blocks`.
+        self._state: bytes | None = None
+        self._blocks: deque[tuple[bytes, Iterator[Entry]]] = deque()
+        self._last_entry: Entry | None = None
+        self._last_block_hash = b""
 
     @property
     def cursor(self) -> Cursor:
         """Resumes after the entry that was returned last. Store it with that entry's effects."""
-        return self._cursor
+        if (entry := self._last_entry) is None:
+            return self._first_cursor
+        return Cursor(entry.position + 1, entry.height, entry.timestamp_us, self._last_block_hash)
+
+    def _take_entry(self) -> Entry | None:
+        while self._blocks:
+            block_hash, entries = self._blocks[0]
+            for entry in entries:
+                self._last_entry, self._last_block_hash = entry, block_hash
+                return entry
+            self._blocks.popleft()
+        return None
+
+    def _encode_poll(self) -> bytes:
+        return self._core._encode_request("poll_log", self._encoded_cursor + encode_option(self._state, encode_bytes))
+
+    def _add_blocks(self, reader: Reader) -> None:
+        state, blocks = reader.read_bytes(), reader.read_list(_read_hash_and_entries)
+        self._state, self._blocks = state, deque(blocks)
+
+
+def _read_hash_and_entries(reader: Reader) -> tuple[bytes, Iterator[Entry]]:
+    read_header(reader)
+    return reader.read_hash(), read_entries(reader)
+
+
+class LogFollower(_Follower, Iterator[Entry]):
+    """The iterator of `Client.follow_log`, for one thread. It can be used again after an UnavailableError."""
 
     def __next__(self) -> Entry:
-        while not self._queue:
-            poll_deadline = Deadline(_MIN_POLL_SECONDS)
-            reply = self._servers.run_read(self._fetch_next, Deadline(self._timeout))
-            if isinstance(reply, Header):
-                self._check_lower_head(reply)
-            elif reply:
-                self._add_blocks(reply)
-                continue
-            time.sleep(poll_deadline.remaining)
-        entry, block_hash = self._queue.popleft()
-        self._cursor = Cursor(entry.position + 1, entry.height, entry.timestamp_us, block_hash)
+        while (entry := self._take_entry()) is None:
+            self._add_blocks(self._core._run_request(self._encode_poll()))
         return entry
 
-    def _fetch_next(self, server: Server, deadline: Deadline) -> list[Block] | Header:
-        """Returns the next blocks, if any, or the server's head if that is below the blocks already verified."""
-        position, tip = self._cursor.position, self._tip
-        wait_ms = int(1000 * min(_MAX_POLL_SECONDS, deadline.remaining / 4)) if self._is_idle else 0
-        # Only the end of the log needs a quorum's confirmation: a server that is cut off would seem idle for ever.
-        freshness = "fresh=true" if self._is_idle else "min_height=0"
-        page = server.fetch_json(f"/v1/log?from={position}&limit=1&wait_ms={wait_ms}&{freshness}", deadline)
-        entries, head_height = get_field(page, "entries", list), get_field(page, "height", int)
-        self._is_idle = True
-        if not entries:
-            # Nothing proves an empty page, so the next poll asks another server.
-            server.lower_priority()
-        if not self._cursor.height:
-            return self._fetch_first_blocks(server, entries, head_height, deadline)
-        first_height = tip.height + 1 if tip else self._cursor.height
-        if head_height >= first_height:
-            blocks = self._chain.fetch_blocks(server, first_height, head_height, deadline)
-            self._is_idle = blocks[-1].header.height == head_height
-            return blocks
-        server.lower_priority()
-        return self._chain.fetch_header(server, head_height, deadline)
 
-    def _fetch_first_blocks(
-        self, server: Server, entries: list[object], head_height: int, deadline: Deadline
-    ) -> list[Block]:
-        if not entries:
-            return []
-        position, height = self._cursor.position, get_field(entries[0], "height", int)
-        blocks = self._chain.fetch_blocks(server, height, head_height, deadline)
-        if not blocks[0].header.first_position <= position < blocks[0].header.end_position:
-            raise VerificationError(f"block at height {height} does not hold position {position}")
-        return blocks
+class AsyncLogFollower(_Follower, AsyncIterator[Entry]):
+    """The iterator of `AsyncClient.follow_log`, for one task. Cancelling a wait loses no entry."""
 
-    def _check_lower_head(self, head: Header) -> None:
-        """Timestamps rise with height, so a lagging server has older ones, and a restored log has newer ones."""
-        cursor = self._cursor
-        if head.height < cursor.height and head.timestamp_us >= cursor.timestamp_us:
-            raise self._create_error(f"its block at height {head.height} is newer than that block")
+    async def __anext__(self) -> Entry:
+        while (entry := self._take_entry()) is None:
+            self._add_blocks(await self._core._await_request(self._encode_poll()))
+        return entry
 
-    def _add_blocks(self, blocks: list[Block]) -> None:
-        cursor, first = self._cursor, blocks[0].header
-        if self._tip and first.parent_hash != self._tip.block_hash:
-            # The lost blocks may all be empty, so the check starts again at the cursor's block.
-            self._tip = None
-            return
-        if not self._tip and cursor.height:
-            if first.block_hash != cursor.block_hash:
-                raise self._create_error(f"its block at that height has hash {first.block_hash.hex()}")
-            if not first.first_position < cursor.position <= first.end_position:
-                raise ValueError(f"cursor position {cursor.position} is outside its block at height {cursor.height}")
-        for header, entries in blocks:
-            block_hash = header.block_hash
-            self._queue.extend((entry, block_hash) for entry in entries if entry.position >= cursor.position)
-        self._tip = blocks[-1].header
 
-    def _create_error(self, evidence: str) -> LogDivergedError:
-        cursor = self._cursor
-        return LogDivergedError(
-            f"the log no longer extends position {cursor.position - 1}, delivered from the block at height "
-            f"{cursor.height} with hash {cursor.block_hash.hex()}: {evidence}"
-        )
+def resolve_cursor(position: int, cursor: Cursor | None) -> Cursor:
+    if position and cursor:
+        raise ValueError("position and cursor exclude each other")
+    return cursor or Cursor(position)

@@ -1,22 +1,20 @@
-"""Operations, their ids and their compact encoding."""
+"""Operations and their ids."""
 
 import re
-import secrets
 import struct
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntEnum, IntFlag
-from typing import NamedTuple
-from uuid import UUID
+from typing import Literal, NamedTuple
+from uuid import UUID, SafeUUID
 
-from ._encoding import check_integer, encode_integer
+from . import _native
+from ._messages import Reader, call_function, check_integer, encode_list, encode_text
 
 NO_REFERENCE = bytes(16)
-LINKED_FLAG = 0x10
-REFERENCE_FLAG = 0x20
-_STORED_VERSION = 1
-_STORED_PREFIX = struct.Struct("<BI")
-_STORED_LAYOUT = struct.Struct("<16sQQQ16sHB?")
+OPERATION_LAYOUT = struct.Struct("<16sQQQ16sHB??16s")
+_GENERATE_ID_REQUEST = encode_text("generate_id")
+
+FreezeDirection = Literal["both", "debit", "credit"]
 
 
 class Kind(IntEnum):
@@ -26,6 +24,16 @@ class Kind(IntEnum):
     UNFREEZE = 3
     ADD_SIGNER = 4
     REVOKE_SIGNER = 5
+    HOLD = 6
+    CAPTURE = 7
+    VOID = 8
+    EXPIRE_HOLD = 9
+    SET_LIMITS = 10
+    SET_PERMISSIONS = 11
+    RECORD_BATCH = 12
+    SCHEDULE_EPOCH = 13
+    ACTIVATE_EPOCH = 14
+    CANCEL_EPOCH = 15
 
 
 class Permissions(IntFlag):
@@ -33,10 +41,14 @@ class Permissions(IntFlag):
     DEBIT_ISSUER = 2
     FREEZE = 4
     ADMINISTER = 8
+    LIMITS = 16
+
+
+KINDS = tuple(Kind)
 
 
 class Operation(NamedTuple):
-    """Store it with `serialize_operations` before submitting: only the same operations make a retry safe."""
+    """Only a transfer's and a hold's fields are what their names say; read the other kinds through `parameters`."""
 
     id: UUID
     debit: int
@@ -46,107 +58,153 @@ class Operation(NamedTuple):
     code: int = 0
     kind: Kind = Kind.TRANSFER
     linked: bool = False
+    up_to: bool = False
+    argument: bytes = NO_REFERENCE
+
+    @property
+    def parameters(self) -> dict[str, str]:
+        """What the operation asks for, as text, under the names of the HTTP API."""
+        reader = call_function("describe_operation", encode_operation(self))
+        return dict(reader.read_list(lambda item: (item.read_text(), item.read_text())))
+
+
+_set_attribute = object.__setattr__
+
+
+def decode_id(raw_id: bytes) -> UUID:
+    # The constructor's checks would take as long as the rest of decoding an entry.
+    operation_id = object.__new__(UUID)
+    _set_attribute(operation_id, "int", int.from_bytes(raw_id))
+    _set_attribute(operation_id, "is_safe", SafeUUID.unknown)
+    return operation_id
 
 
 def generate_id() -> UUID:
     """Returns a UUIDv7 with the current time. By default it can enter the log for 60 s."""
-    random_bits = secrets.randbits(80) & ~(0xF << 76 | 0x3 << 62)
-    return UUID(int=time.time_ns() // 1_000_000 << 80 | 7 << 76 | 2 << 62 | random_bits)
+    return decode_id(_native.call_function(_GENERATE_ID_REQUEST)[1:])
 
 
 def create_transfer(
-    debit: int, credit: int, amount: int, *, linked: bool = False, code: int = 0, reference: bytes = NO_REFERENCE
+    debit: int,
+    credit: int,
+    amount: int,
+    *,
+    linked: bool = False,
+    code: int = 0,
+    reference: bytes = NO_REFERENCE,
+    up_to: bool = False,
 ) -> Operation:
-    """`amount` is in minor units. `linked` ties the transfer to the next operation."""
-    return Operation(generate_id(), debit, credit, amount, reference, code, Kind.TRANSFER, linked)
+    """`amount` is in minor units, and with `up_to` the most that may move. `linked` ties it to the next operation."""
+    return Operation(generate_id(), debit, credit, amount, reference, code, Kind.TRANSFER, linked, up_to)
+
+
+def create_hold(
+    debit: int,
+    credit: int,
+    amount: int,
+    timeout_seconds: int,
+    *,
+    linked: bool = False,
+    code: int = 0,
+    reference: bytes = NO_REFERENCE,
+) -> Operation:
+    """Reserves `amount` and moves nothing. The id of the logged operation is the hold's."""
+    hold = _create_operation(
+        Kind.HOLD, linked, debit=debit, credit=credit, amount=amount, timeout_seconds=timeout_seconds
+    )
+    return hold._replace(code=code, reference=reference)
+
+
+def create_capture(hold_id: UUID, amount: int | None = None, *, linked: bool = False) -> Operation:
+    """Moves `amount`, by default all that is held, and releases the rest."""
+    return _create_operation(Kind.CAPTURE, linked, {"hold_id": str(hold_id)}, amount=amount)
+
+
+def create_void(hold_id: UUID, *, linked: bool = False) -> Operation:
+    return _create_operation(Kind.VOID, linked, {"hold_id": str(hold_id)})
 
 
 def create_open_account(account_id: int, currency: str, *, issuer: bool = False, linked: bool = False) -> Operation:
     if not re.fullmatch("[A-Z]{3}", currency):
         raise ValueError(f"currency must be three upper-case letters, got {currency!r}")
-    reference = currency.encode().ljust(16, b"\0")
-    return Operation(generate_id(), account_id, 0, 0, reference, int(issuer), Kind.OPEN_ACCOUNT, linked)
+    texts = {"currency": currency, "account_kind": "issuer" if issuer else "wallet"}
+    return _create_operation(Kind.OPEN_ACCOUNT, linked, texts, account=account_id)
 
 
-def create_freeze(account_id: int) -> Operation:
-    return Operation(generate_id(), account_id, kind=Kind.FREEZE)
+def create_set_limits(
+    account_id: int, *, min_balance: int | None = None, max_balance: int | None = None, linked: bool = False
+) -> Operation:
+    """Replaces both limits. None is the default of the account's kind."""
+    return _create_operation(
+        Kind.SET_LIMITS, linked, account=account_id, min_balance=min_balance, max_balance=max_balance
+    )
 
 
-def create_unfreeze(account_id: int) -> Operation:
-    return Operation(generate_id(), account_id, kind=Kind.UNFREEZE)
+def create_freeze(account_id: int, *, direction: FreezeDirection = "both", linked: bool = False) -> Operation:
+    return _create_operation(Kind.FREEZE, linked, {"direction": direction}, account=account_id)
 
 
-def create_add_signer(public_key: bytes, permissions: Permissions) -> Operation:
+def create_unfreeze(account_id: int, *, direction: FreezeDirection = "both", linked: bool = False) -> Operation:
+    return _create_operation(Kind.UNFREEZE, linked, {"direction": direction}, account=account_id)
+
+
+def create_add_signer(public_key: bytes, permissions: Permissions, *, linked: bool = False) -> Operation:
     if len(public_key) != 32:
         raise ValueError(f"public_key must have 32 bytes, got {len(public_key)}")
-    debit, credit, reference = struct.unpack("<QQ16s", public_key)
-    return Operation(generate_id(), debit, credit, int(permissions), reference, kind=Kind.ADD_SIGNER)
+    return _create_operation(Kind.ADD_SIGNER, linked, {"public_key": public_key.hex()}, permissions=int(permissions))
 
 
-def create_revoke_signer(signer_index: int) -> Operation:
-    return Operation(generate_id(), signer_index, kind=Kind.REVOKE_SIGNER)
+def create_set_permissions(signer_index: int, permissions: Permissions, *, linked: bool = False) -> Operation:
+    return _create_operation(Kind.SET_PERMISSIONS, linked, signer=signer_index, permissions=int(permissions))
 
 
-def check_id(operation_id: UUID) -> None:
-    if not isinstance(operation_id, UUID) or operation_id.version != 7:
-        raise ValueError(f"id must be a uuid.UUID of version 7, got {operation_id!r}")
+def create_revoke_signer(signer_index: int, *, linked: bool = False) -> Operation:
+    return _create_operation(Kind.REVOKE_SIGNER, linked, signer=signer_index)
 
 
-def check_operation(operation: Operation) -> None:
-    check_id(operation.id)
-    check_integer("debit", operation.debit, 64)
-    check_integer("credit", operation.credit, 64)
-    check_integer("amount", operation.amount, 64)
-    check_integer("code", operation.code, 16)
-    if type(operation.reference) is not bytes or len(operation.reference) != 16:
-        raise ValueError(f"reference must be 16 bytes, got {operation.reference!r}")
-    if type(operation.kind) is not Kind or type(operation.linked) is not bool:
-        raise ValueError(f"kind must be a Kind and linked a bool, got {operation.kind!r} and {operation.linked!r}")
-
-
-def iter_groups(operations: Sequence[Operation]) -> Iterator[list[Operation]]:
-    """Yields each run of linked operations together with the operation that ends it."""
-    group = []
-    for operation in operations:
-        group.append(operation)
-        if not operation.linked:
-            yield group
-            group = []
-    if group:
-        raise ValueError(f"the last operation, {group[-1].id}, must not be linked")
+def _create_operation(
+    kind: Kind, linked: bool, texts: dict[str, str] | None = None, **integers: int | None
+) -> Operation:
+    fields = list((texts or {}).items())
+    for name, value in integers.items():
+        if type(value) is int:
+            fields.append((name, str(value)))
+        elif value is not None:
+            raise ValueError(f"{name} must be an int, got {value!r}")
+    arguments = bytes([kind]) + encode_list(fields, lambda field: encode_text(field[0]) + encode_text(field[1]))
+    return _read_operation(call_function("create_operation", arguments))._replace(linked=linked)
 
 
 def serialize_operations(operations: Sequence[Operation]) -> str:
     """Returns one line of text with every field of `operations`, which must form whole linked groups."""
-    encoded = [_STORED_PREFIX.pack(_STORED_VERSION, len(operations))]
-    for group in iter_groups(operations):
-        for operation in group:
-            check_operation(operation)
-            encoded.append(_STORED_LAYOUT.pack(operation.id.bytes, *operation[1:]))
-    return b"".join(encoded).hex()
+    return call_function("serialize_operations", encode_list(operations, encode_operation)).read_text()
 
 
 def deserialize_operations(text: str) -> list[Operation]:
     """The inverse of `serialize_operations`. Truncated text raises ValueError."""
-    try:
-        rows = _STORED_LAYOUT.iter_unpack(bytes.fromhex(text)[_STORED_PREFIX.size :])
-        operations = [
-            Operation(UUID(bytes=raw_id), debit, credit, amount, reference, code, Kind(kind), linked)
-            for raw_id, debit, credit, amount, reference, code, kind, linked in rows
-        ]
-        if serialize_operations(operations) != text.strip().lower():
-            raise ValueError(f"the version is not {_STORED_VERSION}, or the count is not {len(operations)}")
-    except (ValueError, struct.error) as error:
-        raise ValueError(f"the stored operations are invalid: {error}") from error
-    return operations
+    return call_function("deserialize_operations", encode_text(text)).read_list(_read_operation)
 
 
-def encode_compact(operation: Operation) -> bytes:
-    debit, credit, amount, code = (
-        encode_integer(value, (value.bit_length() + 7) // 8)
-        for value in (operation.debit, operation.credit, operation.amount, operation.code)
-    )
-    reference = b"" if operation.reference == NO_REFERENCE else operation.reference
-    flags = operation.kind | (LINKED_FLAG if operation.linked else 0) | (REFERENCE_FLAG if reference else 0)
-    prefix = bytes((flags, len(debit) | len(credit) << 4, len(amount) | len(code) << 4))
-    return b"".join((prefix, operation.id.bytes, debit, credit, amount, code, reference))
+def encode_id(operation_id: UUID) -> bytes:
+    if not isinstance(operation_id, UUID) or operation_id.int >> 62 & 0x3C003 != 0x1C002:
+        raise ValueError(f"id must be a uuid.UUID of version 7, got {operation_id!r}")
+    return operation_id.bytes
+
+
+def encode_operation(operation: Operation) -> bytes:
+    operation_id, debit, credit, amount, reference, code, kind, linked, up_to, argument = operation
+    check_integer("debit", debit, 64)
+    check_integer("credit", credit, 64)
+    check_integer("amount", amount, 64)
+    check_integer("code", code, 16)
+    if not (type(reference) is type(argument) is bytes and len(reference) == len(argument) == 16):
+        raise ValueError(f"reference must be 16 bytes, like argument, got {reference!r} and {argument!r}")
+    if type(kind) is not Kind or not type(linked) is type(up_to) is bool:
+        raise ValueError(f"kind must be a Kind, and linked and up_to bools, got {kind!r}, {linked!r} and {up_to!r}")
+    raw_id = encode_id(operation_id)
+    return OPERATION_LAYOUT.pack(raw_id, debit, credit, amount, reference, code, kind, linked, up_to, argument)
+
+
+def _read_operation(reader: Reader) -> Operation:
+    raw_id, debit, credit, amount, reference, code, kind, *rest = reader.read_fields(OPERATION_LAYOUT)
+    return Operation(decode_id(raw_id), debit, credit, amount, reference, code, KINDS[kind], *rest)

@@ -1,11 +1,16 @@
 """What is proven about submitted ids."""
 
+import struct
 from dataclasses import dataclass, field
 from enum import StrEnum
 from uuid import UUID
 
-from .blocks import Entry
-from .proofs import AbsenceStatement
+from ._messages import Reader
+from .blocks import Entry, read_entry
+from .operations import decode_id
+from .proofs import AbsenceStatement, read_statement
+
+_OUTCOME_PREFIX = struct.Struct("<16sB??")
 
 
 class Status(StrEnum):
@@ -47,3 +52,22 @@ class Outcome:
         if self.status is Status.UNKNOWN:
             return self.unknown_reason
         return self.entry.result.name.lower() if self.entry and self.status is Status.REJECTED else None
+
+
+_STATUSES = tuple(Status)
+
+
+def read_outcomes(reader: Reader) -> list[Outcome]:
+    statements = reader.read_list(read_statement)
+
+    def read_outcome(reader: Reader) -> Outcome:
+        raw_id, status, group_differs, has_entry = reader.read_fields(_OUTCOME_PREFIX)
+        if has_entry:
+            entry, receipt = read_entry(reader), reader.read_bytes()
+            return Outcome(decode_id(raw_id), _STATUSES[status], entry, receipt, (), None, group_differs)
+        absence = tuple(reader.read_list(lambda item: statements[item.read_integer(4)]))
+        reason = reader.read_option(lambda item: UnknownReason(item.read_text()))
+        detail = reader.read_option(Reader.read_text)
+        return Outcome(decode_id(raw_id), _STATUSES[status], None, None, absence, detail, group_differs, reason)
+
+    return reader.read_list(read_outcome)

@@ -2,24 +2,24 @@
 
 import os
 import stat
-import struct
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
-from nacl.signing import SigningKey
-
-from ._encoding import check_integer, compute_digest
+from ._messages import call_function, call_method, check_integer, encode_integer, encode_list
 from .genesis import Genesis
-from .operations import Operation, encode_compact
+from .operations import Operation, encode_operation
+from .proofs import ProofVerifier
 
 
 class Signer:
     def __init__(self, genesis: Genesis, seed: bytes, index: int | None = None) -> None:
         """`seed` is the 32-byte Ed25519 private key. `index` is required for a key added after the genesis."""
-        self._cluster_id = genesis.cluster_id
-        self._key = SigningKey(seed)
-        self.public_key = bytes(self._key.verify_key)
+        if type(seed) is not bytes or len(seed) != 32:
+            raise ValueError("seed must be 32 bytes")
+        self._genesis = genesis
+        self._seed = seed
+        self.public_key = call_function("get_public_key", seed).read_hash()
         if index is None:
             if self.public_key not in genesis.signer_keys:
                 raise ValueError(f"public key {self.public_key.hex()} is not in the genesis; pass its signer index")
@@ -40,5 +40,8 @@ class Signer:
 
     def sign_envelope(self, operations: Sequence[Operation]) -> bytes:
         """Returns the canonical envelope of 1 to 8,192 valid operations that form whole groups."""
-        payload = struct.pack("<HH", self.index, len(operations)) + b"".join(map(encode_compact, operations))
-        return payload + self._key.sign(compute_digest("envelope", self._cluster_id, payload)).signature
+        arguments = self._encode_key() + encode_list(operations, encode_operation)
+        return call_method(ProofVerifier(self._genesis)._session, "sign_envelope", arguments).read_bytes()
+
+    def _encode_key(self) -> bytes:
+        return encode_integer("index", self.index, 16) + self._seed

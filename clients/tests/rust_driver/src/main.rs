@@ -64,7 +64,7 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
         }
         ("read_balance", [id]) => {
             let proven = client.read_account(id.parse()?).await?;
-            vec![proven.map(|proven| proven.account.balance.to_string()).unwrap_or_default()]
+            vec![proven.map(|proven| proven.state.account.balance.to_string()).unwrap_or_default()]
         }
         ("verify_receipt", [receipt]) => {
             vec![

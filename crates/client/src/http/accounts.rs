@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query};
-use attestlog_types::{Account, NodeIndex};
+use attestlog_types::{Account, AccountState, NodeIndex};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
 use super::error::{ServerError, check_min_height};
@@ -21,6 +21,13 @@ pub struct ProvenAccount {
     pub proof: BalanceProof,
 }
 
+/// Like [`ProvenAccount`], with the verified sums of its holds and its limits, which `proof` does not cover.
+#[derive(Clone, Debug)]
+pub struct AccountRead {
+    pub state: AccountState,
+    pub proof: BalanceProof,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct AccountRequest {
     is_fresh: bool,
@@ -30,7 +37,7 @@ pub(super) struct AccountRequest {
 
 impl SharedRequest for AccountRequest {
     type Item = u64;
-    type Reply = HashMap<u64, ProvenAccount>;
+    type Reply = HashMap<u64, AccountRead>;
     const MAX_ITEMS: usize = MAX_ACCOUNT_IDS;
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
@@ -55,11 +62,12 @@ impl SharedRequest for AccountRequest {
             return Err(ServerError::new_mismatch());
         }
         let accounts = proof.check_inclusion(&finality.header)?;
-        let prove_account = |id| {
-            let proof = BalanceProof { finality: (*finality).clone(), account: accounts.extract_proof(id)? };
-            Some((id, ProvenAccount { account: *proof.account.get_account(), proof }))
+        let prove_account = |state: AccountState| {
+            let (account, finality) = (state.account, (*finality).clone());
+            let proof = BalanceProof { finality, account: accounts.extract_proof(account.id)? };
+            Some((account.id, AccountRead { state, proof }))
         };
-        Ok(ids.into_iter().filter_map(prove_account).collect())
+        Ok(accounts.iter_states().filter_map(prove_account).collect())
     }
 }
 
@@ -97,7 +105,7 @@ impl Denials {
 
 impl Client {
     /// Returns `None` only if verifiers with a third of the stake have signed that the account does not exist.
-    pub async fn read_account(&self, id: u64) -> Result<Option<ProvenAccount>, ClientError> {
+    pub async fn read_account(&self, id: u64) -> Result<Option<AccountRead>, ClientError> {
         let min_height = self.min_height.filter(|height| *height > self.get_verified_height()).unwrap_or(0);
         let request = AccountRequest { is_fresh: self.is_fresh(), min_height };
         let denials = &Denials {

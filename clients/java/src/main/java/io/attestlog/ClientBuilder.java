@@ -1,0 +1,92 @@
+package io.attestlog;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+
+/** The settings of a {@link Client}. It needs at least one gateway or node. */
+public final class ClientBuilder {
+    private final Genesis genesis;
+    private List<String> gatewayUrls = List.of();
+    private String gatewayToken = "";
+    private List<String> nodeUrls = List.of();
+    private String nodeToken = "";
+    private Signer signer;
+    private String keyNamespace = "default";
+    private Duration timeout = Duration.ofSeconds(30);
+    private long verifiedHeight;
+    private String caFile;
+    // `CompletableFuture` would replace the pool itself with a thread for each task on a machine with two cores.
+    private Executor executor = ForkJoinPool.commonPool()::execute;
+
+    ClientBuilder(Genesis genesis) {
+        this.genesis = Objects.requireNonNull(genesis, "genesis");
+    }
+
+    /** Gateways take submissions and reads. */
+    public ClientBuilder gateways(List<String> urls, String token) {
+        gatewayUrls = List.copyOf(urls);
+        gatewayToken = Objects.requireNonNull(token, "token");
+        return this;
+    }
+
+    /**
+     * Nodes take reads, and recover outcomes whose reply was lost. {@code token} must not have the {@code submit} scope:
+     * a faulty node could use it to have a gateway sign any transfer.
+     */
+    public ClientBuilder nodes(List<String> urls, String token) {
+        nodeUrls = List.copyOf(urls);
+        nodeToken = Objects.requireNonNull(token, "token");
+        return this;
+    }
+
+    /** Without a signer, the gateway signs. */
+    public ClientBuilder signer(Signer signer) {
+        this.signer = signer;
+        return this;
+    }
+
+    /** The namespace of idempotency keys, which must be that of the gateways' token unless there is a signer. */
+    public ClientBuilder keyNamespace(String namespace) {
+        keyNamespace = Objects.requireNonNull(namespace, "namespace");
+        return this;
+    }
+
+    /** The duration of a whole call, retries included. The default is 30 s. */
+    public ClientBuilder timeout(Duration timeout) {
+        this.timeout = Client.checkTimeout(timeout);
+        return this;
+    }
+
+    /** The {@link Client#verifiedHeight} of an earlier client. */
+    public ClientBuilder verifiedHeight(long height) {
+        verifiedHeight = Client.checkHeight(height);
+        return this;
+    }
+
+    /** A PEM file with the certificate authorities to trust instead of the operating system's. */
+    public ClientBuilder caFile(Path path) {
+        caFile = path.toString();
+        return this;
+    }
+
+    /** Completes the futures. The default is the common pool. */
+    public ClientBuilder executor(Executor executor) {
+        this.executor = Objects.requireNonNull(executor, "executor");
+        return this;
+    }
+
+    /** Connections open on first use. */
+    public Client build() {
+        RequestWriter settings = new RequestWriter(genesis.json).writeBoolean(true).writeLong(verifiedHeight);
+        settings.writeList(gatewayUrls, RequestWriter::writeText).writeText(gatewayToken);
+        settings.writeList(nodeUrls, RequestWriter::writeText).writeText(nodeToken);
+        settings.writeNullable(signer, Signer::writeSigner).writeText(keyNamespace);
+        settings.writeNullable(caFile, RequestWriter::writeText);
+        settings.writeBoolean(false); // No certificates apart from the file's
+        return new Client(new Dispatcher(new Session(settings), executor), timeout, null);
+    }
+}

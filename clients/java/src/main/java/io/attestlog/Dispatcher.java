@@ -1,0 +1,125 @@
+package io.attestlog;
+
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** Starts the calls of one session, and completes them from a daemon thread. No native thread enters the JVM. */
+final class Dispatcher {
+    private static final System.Logger LOGGER = System.getLogger("io.attestlog");
+    private static final long LOG_RECORD_ID = 0;
+
+    final Session session;
+    private final Executor executor;
+    private final Map<Long, CompletableFuture<ResponseReader>> responses = new ConcurrentHashMap<>();
+    private final AtomicLong lastCallId = new AtomicLong(LOG_RECORD_ID);
+    private final Thread thread = new Thread(this::dispatchResponses, "attestlog-dispatcher");
+    private boolean isClosed;
+
+    /** A request, and the reader of its result. */
+    record Call<T>(RequestWriter request, Function<ResponseReader, T> readResult) {}
+
+    Dispatcher(Session session, Executor executor) {
+        this.session = session;
+        this.executor = executor;
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    <T> T runCall(Call<T> call) throws InterruptedException {
+        long callId = lastCallId.incrementAndGet();
+        try {
+            return call.readResult().apply(startCall(callId, call).get().checkStatus());
+        } catch (InterruptedException interruption) {
+            cancelCall(callId);
+            throw interruption;
+        } catch (ExecutionException error) {
+            throw new IllegalStateException("the client's dispatcher has failed", error.getCause());
+        }
+    }
+
+    /** The result completes on the executor, so that a caller's continuation cannot stall other calls. */
+    <T> CompletableFuture<T> runCallAsync(Call<T> call) {
+        long callId = lastCallId.incrementAndGet();
+        CompletableFuture<T> result =
+                startCall(callId, call).thenApplyAsync(reader -> call.readResult().apply(reader.checkStatus()), executor);
+        result.whenComplete((value, error) -> {
+            if (error != null) {
+                cancelCall(callId);
+            }
+        });
+        return result;
+    }
+
+    /** Refuses new calls, and waits for those in progress. */
+    void close() {
+        synchronized (this) {
+            if (!isClosed) {
+                isClosed = true;
+                Native.cancelCall(session.handle, lastCallId.incrementAndGet());
+            }
+        }
+        try {
+            if (Thread.currentThread() != thread) {
+                thread.join();
+            }
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private CompletableFuture<ResponseReader> startCall(long callId, Call<?> call) {
+        CompletableFuture<ResponseReader> response = new CompletableFuture<>();
+        byte[] request = call.request().toBytes();
+        synchronized (this) {
+            if (isClosed) {
+                throw new IllegalStateException("the client is closed");
+            }
+            responses.put(callId, response);
+        }
+        Native.startCall(session.handle, callId, request);
+        return response;
+    }
+
+    private synchronized void cancelCall(long callId) {
+        if (responses.remove(callId) != null) {
+            Native.cancelCall(session.handle, callId);
+        }
+    }
+
+    private synchronized boolean isFinished() {
+        return isClosed && responses.isEmpty();
+    }
+
+    private void dispatchResponses() {
+        try {
+            while (!isFinished()) {
+                ResponseReader reader = new ResponseReader(ByteBuffer.wrap(Native.awaitCompletions(session.handle)));
+                for (int count = reader.readInt(); count > 0; count--) {
+                    dispatchResponse(reader.readLong(), reader.readNested());
+                }
+            }
+        } catch (RuntimeException | Error failure) {
+            synchronized (this) {
+                isClosed = true;
+            }
+            responses.values().forEach(response -> response.completeExceptionally(failure));
+            throw failure;
+        }
+    }
+
+    private void dispatchResponse(long callId, ResponseReader reader) {
+        CompletableFuture<ResponseReader> response = responses.remove(callId);
+        if (response != null) {
+            response.complete(reader);
+        } else if (callId == LOG_RECORD_ID) {
+            LOGGER.log(reader.readBoolean() ? Level.WARNING : Level.INFO, reader.readText());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+"""What the blocking and the asyncio client share: the native session, and the requests."""
+
+import functools
+import os
+import ssl
+import struct
+from collections.abc import Sequence
+from uuid import UUID
+
+from ._messages import (
+    Reader,
+    call_method,
+    encode_bytes,
+    encode_integer,
+    encode_list,
+    encode_option,
+    encode_text,
+    open_response,
+    open_session,
+)
+from ._native import Session
+from ._waiting import await_call, run_call
+from .errors import RequestError
+from .genesis import Genesis
+from .operations import Operation, encode_id, encode_operation
+from .proofs import Account, read_account
+from .signer import Signer
+
+_TIMEOUT_LAYOUT = struct.Struct("<d")
+
+
+class ClientCore:
+    """Trusts `genesis` and no server. It can be shared by threads, and used after `fork`.
+
+    Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
+    `node_urls`. `timeout` is the duration of a call in seconds, retries included. `min_height` is the
+    `verified_height` of an earlier client. Of `ssl_context`, only the certificate authorities are used.
+
+    `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        *,
+        gateway_urls: Sequence[str] = (),
+        gateway_token: str = "",
+        node_urls: Sequence[str] = (),
+        node_token: str = "",
+        signer: Signer | None = None,
+        key_namespace: str = "default",
+        timeout: float = 30.0,
+        min_height: int = 0,
+        ca_file: str | os.PathLike[str] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        if isinstance(gateway_urls, str) or isinstance(node_urls, str):
+            raise ValueError("gateway_urls and node_urls must be lists, with at least one URL between them")
+        if ca_file is not None and ssl_context is not None:
+            raise ValueError("ca_file and ssl_context exclude each other")
+        self._genesis = genesis
+        self._timeout = _check_timeout(timeout)
+        self._settings = b"".join(
+            [
+                encode_list(list(gateway_urls), encode_text) + encode_text(gateway_token),
+                encode_list(list(node_urls), encode_text) + encode_text(node_token),
+                encode_option(signer, Signer._encode_key) + encode_text(key_namespace),
+                encode_option(ca_file, lambda path: encode_bytes(os.fsencode(os.path.abspath(path)))),
+                encode_option(ssl_context, _encode_authorities),
+            ]
+        )
+        self._open_session(min_height)
+
+    @property
+    def verified_height(self) -> int:
+        """The highest height that a proof has shown. No later `read_account` is below it."""
+        return call_method(self._session, "get_verified_height").read_integer()
+
+    def close(self) -> None:
+        """Closes the connections once the calls in progress have ended. A later call opens new ones."""
+        self._open_session(self.verified_height)
+
+    def _open_session(self, min_height: int) -> None:
+        settings = encode_integer("min_height", min_height) + self._settings
+        self._session = open_session(encode_text(self._genesis.json_text) + b"\1" + settings)
+        self._process_id = os.getpid()
+
+    def _get_session(self) -> Session:
+        # A child of `fork` has neither the threads nor the right to use the connections of its parent.
+        if self._process_id != os.getpid():
+            self._open_session(self.verified_height)
+        return self._session
+
+    def _run_request(self, request: bytes) -> Reader:
+        return open_response(run_call(self._get_session(), request))
+
+    async def _await_request(self, request: bytes) -> Reader:
+        return open_response(await await_call(self._get_session(), request))
+
+    def _encode_request(
+        self, method: str, arguments: bytes, timeout: float | None = None, min_height: int | None = None
+    ) -> bytes:
+        timeout = self._timeout if timeout is None else _check_timeout(timeout)
+        return (
+            encode_text(method) + _TIMEOUT_LAYOUT.pack(timeout) + encode_option(min_height, _encode_height) + arguments
+        )
+
+    def _encode_submission(self, operations: Sequence[Operation], key: str | None, timeout: float | None) -> bytes:
+        if not (key is None or isinstance(key, str)):
+            raise ValueError(f"idempotency_key must be a str, got {key!r}")
+        arguments = encode_list(operations, encode_operation) + encode_option(key, encode_text)
+        return self._encode_request("submit", arguments, timeout)
+
+
+_encode_height = functools.partial(encode_integer, "min_height")
+
+
+def encode_lookup_item(item: Operation | UUID) -> bytes:
+    return b"\1" + encode_operation(item) if isinstance(item, Operation) else b"\0" + encode_id(item)
+
+
+def read_existing_account(reader: Reader, account_id: int) -> Account:
+    if account := reader.read_option(read_account):
+        return account
+    raise RequestError(f"account {account_id} does not exist", 404)
+
+
+def _check_timeout(timeout: float) -> float:
+    if not timeout > 0:
+        raise ValueError(f"timeout must be a positive number of seconds, got {timeout!r}")
+    return timeout
+
+
+def _encode_authorities(ssl_context: ssl.SSLContext) -> bytes:
+    if not (certificates := ssl_context.get_ca_certs(binary_form=True)):
+        raise ValueError("ssl_context lists no certificate authority; pass the certificates as ca_file")
+    return encode_list(certificates, encode_bytes)
