@@ -23,6 +23,7 @@ SEED = "public seed of throwaway test keys; never use it elsewhere"
 NODE_NAMES = ["verifier-0", "verifier-1", "sequencer-0", "observer-0"]
 ACCOUNTS = "id,currency,balance,kind\n1,KES,-5000,issuer\n254700000001,KES,5000,wallet\n254700000002,KES,0,wallet\n"
 STORED_PATTERNS = ["genesis*", "tokens.toml", "gateway/gateway.toml", "nodes/*/node.toml", "data/*"]
+CLOCK_OFFSET_DAYS = 365
 SEALED_COMMANDS = [
     "transfer --debit 254700000001 --credit 254700000002 --amount 1200",
     "transfer --debit 254700000002 --credit 254700000001 --amount 9999",
@@ -100,10 +101,16 @@ def write_release(cluster):
             archive.add(path, path.relative_to(cluster.directory))
 
 
-if __name__ == "__main__":
-    # The blocks are dated a year back, so that a machine whose clock is behind can extend the chain.
+def use_past_clock():
+    """Dates the blocks of later commands back, so that a machine whose clock is behind can extend the chain."""
     os.environ.update(
-        LD_PRELOAD="/usr/$LIB/faketime/libfaketime.so.1", FAKETIME="-1y", FAKETIME_DONT_FAKE_MONOTONIC="1"
+        LD_PRELOAD="/usr/$LIB/faketime/libfaketime.so.1",
+        FAKETIME=f"-{CLOCK_OFFSET_DAYS}d",
+        FAKETIME_DONT_FAKE_MONOTONIC="1",
     )
+
+
+if __name__ == "__main__":
+    use_past_clock()
     with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory)) as new_cluster:
         write_release(new_cluster)
