@@ -2,10 +2,13 @@
 
 import asyncio
 import json
+import os
 import random
 import re
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+
+from faulty_cluster import IS_FULL_SCALE
 
 RETRY_DELAY_SECONDS = 0.2
 PROCESS_COUNT = 4
@@ -78,7 +81,7 @@ async def run_clients(address, token, seconds, client_count, client, arguments):
     clients = asyncio.gather(*(client(HttpConnection(pair, token, counts), *arguments) for pair in streams))
     done, _ = await asyncio.wait([clients], timeout=seconds)
     # A slow machine gets the time for a first answer.
-    while not done and not counts["entries"]:
+    while not done and not IS_FULL_SCALE and not counts["entries"]:
         done, _ = await asyncio.wait([clients], timeout=0.1)
     if done:
         clients.result()
@@ -88,6 +91,8 @@ async def run_clients(address, token, seconds, client_count, client, arguments):
 
 
 def run_process(*arguments):
+    # Real clients have their own machines.
+    os.nice(19)
     return asyncio.run(run_clients(*arguments))
 
 

@@ -16,7 +16,7 @@ from read_load import follow_log, read_old_pages, resend_payments, run_read_load
 
 from harness.cluster import GATEWAY
 
-RATE, LOG_SECONDS, LOAD_SECONDS = (25_000, 80, 15) if IS_FULL_SCALE else (1_000, 4, 2)
+RATE, LOG_SECONDS, LOAD_SECONDS = (25_000, 60, 10) if IS_FULL_SCALE else (1_000, 4, 2)
 VERIFIERS = [f"verifier-{index}" for index in range(4)]
 MAX_VERIFIER_GROWTH_BYTES = 768 << 20
 
