@@ -9,7 +9,7 @@ use clap::Args;
 use crate::csv_input::{Column, ColumnArguments, CsvReader, Row};
 
 /// Every column of `attestlog export balances`. The first four are required.
-const COLUMN_NAMES: [&str; 10] = [
+pub const COLUMN_NAMES: [&str; 10] = [
     "id",
     "currency",
     "balance",

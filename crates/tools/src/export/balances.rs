@@ -8,7 +8,6 @@ use attestlog_types::{AccountState, Currency, FreezeDirection, Header};
 use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
-use crate::import::is_import_marker;
 use crate::output::create_progress_bar;
 use crate::source::Source;
 use crate::state::{ChunkFile, StateFile, Turnover};
@@ -138,7 +137,7 @@ fn visit_accounts(
         let turnovers =
             turnovers.map(|file| file.read_chunk(index, state.get_account_count())).transpose()?;
         for (offset, account_state @ AccountState { account, .. }) in accounts.iter().enumerate() {
-            if export.includes_account(account.id) && !is_import_marker(account) {
+            if export.includes_account(account.id) {
                 missing_ids.remove(&account.id);
                 let turnover = turnovers.as_ref().map_or_else(Turnover::default, |chunk| chunk[offset]);
                 visit(export, account_state, turnover)?;

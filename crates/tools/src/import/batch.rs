@@ -74,21 +74,17 @@ pub fn identify_rows(rows: &mut [InputRow]) -> Hash {
 /// machine can find the outcomes, and concurrent imports send the same ids.
 #[derive(Clone, Copy, Debug)]
 pub struct Lease {
-    /// Counts the leases of all batches.
-    pub index: u32,
-    pub time_seconds: u32,
-    /// The lease begins a new attempt, which sends the rejected rows again.
-    pub is_retry: bool,
+    /// The index of its record among those of all batches.
+    pub index: u64,
+    pub time_ms: u64,
+    /// From 1. A lease with a higher number than the one before sends the rejected rows again.
+    pub attempt: u32,
 }
 
 impl Lease {
-    pub fn get_time_ms(self) -> u64 {
-        u64::from(self.time_seconds) * 1000
-    }
-
     pub fn derive_id(self, row: &InputRow) -> TransferId {
         let hash = ROW_ID_DOMAIN.hash_value(&(self.index, get_payment_key(&row.operation), row.occurrence));
-        TransferId::new(self.get_time_ms(), u128::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")))
+        TransferId::new(self.time_ms, u128::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")))
     }
 }
 
@@ -103,7 +99,7 @@ mod tests {
             |code: &u16| InputRow::new(0, Operation { code: *code, linked: *code == 9, ..payment });
         let mut rows: Vec<_> = codes.iter().map(create_row).collect();
         let hash = identify_rows(&mut rows);
-        let lease = Lease { index: 3, time_seconds: 1_800_000_000, is_retry: false };
+        let lease = Lease { index: 3, time_ms: 1_800_000_000_000, attempt: 1 };
         let mut ids: Vec<_> = rows.iter().map(|row| (row.operation.code, lease.derive_id(row))).collect();
         ids.sort();
         (hash, ids)

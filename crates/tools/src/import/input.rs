@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
-use attestlog_config::accounts_file::{CurrencyArguments, parse_account_kind, parse_currency};
+use attestlog_config::accounts_file::{
+    COLUMN_NAMES, CurrencyArguments, parse_account_kind, parse_currency, parse_frozen, parse_limits,
+};
 use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
 use attestlog_types::{
     AccountKind, Currency, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId, parse_reference,
@@ -67,7 +69,7 @@ pub fn read_accounts(
     currencies: &CurrencyArguments,
 ) -> Result<Vec<InputRow>> {
     let mut reader = CsvReader::open(path, &["id", "currency"])?;
-    let columns = reader.find_columns(["id", "currency", "kind", "balance", "frozen"], arguments)?;
+    let columns = reader.find_columns(COLUMN_NAMES, arguments)?;
     collect_rows(path, reader, |row| parse_account(row, columns, currencies))
 }
 
@@ -127,14 +129,23 @@ fn parse_transfer(row: &Row, columns: [Column; 7], has_control_total: bool) -> R
     Ok(InputRow { currency, ..InputRow::new(row.get_line(), operation) })
 }
 
-fn parse_account(row: &Row, columns: [Column; 5], currencies: &CurrencyArguments) -> Result<InputRow> {
-    let [id, currency, kind, balance, frozen] = columns;
+fn parse_account(row: &Row, columns: [Column; 10], currencies: &CurrencyArguments) -> Result<InputRow> {
+    let [id, currency, balance, kind, frozen, min_balance, max_balance, frozen_direction, held, available] =
+        columns;
     row.check_terminated(&[id])?;
-    if !row.get_text(balance)?.is_empty() && row.parse_i128(balance)? != 0 {
-        return Err(row.make_error(balance, "is not 0; open the account empty and fund it with a transfer"));
+    for column in [balance, held, available] {
+        if !row.get_text(column)?.is_empty() && row.parse_i128(column)? != 0 {
+            return Err(
+                row.make_error(column, "is not 0; open the account empty and fund it with a transfer")
+            );
+        }
     }
-    if row.parse_bool(frozen)? {
-        return Err(row.make_error(frozen, "is not false; open the account and then run `attestlog freeze`"));
+    for column in [frozen, frozen_direction] {
+        if parse_frozen(row, column)? != (false, false) {
+            return Err(
+                row.make_error(column, "is not false; open the account and then run `attestlog freeze`")
+            );
+        }
     }
     let kind = if row.get_text(kind)?.is_empty() {
         row.check_terminated(&[kind])?;
@@ -142,6 +153,12 @@ fn parse_account(row: &Row, columns: [Column; 5], currencies: &CurrencyArguments
     } else {
         parse_account_kind(row, kind)?
     };
+    let (minimum, maximum) = parse_limits(row, min_balance, max_balance)?;
+    let has_default_minimum = minimum.is_none_or(|minimum| minimum == 0 && kind == AccountKind::Wallet);
+    if let Some(column) = (!has_default_minimum).then_some(min_balance).or(maximum.map(|_| max_balance)) {
+        return Err(row
+            .make_error(column, "is not the default; open the account and then run `attestlog set-limits`"));
+    }
     let (id, currency) = (row.parse_u64(id)?, currencies.parse_currency(row, currency)?);
     Ok(InputRow::new(row.get_line(), Operation::new_open_account(TransferId::new(0, 0), id, currency, kind)))
 }

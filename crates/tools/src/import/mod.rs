@@ -31,7 +31,6 @@ use journal::{Heading, Journal};
 use local_evidence::{ImportPaths, LocalEvidence};
 use progress::Progress;
 use record::BatchStore;
-pub use record::is_import_marker;
 use totals::Expectations;
 use transfers::Payment;
 
@@ -192,7 +191,7 @@ impl ImportArguments {
                 (evidence.identify_batch(content_hash), evidence)
             }
         };
-        let store = BatchStore { reader: reader.clone() };
+        let store = BatchStore::new(reader.clone());
         let mut payment = Payment { store, submitter: submitter.as_ref(), batch, evidence, progress };
         let first_lease = payment.pay_batch(self.retry_rejected).await?;
         if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {

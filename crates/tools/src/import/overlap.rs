@@ -11,7 +11,7 @@ use super::NEW_BATCH_ADVICE;
 use super::batch::{Batch, BatchName, Lease};
 use super::input::InputRow;
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
-use super::record::{BatchRecord, BatchStore};
+use super::record::{BatchHistory, BatchStore};
 use crate::cutoff::format_time;
 use crate::output::create_progress_bar;
 
@@ -27,17 +27,19 @@ const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn check_other_batches(
     store: &BatchStore,
     batch: &Batch,
-    record: &BatchRecord,
-    start_index: u32,
+    history: &BatchHistory,
+    start_index: u64,
     rows: &[&InputRow],
 ) -> Result<()> {
-    let first_index = record.leases.first().map(|lease| lease.index);
-    let mut indexes: Vec<_> = (start_index.max(first_index.unwrap_or(0))..record.lease_count).collect();
-    indexes.retain(|index| record.leases.iter().all(|lease| lease.index != *index));
+    let first_index = history.leases.first().map(|lease| lease.index);
+    let mut leases = store.list_leases(history);
+    leases.retain(|(lease, _)| {
+        lease.index >= start_index.max(first_index.unwrap_or(0))
+            && history.leases.iter().all(|own| own.index != lease.index)
+    });
     match (&batch.name, first_index) {
         (BatchName::Named(name), None) => {
-            if let Some(index) = record.same_content_index {
-                let time = describe_time(store.load_lease(index).await?);
+            if let Some(time) = history.same_content_lease.map(describe_time) {
                 tracing::warn!(
                     "the same rows were imported at {time}; the new batch {name:?} pays them again"
                 );
@@ -45,40 +47,38 @@ pub async fn check_other_batches(
             return Ok(());
         }
         (BatchName::Unnamed, None) => {
-            if let Some(index) = record.same_content_index {
+            if let Some(time) = history.same_content_lease.map(describe_time) {
                 bail!(
-                    "nothing was sent: the same rows were imported at {}, with --batch or by release 0.1.0. \
-                     To continue that import, pass its --batch name or its --journal. {NEW_BATCH_ADVICE}",
-                    describe_time(store.load_lease(index).await?)
+                    "nothing was sent: the same rows were imported at {time}, with --batch or by release 0.1.0. \
+                     To continue that import, pass its --batch name or its --journal. {NEW_BATCH_ADVICE}"
                 );
             }
             ensure!(
-                indexes.len() * rows.len() <= MAX_LOOKUP_COUNT,
+                leases.len() * rows.len() <= MAX_LOOKUP_COUNT,
                 "nothing was sent: comparing {} rows with {} earlier imports exceeds {MAX_LOOKUP_COUNT} lookups. \
                  {NEW_BATCH_ADVICE}",
                 rows.len(),
-                indexes.len()
+                leases.len()
             );
         }
-        _ => indexes = store.filter_by_name(&indexes, &BatchName::Unnamed).await?,
+        _ => leases.retain(|(_, is_unnamed)| *is_unnamed),
     }
     if rows.is_empty() {
         return Ok(());
     }
-    let progress_bar = create_progress_bar(indexes.len() as u64, "earlier imports");
-    let check_index = async |index| {
-        check_lease(store, store.load_lease(index).await?, rows).await.inspect(|()| progress_bar.inc(1))
-    };
+    let progress_bar = create_progress_bar(leases.len() as u64, "earlier imports");
+    let check_other =
+        async |(lease, _)| check_lease(store, lease, rows).await.inspect(|()| progress_bar.inc(1));
     // The newest first, since a copy usually repeats a recent import.
-    stream::iter(indexes.into_iter().rev())
-        .map(check_index)
+    stream::iter(leases.into_iter().rev())
+        .map(check_other)
         .buffered(MAX_CONCURRENT_LEASES)
         .try_collect()
         .await
 }
 
 pub fn describe_time(lease: Lease) -> String {
-    format_time(lease.get_time_ms() * 1000)
+    format_time(lease.time_ms * 1000)
 }
 
 async fn check_lease(store: &BatchStore, lease: Lease, rows: &[&InputRow]) -> Result<()> {

@@ -1,100 +1,72 @@
-//! The batch records in the ledger.
-//!
-//! Format 1 has no such record, so each fact is the existence of a marker: an empty account whose id is the hash
-//! of the fact. Accounts are permanent and survive pruning, and a linked group of `open_account` operations is a
-//! compare-and-set. `docs/import.md` has the rules, and `journal/import-batches.md` the alternatives.
+//! An import's leases, as the ledger's batch records. Appending a record is a compare-and-set on their count.
+//! `docs/import.md` has the layout, and `journal/import-batches.md` the alternatives.
 
-use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::{Outcome, Reader, Submitter, generate_id};
-use attestlog_types::{Account, AccountKind, Currency, Domain, Hash, Operation, ResultCode, TransferId};
-use borsh::BorshSerialize;
+use std::cell::RefCell;
+
+use anyhow::{Context, Result, bail};
+use attestlog_client::{Outcome, Reader, Submitter};
+use attestlog_types::{Action, BatchRecord, Domain, Hash, Operation, ResultCode, TransferId};
 
 use super::batch::{Batch, BatchName, Lease};
-use super::queries::read_currencies;
 
-const MARKER_DOMAIN: Domain = Domain::new("attestlog/1/import-marker");
-/// ISO 4217's code for "no currency".
-const MARKER_CURRENCY: Currency = Currency(*b"XXX");
-const MARKER_ID_PREFIX: u64 = 0xf << 60;
-const LEASE_PROBE_COUNT: u32 = 256;
+const NAME_DOMAIN: Domain = Domain::new("attestlog/2/import-name");
+/// The bytes of a record's `name` that identify the batch. The others identify its journal of release 0.1.0.
+const NAME_BYTES: usize = 12;
+/// The `code` of a record that closes a lease. Any other is a lease's attempt number.
+const FINISHED_CODE: u16 = 0;
+/// Only concurrent imports cause a conflict, and a lease that is not closed still expires.
+const MAX_FINISH_ATTEMPTS: usize = 8;
 
-/// A fact about one lease. The encoding is permanent: add variants only at the end.
-#[derive(BorshSerialize)]
-enum Marker<'a> {
-    Exists,
-    /// The lease's time has this big-endian byte at this offset.
-    TimeByte(u8, u8),
-    Name(&'a BatchName),
-    Content(Hash),
-    Journal(Hash),
-    Retry,
-    /// Every row that the lease may send has an outcome.
-    Finished,
-}
-
-pub fn is_import_marker(account: &Account) -> bool {
-    account.currency == MARKER_CURRENCY && account.id >= MARKER_ID_PREFIX && account.balance == 0
-}
-
-pub struct BatchRecord {
+pub struct BatchHistory {
     /// The batch's leases, in order. It is empty for a new batch.
     pub leases: Vec<Lease>,
-    /// The index of the latest lease that has the same content under another name.
-    pub same_content_index: Option<u32>,
-    /// The number of leases of all batches.
-    pub lease_count: u32,
+    /// The latest lease that has the same content under another name.
+    pub same_content_lease: Option<Lease>,
+    /// The number of records of all batches.
+    pub record_count: u64,
 }
 
 pub struct BatchStore {
     pub reader: Reader,
+    /// A prefix of the ledger's records.
+    records: RefCell<Vec<BatchRecord>>,
 }
 
 impl BatchStore {
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, records: Default::default() }
+    }
+
     /// Fails if the batch's name is bound to other content.
-    pub async fn load_record(&self, batch: &Batch) -> Result<BatchRecord> {
-        let lease_count = self.count_leases().await?;
-        let all_indexes: Vec<_> = (0..lease_count).collect();
-        let named_indexes = self.filter_by_name(&all_indexes, &batch.name).await?;
-        let content_indexes = self.filter_leases(&all_indexes, Marker::Content(batch.content_hash)).await?;
-        let (own_indexes, other_indexes): (Vec<_>, Vec<_>) =
-            content_indexes.into_iter().partition(|index| named_indexes.binary_search(index).is_ok());
-        if let BatchName::Named(name) = &batch.name {
-            ensure!(
-                own_indexes == named_indexes,
-                "the rows changed after batch {name:?} was imported; restore that file to finish the batch, \
-                 and give only new or corrected rows another --batch name"
-            );
+    pub async fn load_history(&self, batch: &Batch) -> Result<BatchHistory> {
+        let record_count = self.refresh_records().await?;
+        let (name, content) =
+            (encode_name(&batch.name, batch.journal_hash), truncate_hash(batch.content_hash));
+        let mut history = BatchHistory { leases: Vec::new(), same_content_lease: None, record_count };
+        for (lease, record) in iter_leases(&self.records.borrow()[..record_count as usize]) {
+            match (record.name[..NAME_BYTES] == name[..NAME_BYTES], record.content == content, &batch.name) {
+                (true, true, _) if record.name == name => history.leases.push(lease),
+                (true, false, BatchName::Named(name)) => bail!(
+                    "the rows changed after batch {name:?} was imported; restore that file to finish the batch, \
+                     and give only new or corrected rows another --batch name"
+                ),
+                (true, _, BatchName::Journal(_)) => {
+                    bail!(
+                        "the import journal changed after the ledger recorded it, so some rows may have been paid"
+                    )
+                }
+                (_, true, _) => history.same_content_lease = Some(lease),
+                (_, false, _) => {}
+            }
         }
-        if let Some(hash) = batch.journal_hash {
-            ensure!(
-                self.filter_leases(&own_indexes, Marker::Journal(hash)).await? == named_indexes,
-                "the import journal changed after the ledger recorded it, so some rows may have been paid"
-            );
-        }
-        let mut leases = Vec::new();
-        for index in own_indexes {
-            leases.push(self.load_lease(index).await?);
-        }
-        Ok(BatchRecord { leases, same_content_index: other_indexes.last().copied(), lease_count })
+        Ok(history)
     }
 
-    pub async fn load_lease(&self, index: u32) -> Result<Lease> {
-        let candidates =
-            (0..4).flat_map(|offset| (0..=u8::MAX).map(move |byte| Marker::TimeByte(offset, byte)));
-        let markers = candidates.chain([Marker::Retry]);
-        let found = self.find_markers(markers.map(|marker| self.get_account_id(index, &marker))).await?;
-        let mut bytes = [0; 4];
-        for (byte, found) in bytes.iter_mut().zip(found.chunks(256)) {
-            let values: Vec<_> = (0..=u8::MAX).filter(|value| found[usize::from(*value)]).collect();
-            let [value] = values[..] else { bail!("the ledger's import lease {index} has no unique time") };
-            *byte = value;
-        }
-        Ok(Lease { index, time_seconds: u32::from_be_bytes(bytes), is_retry: found[1024] })
-    }
-
-    /// Returns those of the lease `indexes` that belong to a batch with `name`.
-    pub async fn filter_by_name(&self, indexes: &[u32], name: &BatchName) -> Result<Vec<u32>> {
-        self.filter_leases(indexes, Marker::Name(name)).await
+    /// Returns the leases among the records that `history` covers, each with whether its batch has no name.
+    pub fn list_leases(&self, history: &BatchHistory) -> Vec<(Lease, bool)> {
+        let (records, unnamed) = (self.records.borrow(), encode_name(&BatchName::Unnamed, None));
+        let leases = iter_leases(&records).take_while(|(lease, _)| lease.index < history.record_count);
+        leases.map(|(lease, record)| (lease, record.name == unnamed)).collect()
     }
 
     /// Returns `None` if another import took `index` first, or the request expired.
@@ -102,38 +74,61 @@ impl BatchStore {
         &self,
         submitter: &Submitter,
         batch: &Batch,
-        index: u32,
-        is_retry: bool,
+        index: u64,
+        attempt: u32,
     ) -> Result<Option<Lease>> {
-        // Rounding down would shorten the id window.
-        let lease = Lease {
-            index,
-            time_seconds: self.reader.get_time_us().div_ceil(1_000_000).try_into()?,
-            is_retry,
-        };
-        let time_bytes = (0..).zip(lease.time_seconds.to_be_bytes());
-        let markers = [Marker::Exists, Marker::Name(&batch.name), Marker::Content(batch.content_hash)]
-            .into_iter()
-            .chain(time_bytes.map(|(offset, byte)| Marker::TimeByte(offset, byte)))
-            .chain(batch.journal_hash.map(Marker::Journal))
-            .chain(is_retry.then_some(Marker::Retry));
-        // These ids have the lease's time, so a wrong clock cannot record a lease.
-        let mut operations: Vec<_> = markers
-            .map(|marker| {
-                self.build_operation(TransferId::new(lease.get_time_ms(), rand::random()), index, &marker)
-            })
-            .collect();
-        operations.iter_mut().rev().skip(1).for_each(|operation| operation.linked = true);
-        match submitter.submit(operations).await?.swap_remove(0) {
-            Outcome::Committed(receipt) => {
-                self.reader.raise_floor_height(receipt.get_height());
-                Ok(Some(lease))
+        let code =
+            attempt.try_into().ok().with_context(|| format!("a batch has at most {} attempts", u16::MAX))?;
+        let time_ms =
+            self.append_record(submitter, batch, index, truncate_hash(batch.content_hash), code).await?;
+        Ok(time_ms.map(|time_ms| Lease { index, time_ms, attempt }))
+    }
+
+    /// Lets other imports proceed before `lease` expires. Any outcome is safe.
+    pub async fn finish_lease(&self, submitter: &Submitter, batch: &Batch, lease: Lease) -> Result<()> {
+        let window_us = self.reader.get_genesis().get_id_window_us(&TransferId::new(lease.time_ms, 0));
+        for _ in 0..MAX_FINISH_ATTEMPTS {
+            if self.reader.get_time_us() > *window_us.end() || self.is_finished(lease).await? {
+                return Ok(());
             }
-            Outcome::Rejected { reason: ResultCode::AccountExists, receipt } => {
-                self.reader.raise_floor_height(receipt.get_height());
-                Ok(None)
+            let index = self.records.borrow().len() as u64;
+            if self
+                .append_record(submitter, batch, index, encode_index(lease), FINISHED_CODE)
+                .await?
+                .is_some()
+            {
+                return Ok(());
             }
-            Outcome::Expired => Ok(None),
+        }
+        bail!("{MAX_FINISH_ATTEMPTS} batch records in a row conflicted with those of other imports")
+    }
+
+    pub async fn is_finished(&self, lease: Lease) -> Result<bool> {
+        let closes_lease =
+            |record: &BatchRecord| (record.code, record.content) == (FINISHED_CODE, encode_index(lease));
+        let is_closed = || self.records.borrow().iter().skip(lease.index as usize).any(closes_lease);
+        if !is_closed() {
+            self.refresh_records().await?;
+        }
+        Ok(is_closed())
+    }
+
+    /// Returns the record's time, or `None` if `index` is taken or the request expired.
+    async fn append_record(
+        &self,
+        submitter: &Submitter,
+        batch: &Batch,
+        index: u64,
+        content: [u8; 16],
+        code: u16,
+    ) -> Result<Option<u64>> {
+        // The ledger records the time of this id, so a wrong clock cannot record a lease.
+        let id = TransferId::new(self.reader.get_time_us() / 1000, rand::random());
+        let name = encode_name(&batch.name, batch.journal_hash);
+        let operation = Operation::new(id, Action::RecordBatch { index, name, content, code });
+        match submitter.submit(vec![operation]).await?.swap_remove(0) {
+            Outcome::Committed(_) => Ok(Some(id.get_time_ms())),
+            Outcome::Rejected { reason: ResultCode::BatchConflict, .. } | Outcome::Expired => Ok(None),
             Outcome::Rejected { reason, .. } => {
                 bail!("the ledger rejected the batch record: {}", reason.get_name())
             }
@@ -146,56 +141,36 @@ impl BatchStore {
         }
     }
 
-    /// Lets other imports proceed before `lease` expires. Any outcome is safe.
-    pub async fn finish_lease(&self, submitter: &Submitter, lease: Lease) -> Result<()> {
-        let window_us = self.reader.get_genesis().get_id_window_us(&TransferId::new(lease.get_time_ms(), 0));
-        if self.reader.get_time_us() <= *window_us.end() && !self.is_finished(lease).await? {
-            submitter
-                .submit(vec![self.build_operation(generate_id(), lease.index, &Marker::Finished)])
-                .await?;
-        }
-        Ok(())
+    /// Reads the records that are new, and returns the ledger's count.
+    async fn refresh_records(&self) -> Result<u64> {
+        let known_count = self.records.borrow().len();
+        let new_records = self.reader.read_batch_records(known_count as u64).await;
+        let new_records = new_records.context("cannot read the batch records")?;
+        let mut records = self.records.borrow_mut();
+        // A concurrent call may have added some of them.
+        let added_count = records.len() - known_count;
+        records.extend(new_records.into_iter().skip(added_count));
+        Ok(records.len() as u64)
     }
+}
 
-    pub async fn is_finished(&self, lease: Lease) -> Result<bool> {
-        Ok(!self.filter_leases(&[lease.index], Marker::Finished).await?.is_empty())
-    }
+fn iter_leases(records: &[BatchRecord]) -> impl Iterator<Item = (Lease, &BatchRecord)> {
+    let leases = (0..).zip(records).filter(|(_, record)| record.code != FINISHED_CODE);
+    leases.map(|(index, record)| {
+        (Lease { index, time_ms: record.time_ms, attempt: record.code.into() }, record)
+    })
+}
 
-    async fn count_leases(&self) -> Result<u32> {
-        let mut start = 0;
-        loop {
-            let ids =
-                (start..start + LEASE_PROBE_COUNT).map(|index| self.get_account_id(index, &Marker::Exists));
-            if let Some(offset) = self.find_markers(ids).await?.iter().position(|exists| !exists) {
-                return Ok(start + offset as u32);
-            }
-            start += LEASE_PROBE_COUNT;
-        }
-    }
+fn encode_name(name: &BatchName, journal_hash: Option<Hash>) -> [u8; 16] {
+    let mut bytes = truncate_hash(journal_hash.unwrap_or(Hash::ZERO));
+    bytes[..NAME_BYTES].copy_from_slice(&NAME_DOMAIN.hash_value(name).0[..NAME_BYTES]);
+    bytes
+}
 
-    async fn filter_leases(&self, indexes: &[u32], marker: Marker<'_>) -> Result<Vec<u32>> {
-        let found =
-            self.find_markers(indexes.iter().map(|index| self.get_account_id(*index, &marker))).await?;
-        Ok(indexes.iter().zip(found).filter_map(|(index, exists)| exists.then_some(*index)).collect())
-    }
+fn encode_index(lease: Lease) -> [u8; 16] {
+    u128::from(lease.index).to_le_bytes()
+}
 
-    async fn find_markers(&self, account_ids: impl Iterator<Item = u64>) -> Result<Vec<bool>> {
-        let currencies =
-            read_currencies(&self.reader, account_ids).await.context("cannot read the batch records")?;
-        Ok(currencies.iter().map(Option::is_some).collect())
-    }
-
-    fn build_operation(&self, id: TransferId, index: u32, marker: &Marker) -> Operation {
-        Operation::new_open_account(
-            id,
-            self.get_account_id(index, marker),
-            MARKER_CURRENCY,
-            AccountKind::Wallet,
-        )
-    }
-
-    fn get_account_id(&self, index: u32, marker: &Marker) -> u64 {
-        let hash = MARKER_DOMAIN.hash_value(&(self.reader.get_genesis().get_cluster_id(), index, marker));
-        u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")) | MARKER_ID_PREFIX
-    }
+fn truncate_hash(hash: Hash) -> [u8; 16] {
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
 }

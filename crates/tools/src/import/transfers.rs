@@ -25,8 +25,8 @@ pub struct Payment<'a> {
 impl Payment<'_> {
     /// Returns the lease that began the batch, if an earlier process began it.
     pub async fn pay_batch(&mut self, retries_rejected: bool) -> Result<Option<Lease>> {
-        let mut record = self.store.load_record(&self.batch).await?;
-        let first_lease = record.leases.first().copied();
+        let mut history = self.store.load_history(&self.batch).await?;
+        let first_lease = history.leases.first().copied();
         if let Some(ids) = &self.evidence.released_ids {
             self.progress.resume_ids(&self.store.reader, self.submitter, ids).await?;
         } else {
@@ -35,7 +35,7 @@ impl Payment<'_> {
                 "--retry-rejected needs the file and the --batch name of an earlier import, and there is none"
             );
         }
-        self.resume_leases(&record.leases).await?;
+        self.resume_leases(&history.leases).await?;
         // Repeating an interrupted command finishes its attempt, and does not start another.
         let is_retry_due = retries_rejected
             && self.progress.sent_count == 0
@@ -49,7 +49,7 @@ impl Payment<'_> {
             let due_indexes: Vec<_> =
                 (0..self.progress.rows.len()).filter(|index| is_due(&self.progress.states[*index])).collect();
             // A batch that release 0.1.0 finished also gets a lease, so that the ledger knows its content.
-            if due_indexes.is_empty() && !record.leases.is_empty() {
+            if due_indexes.is_empty() && !history.leases.is_empty() {
                 break;
             }
             ensure!(
@@ -57,9 +57,9 @@ impl Payment<'_> {
                 "{MAX_EXPIRY_COUNT} ids in a row expired; check this machine's clock, and run the same command again"
             );
             let due_rows: Vec<_> = due_indexes.iter().map(|index| &self.progress.rows[*index]).collect();
-            check_other_batches(&self.store, &self.batch, &record, checked_count, &due_rows).await?;
-            checked_count = record.lease_count;
-            if record.leases.is_empty() {
+            check_other_batches(&self.store, &self.batch, &history, checked_count, &due_rows).await?;
+            checked_count = history.record_count;
+            if history.leases.is_empty() {
                 self.evidence.check_unpaid(&self.store.reader, &due_rows).await?;
             }
             let Some(submitter) = self.submitter else {
@@ -68,23 +68,24 @@ impl Payment<'_> {
                 }
                 return Ok(first_lease);
             };
-            let (sent_count, known_count) = (self.progress.sent_count, record.leases.len());
+            let (sent_count, known_count) = (self.progress.sent_count, history.leases.len());
+            let attempt = self.progress.attempt + u32::from(is_retry);
             let lease =
-                self.store.acquire_lease(submitter, &self.batch, record.lease_count, is_retry).await?;
+                self.store.acquire_lease(submitter, &self.batch, history.record_count, attempt).await?;
             let has_advanced = if let Some(lease) = lease {
                 self.send_lease(submitter, lease).await?;
-                record.leases.push(lease);
-                record.lease_count += 1;
+                history.leases.push(lease);
+                history.record_count += 1;
                 self.progress.sent_count > sent_count
             } else {
-                record = self.store.load_record(&self.batch).await?;
-                self.resume_leases(&record.leases[known_count..]).await?;
-                record.lease_count > checked_count
+                history = self.store.load_history(&self.batch).await?;
+                self.resume_leases(&history.leases[known_count..]).await?;
+                history.record_count > checked_count
             };
             expiry_count = if has_advanced { 0 } else { expiry_count + 1 };
         }
-        if let (Some(submitter), Some(lease)) = (self.submitter, record.leases.last())
-            && let Err(error) = self.store.finish_lease(submitter, *lease).await
+        if let (Some(submitter), Some(lease)) = (self.submitter, history.leases.last())
+            && let Err(error) = self.store.finish_lease(submitter, &self.batch, *lease).await
         {
             tracing::warn!("imports without --batch must wait for this one's id window to end: {error:#}");
         }
@@ -92,7 +93,7 @@ impl Payment<'_> {
     }
 
     async fn send_lease(&mut self, submitter: &Submitter, lease: Lease) -> Result<()> {
-        if lease.is_retry {
+        if lease.attempt > self.progress.attempt {
             self.progress.start_attempt();
         }
         self.open_journal()?;
@@ -103,7 +104,7 @@ impl Payment<'_> {
     /// Finds the outcomes under leases of other processes, and sends the ids that are still open.
     async fn resume_leases(&mut self, leases: &[Lease]) -> Result<()> {
         for lease in leases {
-            if lease.is_retry {
+            if lease.attempt > self.progress.attempt {
                 self.progress.start_attempt();
             }
             let groups = self.progress.list_unresolved_groups();
