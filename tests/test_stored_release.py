@@ -4,6 +4,7 @@ import json
 
 import pytest
 from local_cluster import LocalCluster, make_transfer
+from operation_requests import make_operation, submit_for_codes
 from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 
 BALANCES = {1: -5300, 254700000001: 3834, 254700000002: 1166, 254700000003: 300}
@@ -24,10 +25,15 @@ def test_nodes_continue_from_a_stored_directory(tmp_path, version):
         assert all(any(cluster.get_data_directory("observer-0").glob(pattern)) for pattern in STORED_FILE_PATTERNS)
         history_paths = list(cluster.directory.glob("data/observer-0/history/*"))
         check_audit(cluster, len(entries))
+        submit_token = cluster.run_json("token", "create", "checkout", "--scopes=submit")["token"]
         cluster.start_nodes()
+        # Only the first start changes the gateway's permissions.
+        cluster.run_command("cluster", "up")
 
         rows = [entry | {"currency": "KES"} for entry in entries]
-        assert [json.loads(line) for line in cluster.run_command("feed", "--once").splitlines()] == rows
+        *logged_rows, grant = map(json.loads, cluster.run_command("feed", "--once").splitlines())
+        assert logged_rows == rows
+        assert (grant["kind"], grant["status"]) == ("set_permissions", "committed")
         for entry in entries:
             outcome = cluster.fetch_json(f"/v1/transfers/{entry['id']}")
             assert (outcome["status"], outcome["position"]) == (entry["status"], entry["position"])
@@ -39,6 +45,11 @@ def test_nodes_continue_from_a_stored_directory(tmp_path, version):
         repeated_transfer = {name: entries[0][name] for name in ["id", "debit", "credit", "amount"]}
         [repeated] = cluster.submit_transfers(repeated_transfer)
         assert (repeated["status"], repeated["position"]) == ("committed", 0)
+        issue = make_operation("transfer", debit=1, credit=254700000002, amount=5)
+        assert submit_for_codes(cluster, issue, token=submit_token) == ["unauthorized"]
+        limits = make_operation("set_limits", account=254700000002, max_balance=10**6)
+        freeze = make_operation("freeze", account=254700000001, direction="debit")
+        assert submit_for_codes(cluster, limits, freeze) == ["committed"] * 2
         paid, frozen = cluster.submit_transfers(make_transfer(1, 254700000002, 5), make_transfer(1, 254700000003, 5))
         assert (paid["status"], frozen["reason"]) == ("committed", "account_frozen")
         cluster.run_command("compare", "--height", frozen["height"] + 2)

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use attestlog_types::Permissions;
 use attestlog_types::wire::Scopes;
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +91,19 @@ impl TokenGrant {
 
     pub fn has_scope(&self, scope: Scope) -> bool {
         self.scope_bits & 1 << scope as u8 != 0
+    }
+
+    /// Returns the permissions of a gateway's key that the token may use.
+    pub fn get_mask(&self) -> Permissions {
+        let permissions = [
+            (Scope::Submit, Permissions::TRANSFER),
+            (Scope::Accounts, Permissions::TRANSFER),
+            (Scope::Issue, Permissions::DEBIT_ISSUER),
+            (Scope::Freeze, Permissions::FREEZE),
+            (Scope::Limits, Permissions::LIMITS),
+        ];
+        let granted = permissions.into_iter().filter(|(scope, _)| self.has_scope(*scope));
+        granted.fold(Permissions(0), |mask, (_, permission)| mask | permission)
     }
 
     /// Returns the scopes that matter on a node's client port.

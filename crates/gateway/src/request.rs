@@ -8,7 +8,7 @@ use attestlog_api::extract::check_item_count;
 use attestlog_api::json::Hex;
 use attestlog_client::generate_id;
 use attestlog_config::TokenGrant;
-use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation, Permissions};
+use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -180,8 +180,8 @@ fn check_access(
 }
 
 /// Sets the origin and the mask, which no request may choose.
-fn mark_operation(_grant: &TokenGrant, operation: Operation) -> Operation {
-    Operation { origin: 0, mask: Permissions::UNRESTRICTED, ..operation }
+fn mark_operation(grant: &TokenGrant, operation: Operation) -> Operation {
+    Operation { origin: grant.origin, mask: grant.get_mask(), ..operation }
 }
 
 /// Returns an operation of a binary request as the gateway signs it for `grant`. `key` is the text of its

@@ -30,7 +30,7 @@ pub struct AccountFields {
     frozen: bool,
     /// `debit`, `credit` or `both`. Null unless `frozen`.
     #[schema(required)]
-    freeze_direction: Option<&'static str>,
+    frozen_direction: Option<&'static str>,
 }
 
 impl From<&AccountState> for AccountFields {
@@ -45,7 +45,7 @@ impl From<&AccountState> for AccountFields {
             max_balance: state.get_max_balance().map(Decimal),
             kind: account.get_kind().get_name(),
             frozen: account.is_frozen(),
-            freeze_direction: match (account.is_frozen_for_debits(), account.is_frozen_for_credits()) {
+            frozen_direction: match (account.is_frozen_for_debits(), account.is_frozen_for_credits()) {
                 (true, true) => Some("both"),
                 (true, false) => Some("debit"),
                 (false, true) => Some("credit"),

@@ -73,7 +73,7 @@ async fn account_numbers_are_decimal_strings() {
     let service = MockService::new(&[1]);
     let expected = json!({"id": "18446744073709551615", "currency": "XTS", "balance": "-18446744073709551615",
         "held": "0", "available": "-18446744073709551615", "min_balance": null, "max_balance": null,
-        "kind": "issuer", "frozen": false, "freeze_direction": null, "height": 1});
+        "kind": "issuer", "frozen": false, "frozen_direction": null, "height": 1});
     assert_eq!(service.get(&format!("/v1/accounts/{ISSUER_ID}")).await.json, expected);
     let reply = service.get("/v1/accounts/5").await;
     reply.assert_problem(404, "account 5");

@@ -4,6 +4,7 @@ mod local;
 mod ports;
 mod probe;
 mod process;
+mod scope_upgrade;
 mod status;
 mod topology;
 
@@ -135,6 +136,10 @@ fn run_up(arguments: &UpArguments) -> Result<()> {
         anyhow::bail!(
             "{error:#}\n`attestlog cluster down --dir {path}` stops the processes that are running"
         );
+    }
+    // Payments work without it, for example if the administrator's key is kept elsewhere.
+    if let Err(error) = scope_upgrade::upgrade_scopes(&cluster.directory) {
+        tracing::warn!("the token in client/token keeps the scopes of release 0.1.0: {error:#}");
     }
     if *json {
         return status::print_status(&cluster, true);

@@ -20,7 +20,9 @@ use serde_json::json;
 use crate::output::{print_json, print_line};
 pub use first_disk::check_node_is_initialized;
 pub use genesis::GenesisArguments;
-pub use plan::{ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster};
+pub use plan::{
+    CLIENT_TOKEN_NAME, ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster,
+};
 use secrets::SecretSource;
 pub use summary::GenesisSummary;
 

@@ -21,7 +21,7 @@ pub const PORTS_PER_NODE: u16 = 3;
 pub const OPERATOR_NAME: &str = "operator";
 pub const NODE_NAME_RULE: &str =
     "must be 1 to 64 letters, digits or hyphens, other than gateway and operator";
-const CLIENT_TOKEN_NAME: &str = "client";
+pub const CLIENT_TOKEN_NAME: &str = "client";
 /// A faulty node can reuse a token that it receives, so these exclude `submit`.
 const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
 /// Every node spends about a millisecond of CPU on a block of any size. On shared cores, overlapping blocks
@@ -151,25 +151,23 @@ impl ClusterPlan {
     fn create_signer_keys(&self, directory: &ClusterDirectory) -> Result<Vec<Signer>> {
         let operator_key =
             self.resolve_key(self.operator_public_key, &directory.get_operator_key_path(), OPERATOR_NAME)?;
-        let mut payment_keys = vec![self.resolve_key(
-            self.gateway.public_key,
-            &directory.get_gateway_key_path(),
-            GATEWAY_NAME,
-        )?];
+        let gateway_key =
+            self.resolve_key(self.gateway.public_key, &directory.get_gateway_key_path(), GATEWAY_NAME)?;
+        let create_signer = |public_key, permissions| Signer { public_key, permissions, revoked: false };
+        let payment_permissions = Permissions::TRANSFER | Permissions::DEBIT_ISSUER;
+        // Each token's mask narrows the gateway's permissions to its scopes.
+        let gateway_permissions = payment_permissions | Permissions::FREEZE | Permissions::LIMITS;
+        let mut signers = vec![
+            create_signer(operator_key, Permissions::ALL),
+            create_signer(gateway_key, gateway_permissions),
+        ];
         if self.submitter_count > 0 {
             let seed =
                 self.secrets.load_or_create_seed(&directory.get_submitter_seed_path(), "submitters")?;
-            payment_keys.extend(
-                (0..self.submitter_count).map(|index| derive_submitter_key(&seed, index).get_public_key()),
-            );
+            let keys =
+                (0..self.submitter_count).map(|index| derive_submitter_key(&seed, index).get_public_key());
+            signers.extend(keys.map(|key| create_signer(key, payment_permissions)));
         }
-        let create_signer = |public_key, permissions| Signer { public_key, permissions, revoked: false };
-        let mut signers = vec![create_signer(operator_key, Permissions::ALL)];
-        signers.extend(
-            payment_keys
-                .into_iter()
-                .map(|key| create_signer(key, Permissions::TRANSFER | Permissions::DEBIT_ISSUER)),
-        );
         Ok(signers)
     }
 

@@ -1,0 +1,150 @@
+"""One idempotency key pays once, and every retry returns the first outcome."""
+
+import json
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import start_cluster
+from operation_requests import make_operation, open_wallet, read_account, send_operations, submit_operations
+
+from harness.cluster import GATEWAY, SECOND_GATEWAY, wait_until
+from harness.second_gateway import run_second_gateway
+from harness.workload import generate_id
+
+ISSUER = "900"
+HOUR_SECONDS = 3600
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("keys")
+    with start_cluster(directory, "--sequencers=2", "--verifiers=4", "--accounts=10") as cluster:
+        cluster.run_command("open-account", ISSUER, "--currency=XTS", "--issuer")
+        with run_second_gateway(cluster, directory / "second-gateway.log"):
+            yield cluster
+
+
+def make_payment(payer, amount=100):
+    """Returns a payment and its fee, without ids."""
+    return [{"debit": payer, "credit": "1", "amount": amount}, {"debit": payer, "credit": "2", "amount": 1}]
+
+
+def pay(cluster, transfers, key, **options):
+    return submit_operations(cluster, *transfers, key=key, route="transfers", **options)
+
+
+def test_concurrent_attempts_at_two_gateways_pay_once(cluster):
+    payer = open_wallet(cluster, ISSUER, 10_000)
+    with ThreadPoolExecutor(16) as pool:
+        for index in range(10):
+            key, servers = f"concurrent-{index}", [GATEWAY, SECOND_GATEWAY] * 8
+            tasks = [pool.submit(pay, cluster, make_payment(payer), key, server=server) for server in servers]
+            replies = [task.result() for task in tasks]
+            assert [result["status"] for result in replies[0]] == ["committed"] * 2
+            assert replies == [replies[0]] * 16
+    assert read_account(cluster, payer, "balance") == (str(10_000 - 10 * 101),)
+
+
+def test_retry_has_a_receipt_that_binds_the_key(cluster):
+    payment = make_payment(open_wallet(cluster, ISSUER, 1000))
+    first_results = pay(cluster, payment, "order-17")
+    result = pay(cluster, payment, "order-17", query="?receipts=true")[0]
+    assert first_results[0].items() < result.items()
+
+    def verify_key(*options):
+        command = [cluster.binary, "verify", "receipt", "-", "--genesis", cluster.directory / "genesis.json", *options]
+        return subprocess.run(command, input=json.dumps(result), capture_output=True, text=True)
+
+    assert verify_key("--idempotency-key=order-17").returncode == 0
+    assert "idempotency key" in verify_key("--idempotency-key=order-18").stderr
+    assert "idempotency key" in verify_key("--idempotency-key=order-17", "--key-namespace=other").stderr
+
+
+def test_other_content_is_a_conflict(cluster):
+    payer = open_wallet(cluster, ISSUER, 1000)
+    payment = make_payment(payer)
+    first_id = pay(cluster, payment, "content")[0]["id"]
+    for other in (make_payment(payer, 99), payment[:1], payment[::-1], payment + payment):
+        results = pay(cluster, other, "content")
+        assert {result["status"] for result in results} == {"conflict"}
+        assert (results[0]["id"], results[0]["entry"]["amount"]) == (first_id, "100")
+    assert read_account(cluster, payer, "balance") == ("899",)
+
+
+def test_key_keeps_a_rejection(cluster):
+    payer = open_wallet(cluster, ISSUER)
+    results = pay(cluster, make_payment(payer), "unfunded")
+    assert [result["reason"] for result in results] == ["insufficient_funds", "linked_failed"]
+    submit_operations(cluster, make_operation("transfer", debit=ISSUER, credit=payer, amount=1000))
+    assert pay(cluster, make_payment(payer), "unfunded") == results
+
+
+def test_each_group_of_a_batch_has_its_own_key(cluster):
+    payer = open_wallet(cluster, ISSUER, 1000)
+    payment, fee = make_payment(payer)
+    first_group = [payment | {"idempotency_key": "batch-1", "linked": True}, fee]
+    results = pay(cluster, [*first_group, fee | {"idempotency_key": "é" * 127}, *first_group], None)
+    assert results[3:] == results[:2] == pay(cluster, [payment, fee], "batch-1")
+    assert pay(cluster, [fee], ("é" * 127).encode()) == results[2:3]
+    assert read_account(cluster, payer, "balance") == ("898",)
+
+
+@pytest.mark.parametrize("offsets", [(-3, -3), (3, 3), (0, -3), (3, 0)])
+def test_backend_whose_clock_is_hours_off_pays_once(cluster, offsets):
+    """The hold and its capture are one group, so the capture must follow the hold's new id."""
+    payer, key = open_wallet(cluster, ISSUER, 1000), f"clock-{offsets}"
+
+    def create_group():
+        hold_id, capture_id = (generate_id(hours * HOUR_SECONDS) for hours in offsets)
+        hold = {"kind": "hold", "id": hold_id, "debit": payer, "credit": 1, "amount": 100, "timeout_seconds": 60}
+        return [hold, {"kind": "capture", "id": capture_id, "hold_id": hold_id, "amount": 70}]
+
+    group = create_group()
+    results = submit_operations(cluster, *group, key=key)
+    assert [result["status"] for result in results] == ["committed"] * 2
+    assert submit_operations(cluster, *group, key=key, server=SECOND_GATEWAY) == results
+    assert submit_operations(cluster, *create_group(), key=key) == results
+    assert read_account(cluster, payer, "balance", "held") == ("930", "0")
+
+
+def test_id_of_a_retry_is_looked_up_as_a_duplicate_key(cluster):
+    transfer = make_payment(open_wallet(cluster, ISSUER, 1000))[0]
+    (result,) = pay(cluster, [transfer], "lookup")
+    retry = transfer | {"id": generate_id()}
+    assert pay(cluster, [retry], "lookup") == pay(cluster, [retry], "lookup") == [result]
+    reply = cluster.fetch_json(f"/v1/transfers/{retry['id']}")
+    assert (reply["status"], reply["first_position"]) == ("duplicate_key", result["position"])
+
+
+def test_key_belongs_to_the_namespace_and_not_to_the_token(cluster):
+    def create_token(name, namespace):
+        return cluster.run_json("token", "create", name, "--scopes=submit", "--key-namespace", namespace)["token"]
+
+    payer, old_token = open_wallet(cluster, ISSUER, 1000), create_token("shop-1", "shop")
+    results = pay(cluster, make_payment(payer), "rotation", token=old_token)
+    cluster.run_command("token", "revoke", "shop-1")
+    assert send_operations(cluster, *make_payment(payer), key="rotation", token=old_token, route="transfers")[0] == 401
+    assert pay(cluster, make_payment(payer), "rotation", token=create_token("shop-2", "shop")) == results
+    assert read_account(cluster, payer, "balance") == ("899",)
+    assert pay(cluster, make_payment(payer), "rotation")[0]["id"] != results[0]["id"]
+    assert read_account(cluster, payer, "balance") == ("798",)
+
+
+def test_key_survives_failover_wiped_nodes_and_a_restart(cluster):
+    payer = open_wallet(cluster, ISSUER, 1000)
+    results = pay(cluster, make_payment(payer), "faults")
+    # With one verifier down, no quorum forms unless the wiped verifier has the key again.
+    for name in ("verifier-0", "sequencer-0"):
+        wait_until(lambda name=name: cluster.get_status(name).get("history_safe"), f"{name} may be emptied")
+        data_directory = cluster.get_data_directory(name)
+        cluster.kill_nodes(name)
+        shutil.rmtree(data_directory)
+        cluster.run_command("cluster", "up")
+    cluster.kill_nodes("verifier-1", "sequencer-1", GATEWAY)
+    assert pay(cluster, make_payment(payer), "faults", server=SECOND_GATEWAY) == results
+    cluster.run_command("cluster", "down")
+    cluster.run_command("cluster", "up")
+    assert pay(cluster, make_payment(payer), "faults") == results
+    assert read_account(cluster, payer, "balance") == ("899",)
