@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::body_codec::MAX_EXPIRY_RUN_BYTES;
 use crate::encoded_block::{decode_effects, encode_effects, split_results};
-use crate::entry::skip_effects;
+use crate::entry::{EntryRef, skip_effects};
 use crate::entry_tree::compute_entries_root;
 use crate::operation::check_signer_keys;
 use crate::wire::LoggedEntry;
@@ -243,12 +243,14 @@ impl Block {
 
     /// `range` holds indexes within the block, not log positions.
     pub fn iter_entry_range(&self, range: Range<usize>) -> impl Iterator<Item = Entry> + '_ {
-        self.body.iter_entries(&self.results, &self.effects, range)
+        self.body.iter_entries(&self.results, &self.effects, range).map(EntryRef::to_entry)
     }
 
     /// Builds the tree on first use.
     pub fn get_entry_tree(&self) -> &EntryTree {
-        self.entry_tree.get_or_init(|| EntryTree::build(self.iter_entries()))
+        self.entry_tree.get_or_init(|| {
+            EntryTree::build(self.body.iter_entries(&self.results, &self.effects, 0..self.results.len()))
+        })
     }
 }
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::body_codec::{check_expiries, encode_run, take_run};
-use crate::entry::{skip_effects, take_effect};
+use crate::entry::{EntryRef, skip_effects, take_effect};
 use crate::envelope::{compute_envelope_hash, find_attachment, get_signed_digest};
 use crate::{
-    DecodeError, Entry, Envelope, Genesis, Hash, IndexedEffect, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES,
-    NO_SIGNER, Operation, ResultCode, Signature, SignerIndex,
+    DecodeError, Envelope, Genesis, Hash, IndexedEffect, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NO_SIGNER,
+    Operation, ResultCode, Signature, SignerIndex,
 };
 
 /// Where one envelope lies in a body.
@@ -148,7 +148,7 @@ impl BlockBody {
         results: &'a [ResultCode],
         effects: &'a [IndexedEffect],
         range: Range<usize>,
-    ) -> impl Iterator<Item = Entry> + 'a {
+    ) -> impl Iterator<Item = EntryRef<'a>> {
         let mut effects = skip_effects(effects, range.start);
         let first_span = self.envelopes.partition_point(|span| span.operations.end <= range.start);
         let (mut spans, mut signer, mut run_end) =
@@ -159,7 +159,7 @@ impl BlockBody {
                 (signer, run_end) = (span.signer, span.operations.end);
             }
             let effect = take_effect(&mut effects, index as u32);
-            Entry { operation: self.operations[index], signer, result: results[index], effect }
+            EntryRef { operation: &self.operations[index], signer, result: results[index], effect }
         })
     }
 }

@@ -50,17 +50,17 @@ impl RunDecoder {
         Operation::decode_next(&mut self.authority, input)
     }
 
-    /// Removes what follows the run's `last` operation from `input`.
+    /// Removes what follows the run's last operation from `input`.
     #[inline]
     pub fn take_suffix<'a>(
         &self,
         input: &mut &'a [u8],
-        last: &Operation,
+        last_kind: OperationKind,
     ) -> Result<RunSuffix<'a>, DecodeError> {
         if self.is_expiry_run {
             return Ok(RunSuffix::default());
         }
-        let attachment = last.kind.has_attachment().then(|| {
+        let attachment = last_kind.has_attachment().then(|| {
             let length = u32::from_le_bytes(take_array(input)?);
             input.split_off(..length as usize).ok_or_else(create_truncation_error)
         });
@@ -88,7 +88,7 @@ pub(crate) fn take_run<'a>(
         operations.push(operation);
     }
     let run = &operations[first_index..];
-    let suffix = decoder.take_suffix(input, &run[run.len() - 1])?;
+    let suffix = decoder.take_suffix(input, run[run.len() - 1].kind)?;
     match (is_plain, decoder.is_expiry_run) {
         (true, _) => check_groups(&run[run.len() - 1..])?,
         (_, true) => check_expiries(run)?,

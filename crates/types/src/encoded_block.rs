@@ -8,6 +8,7 @@ use zerocopy::TryFromBytes;
 
 pub use crate::body_codec::RunSuffix;
 use crate::body_codec::{encode_run, take_run};
+use crate::entry::EntryRef;
 use crate::{Block, DecodeError, Entry, Header, IndexedEffect, Operation, ResultCode, SignerIndex};
 
 /// The header and the bytes of a [`Block`]. Cloning is cheap.
@@ -32,8 +33,14 @@ pub struct EnvelopeEntries<'a> {
 
 impl EnvelopeEntries<'_> {
     #[inline]
-    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> + '_ {
-        Entry::zip_entries(self.operations, self.signer, self.results, self.effects, self.first_index as u32)
+    pub fn iter_entries(&self) -> impl Iterator<Item = EntryRef<'_>> {
+        EntryRef::zip_entries(
+            self.operations,
+            self.signer,
+            self.results,
+            self.effects,
+            self.first_index as u32,
+        )
     }
 }
 

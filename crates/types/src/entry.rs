@@ -1,6 +1,7 @@
 //! Log entries, and the encoding that receipts carry and the entry tree hashes.
 
 mod fields;
+mod leaves;
 
 use std::io::{Read, Write};
 
@@ -8,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zerocopy::TryFromBytes;
 
 pub use self::fields::EntryFields;
+pub(crate) use self::leaves::LeafHasher;
 use crate::codec::take_array;
-use crate::operation_codec::{EXTENSION_FLAGS, FIXED_BYTES, FLAGS_OFFSET};
+use crate::operation_codec::{FIXED_BYTES, FLAGS_OFFSET};
 use crate::{DecodeError, FreezeDirection, Operation, OperationKind, Permissions, ResultCode, SignerIndex};
 
 /// The `signer` of an entry that the ledger made. It is also a valid index, so test `Entry::get_signer`.
@@ -60,6 +62,93 @@ pub struct Entry {
     pub effect: Option<Effect>,
 }
 
+/// An [`Entry`] that borrows its large parts. Copying them took a third of the time to hash a block.
+#[derive(Clone, Copy)]
+pub struct EntryRef<'a> {
+    pub operation: &'a Operation,
+    pub signer: SignerIndex,
+    pub result: ResultCode,
+    pub effect: Option<&'a Effect>,
+}
+
+/// An [`Entry`] or an [`EntryRef`].
+pub trait AsEntryRef {
+    fn as_entry_ref(&self) -> EntryRef<'_>;
+}
+
+impl AsEntryRef for Entry {
+    #[inline(always)]
+    fn as_entry_ref(&self) -> EntryRef<'_> {
+        EntryRef {
+            operation: &self.operation,
+            signer: self.signer,
+            result: self.result,
+            effect: self.effect.as_ref(),
+        }
+    }
+}
+
+impl AsEntryRef for EntryRef<'_> {
+    #[inline(always)]
+    fn as_entry_ref(&self) -> EntryRef<'_> {
+        *self
+    }
+}
+
+impl<'a> EntryRef<'a> {
+    /// Pairs consecutive `operations` of one signer, from the entry `first_index` on, with their results and effects.
+    #[inline]
+    pub(crate) fn zip_entries(
+        operations: &'a [Operation],
+        signer: SignerIndex,
+        results: &'a [ResultCode],
+        effects: &'a [IndexedEffect],
+        first_index: u32,
+    ) -> impl Iterator<Item = Self> {
+        let mut effects = skip_effects(effects, first_index as usize);
+        operations.iter().zip(results).zip(0..).map(move |((operation, &result), offset)| Self {
+            operation,
+            signer,
+            result,
+            effect: take_effect(&mut effects, first_index.wrapping_add(offset)),
+        })
+    }
+
+    #[inline(always)]
+    pub fn to_entry(self) -> Entry {
+        Entry {
+            operation: *self.operation,
+            signer: self.signer,
+            result: self.result,
+            effect: self.effect.copied(),
+        }
+    }
+
+    /// Writes the first 63 bytes of the encoding.
+    #[inline(always)]
+    pub fn write_row<const N: usize>(self, row: &mut [u8; N]) {
+        let flags = self.operation.write_fixed_fields(row);
+        row[FLAGS_OFFSET] = flags | (u8::from(self.effect.is_some()) * HAS_EFFECT);
+        row[60..62].copy_from_slice(&self.signer.to_le_bytes());
+        row[62] = self.result as u8;
+    }
+
+    /// Returns how many bytes `write_extension` writes.
+    #[inline(always)]
+    pub fn get_extension_length(self) -> usize {
+        let get_length = |effect| borsh::object_length(effect).expect("an effect is short");
+        self.operation.get_optional_length() + self.effect.map_or(0, get_length)
+    }
+
+    /// Writes the rest of the encoding: the optional fields and the effect.
+    #[inline(always)]
+    pub fn write_extension(self, writer: &mut impl Write) -> std::io::Result<()> {
+        self.operation
+            .write_optional_fields(self.operation.get_optional_fields(Default::default()), writer)?;
+        self.effect.map_or(Ok(()), |effect| effect.serialize(writer))
+    }
+}
+
 impl Entry {
     /// The part of the encoding that every entry has.
     const FIXED_BYTES: usize = FIXED_BYTES + 3;
@@ -73,13 +162,7 @@ impl Entry {
         effects: &'a [IndexedEffect],
         first_index: u32,
     ) -> impl Iterator<Item = Self> + 'a {
-        let mut effects = skip_effects(effects, first_index as usize);
-        operations.iter().zip(results).zip(0..).map(move |((&operation, &result), offset)| Self {
-            operation,
-            signer,
-            result,
-            effect: take_effect(&mut effects, first_index.wrapping_add(offset)),
-        })
+        EntryRef::zip_entries(operations, signer, results, effects, first_index).map(EntryRef::to_entry)
     }
 
     /// Returns the signer, unless the ledger made the entry.
@@ -112,32 +195,7 @@ impl Entry {
         }
     }
 
-    /// Returns the first 63 bytes of the encoding and a zero. Without an extension, this is the entry's leaf.
-    #[inline(always)]
-    pub fn encode_row(&self) -> [u8; 64] {
-        let mut row = [0; 64];
-        self.operation.write_fixed_fields(&mut row);
-        row[FLAGS_OFFSET] |= u8::from(self.effect.is_some()) * HAS_EFFECT;
-        row[60..62].copy_from_slice(&self.signer.to_le_bytes());
-        row[62] = self.result as u8;
-        row
-    }
-
-    /// Returns whether the encoding of the entry with this `row` has more than 63 bytes.
-    #[inline(always)]
-    pub fn has_extension(row: &[u8; 64]) -> bool {
-        row[FLAGS_OFFSET] & (EXTENSION_FLAGS | HAS_EFFECT) != 0
-    }
-
-    /// Writes what follows the first 63 bytes of the encoding: the optional fields and the effect.
-    #[inline]
-    pub fn write_extension(&self, writer: &mut impl Write) -> std::io::Result<()> {
-        self.operation
-            .write_optional_fields(self.operation.get_optional_fields(Default::default()), writer)?;
-        self.effect.as_ref().map_or(Ok(()), |effect| effect.serialize(writer))
-    }
-
-    /// The inverse of [`Self::encode_row`] and [`Self::write_extension`].
+    /// The inverse of [`EntryRef::write_row`] and [`EntryRef::write_extension`]. The last byte of `row` is zero.
     #[inline]
     pub fn decode_row(row: &[u8; 64], extension: &mut impl Read) -> Result<Self, DecodeError> {
         let input = &mut &row[..];
@@ -157,8 +215,10 @@ impl Entry {
 
 impl BorshSerialize for Entry {
     fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        writer.write_all(&self.encode_row()[..Self::FIXED_BYTES])?;
-        self.write_extension(writer)
+        let mut row = [0; Self::FIXED_BYTES];
+        self.as_entry_ref().write_row(&mut row);
+        writer.write_all(&row)?;
+        self.as_entry_ref().write_extension(writer)
     }
 }
 
@@ -172,10 +232,10 @@ impl BorshDeserialize for Entry {
 
 /// Removes the first of `effects` if it belongs to the entry `index`.
 #[inline(always)]
-pub(crate) fn take_effect(effects: &mut &[IndexedEffect], index: u32) -> Option<Effect> {
+pub(crate) fn take_effect<'a>(effects: &mut &'a [IndexedEffect], index: u32) -> Option<&'a Effect> {
     let ((_, effect), remaining) = effects.split_first().filter(|(first, _)| first.0 == index)?;
     *effects = remaining;
-    Some(*effect)
+    Some(effect)
 }
 
 /// Returns those `effects` whose index is at least `first_index`.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
+use crate::entry::{AsEntryRef, LeafHasher};
 use crate::hash::VectorWidth;
 use crate::{Domain, Entry, Hash};
 
@@ -16,7 +17,7 @@ pub struct EntryTree {
 }
 
 impl EntryTree {
-    pub fn build(entries: impl Iterator<Item = Entry>) -> Self {
+    pub fn build(entries: impl Iterator<Item = impl AsEntryRef>) -> Self {
         Self::from_hashes(hash_leaves(entries))
     }
 
@@ -57,7 +58,7 @@ pub(crate) fn prove_within_subtrees(
     mut ranges: Vec<Range<usize>>,
     height: usize,
 ) -> Vec<Hash> {
-    let (mut level, mut proof) = (hash_leaves(entries.iter().copied()), Vec::new());
+    let (mut level, mut proof) = (hash_leaves(entries.iter().map(Entry::as_entry_ref)), Vec::new());
     for _ in 0..height {
         append_siblings(&level, &ranges, &mut proof);
         map_to_parents(&mut ranges);
@@ -67,8 +68,8 @@ pub(crate) fn prove_within_subtrees(
 }
 
 /// Returns the level of the tree that is `height` levels above the leaves.
-pub(crate) fn compute_subtree_roots(entries: impl Iterator<Item = Entry>, height: usize) -> Vec<Hash> {
-    (0..height).fold(hash_leaves(entries), |level, _| hash_level(&level))
+pub(crate) fn compute_subtree_roots(leaves: Vec<Hash>, height: usize) -> Vec<Hash> {
+    (0..height).fold(leaves, |level, _| hash_level(&level))
 }
 
 fn append_siblings(level: &[Hash], ranges: &[Range<usize>], proof: &mut Vec<Hash>) {
@@ -95,7 +96,7 @@ fn map_to_parents(ranges: &mut Vec<Range<usize>>) {
 }
 
 /// Computes the root without keeping the tree.
-pub fn compute_entries_root(mut entries: impl Iterator<Item = Entry>) -> Hash {
+pub fn compute_entries_root(mut entries: impl Iterator<Item = impl AsEntryRef>) -> Hash {
     // A power of two, so that each group is a subtree; small enough to stay in the L1 and L2 caches.
     const SUBTREE_SIZE: usize = 1024;
     let subtree_roots =
@@ -193,7 +194,7 @@ fn fold_ranges(
     if !are_ranges_valid {
         return None;
     }
-    let mut level = hash_leaves(entries.iter().copied());
+    let mut level = hash_leaves(entries.iter().map(Entry::as_entry_ref));
     let mut siblings = proof.iter().copied();
     let (mut runs, mut nodes) = (Vec::new(), Vec::with_capacity(level.len() + 2 * ranges.len()));
     while width > 1 {
@@ -218,42 +219,12 @@ fn fold_ranges(
     siblings.next().is_none().then(|| level[0])
 }
 
-/// A leaf is an entry's encoding, padded with zeros to whole BLAKE3 blocks. Leaves of one size are hashed together.
-fn hash_leaves(entries: impl Iterator<Item = Entry>) -> Vec<Hash> {
-    let capacity = entries.size_hint().0;
-    let mut block_counts: Vec<u8> = Vec::with_capacity(capacity);
-    let (mut short, mut medium, mut long) = (Vec::with_capacity(capacity), Vec::new(), Vec::new());
+fn hash_leaves(entries: impl Iterator<Item = impl AsEntryRef>) -> Vec<Hash> {
+    let mut hasher = LeafHasher::with_capacity(entries.size_hint().0);
     for entry in entries {
-        let row = entry.encode_row();
-        if !Entry::has_extension(&row) {
-            block_counts.push(1);
-            short.push(row);
-            continue;
-        }
-        let mut leaf = [0; 192];
-        leaf[..64].copy_from_slice(&row);
-        let mut padding = &mut leaf[63..];
-        entry.write_extension(&mut padding).expect("an entry has at most 137 bytes");
-        if padding.len() >= 64 {
-            block_counts.push(2);
-            medium.push(*leaf.first_chunk::<128>().expect("the leaf is longer"));
-        } else {
-            block_counts.push(3);
-            long.push(leaf);
-        }
+        hasher.add_entry(entry.as_entry_ref());
     }
-    let mut hashes = [hash_equal_leaves(&short), hash_equal_leaves(&medium), hash_equal_leaves(&long)];
-    if let Some(all) = hashes.iter_mut().find(|hashes| hashes.len() == block_counts.len()) {
-        return std::mem::take(all);
-    }
-    let mut hashes = hashes.map(Vec::into_iter);
-    block_counts.iter().filter_map(|count| hashes[usize::from(*count) - 1].next()).collect()
-}
-
-fn hash_equal_leaves<const N: usize>(leaves: &[[u8; N]]) -> Vec<Hash> {
-    let mut hashes = vec![Hash::ZERO; leaves.len()];
-    VectorWidth::detect().hash_contiguous::<N>(&Domain::ENTRY_LEAF, leaves.as_flattened(), &mut hashes);
-    hashes
+    hasher.finish()
 }
 
 fn hash_level(level: &[Hash]) -> Vec<Hash> {

@@ -150,7 +150,7 @@ pub(crate) fn find_attachment<'a>(envelope_bytes: &'a [u8], operation: &Operatio
     let mut input = operation.kind.has_attachment().then_some(envelope_bytes)?;
     let mut decoder = RunDecoder::start_run(&mut input, false).ok()?;
     decoder.take_operation(&mut input).ok()?;
-    decoder.take_suffix(&mut input, operation).ok()?.attachment
+    decoder.take_suffix(&mut input, operation.kind).ok()?.attachment
 }
 
 #[inline]

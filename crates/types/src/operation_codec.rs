@@ -24,8 +24,6 @@ const HAS_AUTHORITY: u8 = 0x04;
 const HAS_KEY: u8 = 0x08;
 const HAS_ARGUMENT: u8 = 0x10;
 const OPTIONAL_FIELDS: u8 = UP_TO | HAS_AUTHORITY | HAS_KEY | HAS_ARGUMENT;
-/// The optional fields that take bytes.
-pub(crate) const EXTENSION_FLAGS: u8 = HAS_AUTHORITY | HAS_KEY | HAS_ARGUMENT;
 
 pub(crate) const FIXED_BYTES: usize = 60;
 pub(crate) const FLAGS_OFFSET: usize = 59;
@@ -33,7 +31,7 @@ pub(crate) const FLAGS_OFFSET: usize = 59;
 const WINDOW_BYTES: usize = Operation::MIN_ENCODED_BYTES + 4 * 15 + 16;
 
 /// An operation's origin and mask. An envelope states them only where they change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Authority {
     origin: u64,
     mask: Permissions,
@@ -57,7 +55,7 @@ impl Operation {
     }
 
     /// Returns the flags of the optional fields that a reader who assumes `implied` must be told.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_optional_fields(&self, implied: Authority) -> u8 {
         (u8::from(self.up_to) * UP_TO)
             | (u8::from(self.get_authority() != implied) * HAS_AUTHORITY)
@@ -65,10 +63,18 @@ impl Operation {
             | (u8::from(self.argument != [0; 16]) * HAS_ARGUMENT)
     }
 
-    #[inline]
+    /// Returns how many bytes the optional fields take in an entry.
+    #[inline(always)]
+    pub(crate) fn get_optional_length(&self) -> usize {
+        9 * usize::from(self.get_authority() != Authority::default())
+            + 16 * (usize::from(self.idempotency_key.is_some()) + usize::from(self.argument != [0; 16]))
+    }
+
+    #[inline(always)]
     pub(crate) fn write_optional_fields(&self, flags: u8, writer: &mut impl Write) -> std::io::Result<()> {
         if flags & HAS_AUTHORITY != 0 {
-            self.get_authority().serialize(writer)?;
+            writer.write_all(&self.origin.to_le_bytes())?;
+            writer.write_all(&[self.mask.0])?;
         }
         if let Some(key) = &self.idempotency_key {
             writer.write_all(&key.0)?;
@@ -80,7 +86,7 @@ impl Operation {
     }
 
     /// The inverse of `write_optional_fields`. The operation's authority is the implied one until then.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read_optional_fields(
         &mut self,
         flags: u8,
@@ -202,9 +208,9 @@ impl Operation {
         Ok(operation)
     }
 
-    /// Writes the fields that have fixed offsets. The last is the flags.
+    /// Writes the fields that have fixed offsets. Returns the last, the flags, instead of writing it.
     #[inline(always)]
-    pub(crate) fn write_fixed_fields<const N: usize>(&self, bytes: &mut [u8; N]) {
+    pub(crate) fn write_fixed_fields<const N: usize>(&self, bytes: &mut [u8; N]) -> u8 {
         bytes[..16].copy_from_slice(self.id.as_bytes());
         bytes[16..24].copy_from_slice(&self.debit.to_le_bytes());
         bytes[24..32].copy_from_slice(&self.credit.to_le_bytes());
@@ -212,8 +218,7 @@ impl Operation {
         bytes[40..56].copy_from_slice(&self.reference);
         bytes[56..58].copy_from_slice(&self.code.to_le_bytes());
         bytes[58] = self.kind as u8;
-        bytes[FLAGS_OFFSET] =
-            (u8::from(self.linked) * LINKED) | self.get_optional_fields(Authority::default());
+        (u8::from(self.linked) * LINKED) | self.get_optional_fields(Authority::default())
     }
 
     /// Reads the fields that have fixed offsets from `input`, and the optional ones from `extension`. Returns the
@@ -245,7 +250,7 @@ impl Operation {
 impl BorshSerialize for Operation {
     fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
         let mut bytes = [0; FIXED_BYTES];
-        self.write_fixed_fields(&mut bytes);
+        bytes[FLAGS_OFFSET] = self.write_fixed_fields(&mut bytes);
         writer.write_all(&bytes)?;
         self.write_optional_fields(bytes[FLAGS_OFFSET], writer)
     }

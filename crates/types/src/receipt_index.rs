@@ -5,19 +5,14 @@ use zerocopy::TryFromBytes;
 
 use crate::body_codec::RunDecoder;
 use crate::encoded_block::{decode_effects, split_results};
-use crate::entry::{skip_effects, take_effect};
+use crate::entry::{EntryRef, LeafHasher, skip_effects, take_effect};
 use crate::entry_tree::{compute_subtree_roots, prove_within_subtrees};
 use crate::receipt::collect_ranges;
-use crate::{
-    BlockReceipt, DecodeError, Entry, EntryTree, FinalityProof, Hash, Header, IndexedEffect, Operation,
-    ResultCode,
-};
+use crate::{BlockReceipt, DecodeError, EntryTree, FinalityProof, Hash, Header, IndexedEffect, ResultCode};
 
 /// A receipt decodes and hashes the whole subtree of this height around each of its entries.
 const SUBTREE_HEIGHT: usize = 4;
 const SUBTREE_SIZE: usize = 1 << SUBTREE_HEIGHT;
-/// Indexing decodes this many entries at a time, which stay in the L2 cache.
-const BATCH_SIZE: usize = 1024;
 
 /// The state of decoding before some entry.
 #[derive(Clone, Copy, Default)]
@@ -29,19 +24,34 @@ struct Cursor {
 }
 
 impl Cursor {
-    /// Decodes the next operation of `body`.
+    /// Passes the entries with `results`, from the one at `first_index`, to `visit`, and moves past them.
     #[inline(always)]
-    fn take_operation(&mut self, body: &[u8]) -> Result<Operation, DecodeError> {
-        let mut input = &body[self.offset as usize..];
-        if self.run.remaining_count == 0 {
-            self.run = RunDecoder::start_run(&mut input, self.offset == 0)?;
+    fn visit_entries(
+        &mut self,
+        body: &[u8],
+        (first_index, results): (usize, &[ResultCode]),
+        effects: &[IndexedEffect],
+        mut visit: impl FnMut(EntryRef),
+    ) -> Result<(), DecodeError> {
+        let (mut input, mut run, mut effects) =
+            (&body[self.offset as usize..], self.run, skip_effects(effects, first_index));
+        for (&result, index) in results.iter().zip(first_index as u32..) {
+            if run.remaining_count == 0 {
+                run = RunDecoder::start_run(&mut input, index == 0)?;
+            }
+            let operation = &run.take_operation(&mut input)?;
+            visit(EntryRef {
+                operation,
+                signer: run.signer,
+                result,
+                effect: take_effect(&mut effects, index),
+            });
+            if run.remaining_count == 0 {
+                run.take_suffix(&mut input, operation.kind)?;
+            }
         }
-        let operation = self.run.take_operation(&mut input)?;
-        if self.run.remaining_count == 0 {
-            self.run.take_suffix(&mut input, &operation)?;
-        }
-        self.offset = (body.len() - input.len()) as u32;
-        Ok(operation)
+        *self = Self { offset: (body.len() - input.len()) as u32, run };
+        Ok(())
     }
 }
 
@@ -62,21 +72,32 @@ impl ReceiptIndex {
     pub fn build(bytes: Bytes) -> Result<Self, DecodeError> {
         let header = Header::decode(&mut &bytes[..])?;
         let (contents, results) = split_results(&header, &bytes)?;
-        // The effects follow the body, so the first pass finds its end.
-        let (mut cursor, mut cursors) = (Cursor::default(), Vec::new());
-        for subtree_results in results.chunks(SUBTREE_SIZE) {
+        let (mut cursor, mut cursors, mut hasher) =
+            (Cursor::default(), Vec::new(), LeafHasher::with_capacity(results.len()));
+        for subtree in (0..).step_by(SUBTREE_SIZE).zip(results.chunks(SUBTREE_SIZE)) {
             cursors.push(cursor);
-            subtree_results.iter().try_for_each(|_| cursor.take_operation(contents).map(drop))?;
+            cursor.visit_entries(contents, subtree, &[], |entry| hasher.add_entry(entry))?;
         }
+        // The effects follow the body, whose end is known only now. Their entries are hashed again.
         let effects = decode_effects(&contents[cursor.offset as usize..], 0..results.len())?;
-        let (mut subtree_roots, mut entries) = (Vec::new(), Vec::new());
-        for (subtree, (results, cursor)) in results.chunks(SUBTREE_SIZE).zip(&cursors).enumerate() {
-            decode_subtree(contents, results, &effects, subtree, *cursor, &mut entries);
-            if entries.len() == BATCH_SIZE {
-                subtree_roots.extend(compute_subtree_roots(entries.drain(..), SUBTREE_HEIGHT));
-            }
+        let (mut leaves, mut hasher) = (hasher.finish(), LeafHasher::with_capacity(effects.len()));
+        for members in effects.chunk_by(|left, right| left.0 >> SUBTREE_HEIGHT == right.0 >> SUBTREE_HEIGHT) {
+            let (subtree, end_index) =
+                (members[0].0 as usize / SUBTREE_SIZE, members[members.len() - 1].0 as usize + 1);
+            let (mut cursor, first_index) = (cursors[subtree], subtree * SUBTREE_SIZE);
+            cursor.visit_entries(
+                contents,
+                (first_index, &results[first_index..end_index]),
+                members,
+                |entry| {
+                    if entry.effect.is_some() {
+                        hasher.add_entry(entry);
+                    }
+                },
+            )?;
         }
-        subtree_roots.extend(compute_subtree_roots(entries.into_iter(), SUBTREE_HEIGHT));
+        effects.iter().zip(hasher.finish()).for_each(|((index, _), leaf)| leaves[*index as usize] = leaf);
+        let subtree_roots = compute_subtree_roots(leaves, SUBTREE_HEIGHT);
         let upper_tree = EntryTree::from_hashes(subtree_roots);
         if upper_tree.get_root() != header.entries_root {
             let message = format!("the entries at height {} do not match entries_root", header.height);
@@ -113,39 +134,15 @@ impl ReceiptIndex {
                 results.chunks(SUBTREE_SIZE).nth(subtree).expect("the indexes lie within the block");
             let results =
                 <[ResultCode]>::try_ref_from_bytes(results).expect("build has checked every result");
-            decode_subtree(
-                contents,
-                results,
-                &self.effects,
-                subtree,
-                self.cursors[subtree],
-                &mut local_entries,
-            );
+            let (mut cursor, entries) = (self.cursors[subtree], (subtree * SUBTREE_SIZE, results));
+            (cursor.visit_entries(contents, entries, &self.effects, |entry| {
+                local_entries.push(entry.to_entry())
+            }))
+            .expect("build has decoded every subtree");
         }
         let mut proof = prove_within_subtrees(&local_entries, collect_ranges(&local_indexes), SUBTREE_HEIGHT);
         proof.extend(self.upper_tree.prove_ranges(collect_ranges(&subtrees)));
         let entries = local_indexes.iter().map(|index| local_entries[*index as usize]).collect();
         BlockReceipt { finality, indexes, entries, proof }
-    }
-}
-
-/// Appends the entries of `subtree`, which starts at `cursor` and has `results`.
-fn decode_subtree(
-    body: &[u8],
-    results: &[ResultCode],
-    effects: &[IndexedEffect],
-    subtree: usize,
-    mut cursor: Cursor,
-    entries: &mut Vec<Entry>,
-) {
-    let mut effects = skip_effects(effects, subtree * SUBTREE_SIZE);
-    for (&result, index) in results.iter().zip((subtree * SUBTREE_SIZE) as u32..) {
-        let operation = cursor.take_operation(body).expect("build has decoded every operation");
-        entries.push(Entry {
-            operation,
-            signer: cursor.run.signer,
-            result,
-            effect: take_effect(&mut effects, index),
-        });
     }
 }

@@ -81,7 +81,10 @@ fn sample_has_every_kind_and_survives_each_decoder() {
 
     let mut encoder = BlockEncoder::new(block.get_header(), 0);
     let add_envelope = |envelope: EnvelopeEntries| {
-        encoder.add_envelope(&Vec::from_iter(envelope.iter_entries()), envelope.suffix)
+        encoder.add_envelope(
+            &Vec::from_iter(envelope.iter_entries().map(|entry| entry.to_entry())),
+            envelope.suffix,
+        )
     };
     EncodedBlock::from(&block).visit_envelopes(add_envelope).unwrap();
     assert_eq!(encoder.finish(), block.as_bytes());

@@ -281,7 +281,8 @@ proptest! {
         operation.encode(&mut bytes);
         prop_assert_eq!(Operation::decode(&mut &bytes[..]), Ok(operation));
         let entry = Entry { operation, signer: code, result: ResultCode::Overflow, effect: None };
-        prop_assert_eq!(&entry.encode_row()[..63], &encode_frame(&entry)[..]);
+        let fields = (operation.id, integers, operation.reference, code, 0u8, linked, code, entry.result);
+        prop_assert_eq!(encode_frame(&entry), encode_frame(&fields));
         for changed in iter_bit_flips(&bytes) {
             let mut input = &changed[..];
             if let Ok(decoded) = Operation::decode(&mut input) {

@@ -19,7 +19,7 @@ use wide::u8x16;
 use super::frame::{MAX_FRAME_BYTES, compress_bytes, compress_column, decompress_bytes};
 use crate::container::encode_value;
 
-/// The size of `Entry::encode_row`.
+/// What `EntryRef::write_row` writes, and a zero.
 const ROW_BYTES: usize = 64;
 /// Rows are transposed in square tiles.
 const TILE_ROWS: usize = ROW_BYTES;
@@ -48,7 +48,7 @@ struct Bodies {
 /// Follows [`Bodies`], unless no entry has an extension or an attachment.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Extensions {
-    /// Compressed: the concatenated output of `Entry::write_extension`.
+    /// Compressed: the concatenated output of `EntryRef::write_extension`.
     entries: Vec<u8>,
     attachments: Vec<Vec<u8>>,
 }
@@ -102,11 +102,9 @@ impl BodyEncoder {
 
     fn add_rows(&mut self, envelope: &EnvelopeEntries) {
         for entry in envelope.iter_entries() {
-            let row = entry.encode_row();
-            if Entry::has_extension(&row) {
-                entry.write_extension(&mut self.extension_bytes).expect("a vector accepts every write");
-            }
-            self.rows.push(row);
+            self.rows.push([0; ROW_BYTES]);
+            entry.write_row(self.rows.last_mut().expect("a row was pushed"));
+            entry.write_extension(&mut self.extension_bytes).expect("a vector accepts every write");
             if self.rows.len() == TILE_ROWS {
                 self.finish_tile();
             }
