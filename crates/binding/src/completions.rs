@@ -4,9 +4,8 @@ use std::collections::HashMap;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures_util::future::{AbortHandle, AbortRegistration};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use tokio::runtime::Handle;
-use tokio::task::AbortHandle;
 
 use crate::message::encode_value;
 
@@ -25,8 +24,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// The handle is absent while the task is being spawned.
-    running_calls: HashMap<u64, Option<AbortHandle>>,
+    running_calls: HashMap<u64, AbortHandle>,
     completions: Vec<Completion>,
 }
 
@@ -59,33 +57,35 @@ impl CompletionQueue {
     /// Stops a call's retries. It may still complete, and what it has sent is not withdrawn.
     pub fn cancel_call(&self, call_id: u64) {
         let task = self.lock_state().running_calls.remove(&call_id);
-        task.flatten().inspect(AbortHandle::abort);
+        task.inspect(AbortHandle::abort);
     }
 
     pub fn add_completion(&self, call_id: u64, response: Vec<u8>) {
-        let mut state = self.lock_state();
-        state.running_calls.remove(&call_id);
-        state.completions.push((call_id, response));
-        if state.completions.len() == 1 {
-            drop(state);
-            // The counter cannot be full.
-            let _ = rustix::io::write(&self.0.event, &1_u64.to_ne_bytes());
+        if self.push_completions([(call_id, response)]) {
+            self.wake_host();
         }
     }
 
-    pub(crate) fn spawn_call(
-        &self,
-        runtime: &Handle,
-        call_id: u64,
-        call: impl Future<Output = Vec<u8>> + Send + 'static,
-    ) {
-        let queue = self.clone();
-        self.lock_state().running_calls.insert(call_id, None);
-        let task = runtime.spawn(async move { queue.add_completion(call_id, call.await) });
-        self.lock_state()
-            .running_calls
-            .entry(call_id)
-            .and_modify(|handle| *handle = Some(task.abort_handle()));
+    /// Returns whether the queue was empty, in which case the caller must call `wake_host`.
+    pub(crate) fn push_completions(&self, completions: impl IntoIterator<Item = Completion>) -> bool {
+        let mut state = self.lock_state();
+        let was_empty = state.completions.is_empty();
+        for completion in completions {
+            state.running_calls.remove(&completion.0);
+            state.completions.push(completion);
+        }
+        was_empty
+    }
+
+    pub(crate) fn wake_host(&self) {
+        // The counter cannot be full.
+        let _ = rustix::io::write(&self.0.event, &1_u64.to_ne_bytes());
+    }
+
+    pub(crate) fn register_call(&self, call_id: u64) -> AbortRegistration {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.lock_state().running_calls.insert(call_id, handle);
+        registration
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

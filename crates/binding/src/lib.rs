@@ -11,6 +11,7 @@ mod actions;
 mod calls;
 mod completions;
 mod functions;
+mod intake;
 mod message;
 mod records;
 mod runtime;

@@ -2,20 +2,16 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
-use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 
 use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier};
 use attestlog_types::{Genesis, SignerIndex, SigningKey};
 use borsh::BorshDeserialize;
-use futures_util::FutureExt;
-use tokio::runtime::Handle;
 
 use crate::CompletionQueue;
-use crate::calls::{run_call, run_verification};
-use crate::message::{
-    catch_errors, create_invalid_error, encode_errors, encode_value, respond_with, split_request,
-};
+use crate::calls::run_verification;
+use crate::intake::Intake;
+use crate::message::{catch_errors, create_invalid_error, encode_value, respond_with, split_request};
 use crate::runtime::get_runtime;
 
 /// Further log records are dropped until a call ends.
@@ -40,10 +36,7 @@ pub struct Session {
 }
 
 struct Connection {
-    client: Client,
-    runtime: Handle,
-    /// Delivered with the next completion.
-    log_records: Arc<Mutex<Vec<Vec<u8>>>>,
+    intake: Arc<Intake>,
     process_id: u32,
 }
 
@@ -58,7 +51,10 @@ impl Session {
                 return Ok(Self { verifier: Arc::new(ProofVerifier::new(genesis)), connection: None });
             };
             let connection = Connection::open(genesis, verified_height, settings)?;
-            Ok(Self { verifier: connection.client.get_verifier().clone(), connection: Some(connection) })
+            Ok(Self {
+                verifier: connection.intake.client.get_verifier().clone(),
+                connection: Some(connection),
+            })
         })
     }
 
@@ -74,7 +70,7 @@ impl Session {
             let (method, arguments) = split_request::<String>(request)?;
             match (method.as_str(), &self.connection) {
                 ("get_verified_height", Some(connection)) => {
-                    respond_with(connection.client.get_verified_height())
+                    respond_with(connection.intake.client.get_verified_height())
                 }
                 _ => run_verification(&self.verifier, &method, arguments),
             }
@@ -86,19 +82,9 @@ impl Session {
     /// even if this session is dropped.
     pub fn start_call(&self, queue: &CompletionQueue, call_id: u64, request: Vec<u8>) {
         let result = catch_errors(|| {
-            let connection = self.connection.as_ref();
-            let Connection { client, runtime, log_records, .. } =
-                connection.ok_or_else(|| create_invalid_error("the session has no servers"))?;
-            let call = AssertUnwindSafe(run_call(client.clone(), request)).catch_unwind();
-            let (log_records, log_queue) = (log_records.clone(), queue.clone());
-            queue.spawn_call(runtime, call_id, async move {
-                let response = encode_errors(call.await).unwrap_or_else(|error| error);
-                let records = std::mem::take(&mut *log_records.lock().expect("no holder panics"));
-                records
-                    .into_iter()
-                    .for_each(|record| log_queue.add_completion(CompletionQueue::LOG_RECORD_ID, record));
-                response
-            });
+            let connection =
+                self.connection.as_ref().ok_or_else(|| create_invalid_error("the session has no servers"))?;
+            connection.intake.add_call(queue, call_id, request);
             Ok(())
         });
         result.unwrap_or_else(|response| queue.add_completion(call_id, response));
@@ -147,11 +133,7 @@ impl Connection {
         let runtime = get_runtime().map_err(|error| {
             ClientError::Unavailable(format!("cannot start the client's threads: {error}"))
         })?;
-        Ok(Self {
-            client: Client::new(genesis, config)?,
-            runtime,
-            log_records,
-            process_id: std::process::id(),
-        })
+        let intake = Intake::new(Client::new(genesis, config)?, runtime, log_records);
+        Ok(Self { intake, process_id: std::process::id() })
     }
 }

@@ -69,9 +69,14 @@ class Reader:
     def read_bool(self) -> bool:
         return self.read_array(1) == b"\1"
 
+    def read_length(self) -> int:
+        length: int = _LENGTH.unpack_from(self.data, self.offset)[0]
+        self.offset += 4
+        return length
+
     def read_bytes(self, item_size: int = 1) -> bytes:
         """Returns a list of items of a fixed size, undecoded."""
-        return self.read_array(self.read_fields(_LENGTH)[0] * item_size)
+        return self.read_array(self.read_length() * item_size)
 
     def read_text(self) -> str:
         return self.read_bytes().decode()
@@ -80,7 +85,7 @@ class Reader:
         return self.read_array(32)
 
     def read_list(self, read_item: Callable[["Reader"], T]) -> list[T]:
-        return [read_item(self) for _ in range(self.read_fields(_LENGTH)[0])]
+        return [read_item(self) for _ in range(self.read_length())]
 
     def read_option(self, read_value: Callable[["Reader"], T]) -> T | None:
         return read_value(self) if self.read_bool() else None

@@ -33,7 +33,8 @@ class AsyncClient(ClientCore):
     async def submit_operation(
         self, operation: Operation, *, idempotency_key: str | None = None, timeout: float | None = None
     ) -> Outcome:
-        return (await self.submit_operations([operation], idempotency_key=idempotency_key, timeout=timeout))[0]
+        request = self._encode_submission((operation,), idempotency_key, timeout)
+        return read_outcomes(await self._await_request(request))[0]
 
     async def look_up_outcomes(
         self, items: Sequence[Operation | UUID], *, timeout: float | None = None, min_height: int | None = None

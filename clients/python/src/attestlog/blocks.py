@@ -1,7 +1,7 @@
 """Headers, log entries and blocks."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -51,6 +51,7 @@ class Result(IntEnum):
 
 
 _RESULTS = tuple(Result)
+_create_tuple = tuple.__new__
 
 
 class Header(NamedTuple):
@@ -126,22 +127,22 @@ def read_block(reader: Reader) -> Block:
 
 def read_entries(reader: Reader) -> Iterator[Entry]:
     """Advances `reader` at once, and decodes each entry when it is requested."""
-    return _decode_entries(ENTRY_LAYOUT.iter_unpack(reader.read_bytes(ENTRY_LAYOUT.size)))
+    return map(_decode_entry, ENTRY_LAYOUT.iter_unpack(reader.read_bytes(ENTRY_LAYOUT.size)))
 
 
 def read_entry(reader: Reader) -> Entry:
-    [entry] = _decode_entries((reader.read_fields(ENTRY_LAYOUT),))
-    return entry
+    return _decode_entry(reader.read_fields(ENTRY_LAYOUT))
 
 
-def _decode_entries(rows: Iterable[tuple[Any, ...]]) -> Iterator[Entry]:
-    # This loop sets a follower's speed, and `tuple.__new__` skips a Python call for each named tuple.
-    create_tuple = tuple.__new__
-    for row in rows:
-        operation = create_tuple(Operation, (decode_id(row[3]), *row[4:9], KINDS[row[9]], *row[10:13]))
-        movement = create_tuple(Movement, row[19:22]) if row[18] else None
-        key_hash, first_position = row[17] if row[16] else None, row[24] if row[23] else None
-        yield create_tuple(
-            Entry,
-            (*row[:3], operation, row[13], _RESULTS[row[14]], movement, row[22], row[15], key_hash, first_position),
-        )
+def _decode_entry(row: tuple[Any, ...]) -> Entry:
+    # This sets a follower's speed. `tuple.__new__` skips a Python call for each named tuple, and names beat slices.
+    # fmt: off
+    (position, height, timestamp_us, raw_id, debit, credit, amount, reference, code, kind, linked, up_to, argument,
+     signer, result, origin, has_key, key_hash, has_moved, _, _, _, released, has_first, first_position) = row
+    operation = _create_tuple(
+        Operation, (decode_id(raw_id), debit, credit, amount, reference, code, KINDS[kind], linked, up_to, argument))
+    return _create_tuple(Entry, (
+        position, height, timestamp_us, operation, signer, _RESULTS[result],
+        _create_tuple(Movement, row[19:22]) if has_moved else None,
+        released, origin, key_hash if has_key else None, first_position if has_first else None))
+    # fmt: on

@@ -45,6 +45,7 @@ class Permissions(IntFlag):
 
 
 KINDS = tuple(Kind)
+_TRANSFER = Kind.TRANSFER  # Python 3.11 takes 0.2 µs to look up a member.
 
 
 class Operation(NamedTuple):
@@ -68,14 +69,14 @@ class Operation(NamedTuple):
         return dict(reader.read_list(lambda item: (item.read_text(), item.read_text())))
 
 
-_set_attribute = object.__setattr__
+_create_object, _set_attribute, _UNKNOWN_SAFETY = object.__new__, object.__setattr__, SafeUUID.unknown
 
 
 def decode_id(raw_id: bytes) -> UUID:
     # The constructor's checks would take as long as the rest of decoding an entry.
-    operation_id = object.__new__(UUID)
+    operation_id = _create_object(UUID)
     _set_attribute(operation_id, "int", int.from_bytes(raw_id))
-    _set_attribute(operation_id, "is_safe", SafeUUID.unknown)
+    _set_attribute(operation_id, "is_safe", _UNKNOWN_SAFETY)
     return operation_id
 
 
@@ -95,7 +96,7 @@ def create_transfer(
     up_to: bool = False,
 ) -> Operation:
     """`amount` is in minor units, and with `up_to` the most that may move. `linked` ties it to the next operation."""
-    return Operation(generate_id(), debit, credit, amount, reference, code, Kind.TRANSFER, linked, up_to)
+    return Operation(generate_id(), debit, credit, amount, reference, code, _TRANSFER, linked, up_to)
 
 
 def create_hold(

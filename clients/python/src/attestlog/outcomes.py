@@ -59,15 +59,15 @@ _STATUSES = tuple(Status)
 
 def read_outcomes(reader: Reader) -> list[Outcome]:
     statements = reader.read_list(read_statement)
+    return [_read_outcome(reader, statements) for _ in range(reader.read_length())]
 
-    def read_outcome(reader: Reader) -> Outcome:
-        raw_id, status, group_differs, has_entry = reader.read_fields(_OUTCOME_PREFIX)
-        if has_entry:
-            entry, receipt = read_entry(reader), reader.read_bytes()
-            return Outcome(decode_id(raw_id), _STATUSES[status], entry, receipt, (), None, group_differs)
-        absence = tuple(reader.read_list(lambda item: statements[item.read_integer(4)]))
-        reason = reader.read_option(lambda item: UnknownReason(item.read_text()))
-        detail = reader.read_option(Reader.read_text)
-        return Outcome(decode_id(raw_id), _STATUSES[status], None, None, absence, detail, group_differs, reason)
 
-    return reader.read_list(read_outcome)
+def _read_outcome(reader: Reader, statements: list[AbsenceStatement]) -> Outcome:
+    raw_id, status, group_differs, has_entry = reader.read_fields(_OUTCOME_PREFIX)
+    if has_entry:
+        entry, receipt = read_entry(reader), reader.read_bytes()
+        return Outcome(entry.operation.id, _STATUSES[status], entry, receipt, (), None, group_differs)
+    absence = tuple(reader.read_list(lambda item: statements[item.read_integer(4)]))
+    reason = reader.read_option(lambda item: UnknownReason(item.read_text()))
+    detail = reader.read_option(Reader.read_text)
+    return Outcome(decode_id(raw_id), _STATUSES[status], None, None, absence, detail, group_differs, reason)

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::timeout;
 
 use super::error::ServerError;
 use super::server::Server;
 
-/// The shortest time between two requests. A call that finds the batcher idle does not wait.
+/// The shortest time between two requests, unless all earlier ones have their reply.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// HTTP/1.1 needs a connection for each request in flight, so the interval grows by itself for each this many.
 const REQUESTS_PER_INTERVAL: usize = 16;
@@ -101,7 +101,8 @@ async fn send_queue<R: SharedRequest>(server: Arc<Server>, request: R) {
         if !is_full {
             let in_flight_count = MAX_REQUESTS_IN_FLIGHT - batcher.in_flight.available_permits();
             let interval_count = 1 + in_flight_count / REQUESTS_PER_INTERVAL;
-            sleep_until(Instant::now() + BATCH_INTERVAL * interval_count as u32).await;
+            let all_replies = batcher.in_flight.acquire_many(MAX_REQUESTS_IN_FLIGHT as u32);
+            let _ = timeout(BATCH_INTERVAL * interval_count as u32, all_replies).await;
         }
     }
 }

@@ -49,13 +49,14 @@ impl Evidence {
         for mut receipt in answer.receipts {
             receipt.check_inclusion()?;
             server.verify_finality(&mut receipt.finality).await?;
-            evidence.add_receipt(Arc::new(receipt)).await;
+            evidence.add_receipt(Arc::new(receipt));
         }
         for statement in answer.absence.into_iter().chain(expiry_proof).map(Arc::new) {
             server.trust.verifier.verify_absence(&statement)?;
             for id in &statement.ids {
                 evidence.statements.entry(*id).or_default().push(statement.clone());
             }
+            // Their number has no bound, so the caller's deadline must be able to end this loop.
             tokio::task::coop::consume_budget().await;
         }
         Ok(evidence)
@@ -73,7 +74,7 @@ impl Evidence {
     }
 
     /// A linked entry without its successor is left out, or a server could hide that a linked group differs.
-    async fn add_receipt(&mut self, block_receipt: Arc<BlockReceipt>) {
+    fn add_receipt(&mut self, block_receipt: Arc<BlockReceipt>) {
         let splitter = block_receipt.create_splitter().expect("the proof was verified");
         for (index, entry) in block_receipt.entries.iter().enumerate() {
             let id = entry.operation.id;
@@ -88,7 +89,6 @@ impl Evidence {
                 self.keyed_ids.extend(entry.operation.idempotency_key.map(|_| (receipt.get_position(), id)));
                 self.outcomes.insert(id, ProvenOutcome { receipt, portable_receipt });
             }
-            tokio::task::coop::consume_budget().await;
         }
     }
 }
