@@ -6,12 +6,13 @@ import signal
 import subprocess
 
 import pytest
-from faulty_cluster import GATEWAY_SIGNER, SEQUENCERS, check_gap
+from faulty_cluster import GATEWAY_SIGNER, IS_FULL_SCALE, SEQUENCERS, check_gap
 
 from harness.cluster import wait_until
 
 STAKES = [1, 1, 1, 1]
 SMALL_ENVELOPES = ["--envelope-size=1", "--unlinked"]
+OFFER_MESSAGE = "offering to forward envelopes"
 
 
 def start_forwarding_cluster(cluster):
@@ -31,9 +32,10 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
     arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", *SMALL_ENVELOPES]
     assert cluster.run_json(*arguments, "--clients=8")["unresolved_count"] == 0
-    # Of the 900 envelopes, only the hedges of late ones are forwarded.
+    assert not any(OFFER_MESSAGE in cluster.read_output(name) for name in SEQUENCERS)
+    # Of the 900 envelopes, only the hedges of late ones are forwarded. How many are late depends on the machine.
     hedge_count = cluster.count_forwarded_envelopes(SEQUENCERS)
-    assert hedge_count < 900 / 4
+    assert not IS_FULL_SCALE or hedge_count <= 900 / 50
 
     processes = [
         cluster.start_command(
@@ -42,6 +44,7 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
         for first in (0, 64)
     ]
     assert [json.loads(process.communicate()[0])["unresolved_count"] for process in processes] == [0, 0]
+    assert any(OFFER_MESSAGE in cluster.read_output(name) for name in SEQUENCERS)
     assert cluster.count_forwarded_envelopes(SEQUENCERS) - hedge_count > 1800 / 2
     assert "--first-submitter is 512" in cluster.run_failing_command(*arguments, "--first-submitter=512")
 

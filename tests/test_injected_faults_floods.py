@@ -9,13 +9,16 @@ from harness.cluster import wait_until
 
 OBSERVER = "observer-0"
 NODES = [*VERIFIERS, *SEQUENCERS, OBSERVER]
-# The read caches take 128 MiB, and the allocator retains freed frames for 30 s.
-MAX_GROWTH_BYTES = 450 << 20
+# The read caches, and the queued frames of a flooder's Bulk and Sync lanes. At full scale, the load's own blocks that
+# wait to be sealed and its ids come on top.
+MAX_GROWTH_BYTES = (128 + 2 * 32 + (2 * 128 if IS_FULL_SCALE else 0)) << 20
 MAX_LOG_BYTES = 1 << 20
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def cluster(tmp_path, monkeypatch):
+    # The allocator would count what was freed in the last 30 s as resident.
+    monkeypatch.setenv("MIMALLOC_PURGE_DELAY", "0")
     with FaultyCluster(tmp_path) as cluster:
         yield cluster.start_cluster("--observers=1")
 
@@ -29,6 +32,7 @@ def list_throttled_peers(cluster, name):
 def run_load(cluster, seconds):
     report = cluster.start_load(seconds)()
     assert report["unresolved_count"] == report["expired_count"] == 0
+    assert not IS_FULL_SCALE or report["max_ms"] <= 1000
     return report["p99_ms"]
 
 
@@ -43,9 +47,12 @@ def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster):
     for flooder, flood in [*((name, "costly") for name in flooders), (VERIFIERS[-2], "empty")]:
         cluster.set_faults([flooder], flood=flood)
         wait_until(lambda flooder=flooder: flooder in list_throttled_peers(cluster, VERIFIERS[0]), f"{flooder} waits")
+        if IS_FULL_SCALE and flooder in SEQUENCERS:
+            # A faulty sequencer may cost one pause, so its p99 counts from 10 s on.
+            run_load(cluster, 10)
         p99_ms = run_load(cluster, seconds)
         print(f"{flooder}, {flood}: p99 {p99_ms} ms, and {healthy_p99_ms} ms without it")
-        assert not IS_FULL_SCALE or flooder in SEQUENCERS or p99_ms <= 1.5 * healthy_p99_ms
+        assert not IS_FULL_SCALE or p99_ms <= 1.5 * healthy_p99_ms
         cluster.set_faults([flooder])
 
     for name in honest_nodes:

@@ -40,7 +40,11 @@ impl ForwardingPolicy {
         // Every change is a message to every client, so an offer lasts until half of them have left.
         let required_count =
             if self.offers_forwarding { self.min_connections.div_ceil(2) } else { self.min_connections };
-        self.offers_forwarding = is_caught_up && submissions.get_client_count() >= required_count;
+        let client_count = submissions.get_client_count();
+        let is_offered = is_caught_up && client_count >= required_count;
+        if !std::mem::replace(&mut self.offers_forwarding, is_offered) && is_offered {
+            tracing::info!(client_count, "offering to forward envelopes");
+        }
         submissions.set_can_forward(is_caught_up);
         submissions.set_forwarding_offer(self.offers_forwarding);
         if now_us >= self.next_expiry_us {
