@@ -112,6 +112,8 @@ pub enum Message {
     /// A verifier measures its round trip to a sequencer.
     Ping {
         sent_us: u64,
+        /// The recipient is in the sender's site, and most sequencers are not.
+        is_nearest: bool,
     },
     Pong {
         sent_us: u64,

@@ -41,6 +41,7 @@ impl Core {
         if proposal.view == self.rules.get_view() {
             self.view.activity_us = self.clock.get_now_us();
             self.time_proposal(proposal.get_block());
+            self.collect_as_standby(proposal);
             if proposal.get_view_block().get_rank() > self.rules.get_lock().get_rank() {
                 self.judge.pace.record_proposal(proposal.get_block(), self.view.activity_us);
             }

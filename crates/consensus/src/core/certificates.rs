@@ -97,6 +97,10 @@ impl Core {
             && !self.is_boundary(get_view_block(&certificate.vote).block);
         if is_deferrable {
             self.certificates.deferred_finality = Some(certificate);
+        } else if self.votes.is_open(&certificate.vote) {
+            self.verify_certificate(&certificate)
+                .into_iter()
+                .for_each(|verified| self.complete_tally(verified));
         } else {
             self.accept_certificate(&certificate);
         }
@@ -141,7 +145,7 @@ impl Core {
             self.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
             self.record_lock_progress();
-            if lock.view == self.rules.get_view() {
+            if lock.view == self.rules.get_view() && !self.judge.links.is_spread() {
                 self.judge.pace.record_lock(lock.block.height, self.clock.get_now_us());
             }
             if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {

@@ -61,7 +61,9 @@ impl Core {
             for sequencer in self.committee.get_sequencers().filter(|node| self.peers.is_live(*node, now_us))
             {
                 if self.judge.links.start_ping(sequencer, now_us) {
-                    self.outbox.send(Recipients::Node(sequencer), Message::Ping { sent_us: now_us });
+                    let is_nearest = self.judge.links.get_nearest_sequencer() == Some(sequencer);
+                    self.outbox
+                        .send(Recipients::Node(sequencer), Message::Ping { sent_us: now_us, is_nearest });
                 }
             }
         }

@@ -22,6 +22,16 @@ impl EquivocationDetector {
         self.reported_views.get(&node) == Some(&view)
     }
 
+    /// The signatures are not verified.
+    pub fn list_signatures(&self, vote: Vote) -> Vec<(NodeIndex, Signature)> {
+        let find_signature =
+            |votes: &VecDeque<(Vote, Signature)>| votes.iter().find(|it| it.0 == vote).map(|it| it.1);
+        self.recent_votes
+            .iter()
+            .filter_map(|(verifier, votes)| Some((*verifier, find_signature(votes)?)))
+            .collect()
+    }
+
     pub fn list_recent_voters(&self, block_hash: Hash) -> Vec<NodeIndex> {
         let voters = self
             .recent_votes

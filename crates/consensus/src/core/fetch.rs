@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use attestlog_types::{Block, NodeIndex};
+use attestlog_types::{Block, NodeIndex, Role};
 
 use super::Core;
 use crate::block_tree::{BlockId, RETAINED_DEPTH, get_block_id, get_parent_id};
@@ -46,10 +46,9 @@ impl Core {
         let missing_blocks = self.list_missing_blocks();
         self.fetcher.fetches.retain(|id, _| missing_blocks.contains_key(id));
         let now_us = self.clock.get_now_us();
-        // The whole cluster waits for a sequencer that is preparing its term.
-        let is_urgent = self.get_carry_over_target().is_some();
-        let retry_us = self.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
         for (id, holders) in missing_blocks {
+            let is_urgent = self.poll_urgency(id.height);
+            let retry_us = self.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
             let new_fetch = Fetch {
                 missed_us: now_us,
                 next_request_us: now_us,
@@ -80,6 +79,16 @@ impl Core {
             }
             self.fetcher.fetches.insert(id, fetch);
         }
+    }
+
+    /// Returns whether the whole cluster waits for this node to get the block at `height`: it is preparing its term, or
+    /// its vote may be missing. A faulty leader can leave verifiers behind, so that its successor looks slow.
+    pub(super) fn poll_urgency(&mut self, height: u64) -> bool {
+        let lacks_base = self.role == Role::Verifier
+            && self.rules.get_lock().view < self.rules.get_view()
+            && height <= self.rules.get_base().height;
+        let deadline_us = self.judge.pace.find_lateness_deadline_us().filter(|_| lacks_base);
+        self.get_carry_over_target().is_some() || deadline_us.is_some_and(|it| self.clock.poll_deadline(it))
     }
 
     /// Every signer of a lock loads its block on learning of the lock, and then serves it from memory. So no

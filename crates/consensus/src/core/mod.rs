@@ -4,6 +4,7 @@ mod block_time;
 mod blocks;
 mod carry_over;
 mod certificates;
+mod collectors;
 mod complaints;
 mod divergence;
 mod epochs;
@@ -79,6 +80,7 @@ pub struct Core {
     verifier: verifier::VerifierState,
     sequencer: term::SequencerState,
     votes: votes::VoteCollector,
+    site_verifiers: collectors::SiteVerifiers,
     timeouts: timeouts::TimeoutCollector,
     judge: complaints::Judge,
     skips: skips::SkippedViews,
@@ -136,6 +138,7 @@ impl Core {
             verifier: Default::default(),
             sequencer: term::SequencerState::new(&config),
             votes: votes::VoteCollector::new(&committee),
+            site_verifiers: Default::default(),
             timeouts: Default::default(),
             divergence: Default::default(),
             equivocation: Default::default(),
@@ -181,7 +184,14 @@ impl Core {
         match input {
             Input::Message { from, message } if self.is_peer(from) && message.check_limits().is_ok() => {
                 self.peers.record_message(from, self.clock.get_now_us());
+                let ((_, lock_rank, certified_height), announced) =
+                    (self.get_progress(), collectors::find_announced_vote(&message));
                 self.dispatch_message(from, message);
+                if self.role == Role::Verifier && from == self.get_view_sequencer() {
+                    announced.into_iter().for_each(|vote| self.record_leader_lock(vote));
+                } else if self.role == Role::Verifier {
+                    self.return_certificates(lock_rank, certified_height);
+                }
             }
             Input::PeerConnected(peer) if self.is_peer(peer) => self.handle_connection(peer),
             Input::PeerDisconnected(peer) if self.is_peer(peer) => {
@@ -243,7 +253,7 @@ impl Core {
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
-            Message::Ping { sent_us } => self.outbox.send(Recipients::Node(from), Message::Pong { sent_us }),
+            Message::Ping { sent_us, is_nearest } => self.handle_ping(from, sent_us, is_nearest),
             Message::Pong { sent_us } => self.judge.links.record_pong(from, sent_us, self.clock.get_now_us()),
             Message::Skip(certificate) => self.handle_skip_certificate(certificate),
             Message::Overdue { view, envelope } => self.handle_overdue_envelope(from, view, envelope),

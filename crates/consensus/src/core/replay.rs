@@ -210,7 +210,7 @@ impl Core {
     /// Returns whether the gap at `height` has lasted too long for the block to be in transit.
     fn poll_first_gap(&mut self, height: u64) -> bool {
         let is_urgent = !self.is_ready()
-            || self.get_carry_over_target().is_some()
+            || self.poll_urgency(height)
             || self.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
         let delay_us = if is_urgent { 0 } else { self.get_transit_delay_us(height) };
         self.replay.first_gap.take_if(|gap| gap.height != height);
@@ -283,15 +283,15 @@ impl Core {
 
     /// A standby that waited for faulty peers to time out would be too far behind for its term.
     fn hedge_request(&mut self, height: u64) {
+        let is_urgent = self.poll_urgency(height);
         let covering = self.replay.requests.values().filter(|request| request.heights.contains(&height));
         let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
-        let delay_us =
-            self.config.fetch_delay_us / if self.get_carry_over_target().is_some() { 8 } else { 2 };
+        let delay_us = self.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
         let (heights, is_late) =
             (height..latest.heights.end, self.clock.get_now_us() >= latest.sent_us + delay_us);
-        if is_late && self.role == Role::Sequencer && self.is_ready() {
+        if is_late && (is_urgent || self.role == Role::Sequencer) && self.is_ready() {
             let peer = self.sampler.draw_verifier(&self.committee);
-            if !self.replay.requests.contains_key(&peer) {
+            if peer != self.node && !self.replay.requests.contains_key(&peer) {
                 self.request_range(peer, heights);
             }
         }

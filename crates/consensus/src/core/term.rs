@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use attestlog_types::{Block, Certificate, NodeIndex, Phase, Vote};
+use attestlog_types::{Block, Certificate, NodeIndex};
 
 use super::Core;
 use super::carry_over::CarryOver;
@@ -278,7 +278,7 @@ impl Core {
         let view = self.rules.get_view();
         let proposal = Proposal::sign(&self.committee, &self.key, view, id.height, id.hash);
         self.proposals.insert_proposal(&self.committee, proposal);
-        self.votes.open_tally(Vote { phase: Phase::Attest, view, height: id.height, block_hash: id.hash });
+        self.votes.open_tallies(proposal);
         term.tip = id;
         match block {
             Some(_) => self.outbox.actions.push(Action::Disseminate(Message::Proposal { proposal, block })),

@@ -63,6 +63,10 @@ impl VerifierState {
         }
     }
 
+    pub fn has_voted(&self, vote: &Vote) -> bool {
+        self.sent_votes.contains_key(vote)
+    }
+
     pub fn queue_commit(&mut self, lock: ViewBlock<Hash>) {
         self.pending_commits.insert(lock);
         if self.pending_commits.len() as u64 > MAX_ATTESTED_DEPTH {
@@ -204,7 +208,7 @@ impl Core {
         self.verifier.sent_votes.retain(|vote, _| vote.height >= final_height);
         self.verifier.sent_votes.insert(vote, signature);
         self.tree.persist_chain(target.block, &mut batch.records);
-        batch.messages.push((Recipients::Node(self.get_view_sequencer()), Message::Vote { vote, signature }));
+        batch.messages.push((self.get_vote_recipients(), Message::Vote { vote, signature }));
     }
 
     fn is_timeout_due(&mut self) -> bool {

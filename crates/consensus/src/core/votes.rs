@@ -6,11 +6,11 @@ use attestlog_types::{Certificate, Committee, NodeIndex, Phase, Signature, Vote}
 
 use super::Core;
 use crate::tally::Tally;
-use crate::{Message, Recipients};
+use crate::{Message, Proposal, Recipients};
 
 #[derive(Debug)]
 pub(super) struct VoteCollector {
-    /// Only the sequencer opens tallies, so voters cannot make this grow. Commit tallies outlive their
+    /// Only a proposal opens tallies, so voters cannot make this grow. Commit tallies outlive their
     /// view, because the last block of a term becomes final during the handover.
     tallies: BTreeMap<Vote, Tally<Signature>>,
     /// Verifiers that sent an invalid signature in this term. Each could otherwise make every batch fail.
@@ -31,8 +31,25 @@ impl VoteCollector {
         self.last_vote_heights.resize(self.last_vote_heights.len().max(id_limit), 0);
     }
 
-    pub fn open_tally(&mut self, vote: Vote) {
+    /// Opens both phases at once, because commits can follow another collector's lock. Returns their votes.
+    pub fn open_tallies(&mut self, Proposal { view, height, block_hash, .. }: Proposal) -> [Vote; 2] {
+        let votes = [Phase::Attest, Phase::Commit].map(|phase| Vote { phase, view, height, block_hash });
+        votes.into_iter().for_each(|vote| self.open_tally(vote));
+        votes
+    }
+
+    fn open_tally(&mut self, vote: Vote) {
         self.tallies.entry(vote).or_default();
+    }
+
+    pub fn is_open(&self, vote: &Vote) -> bool {
+        self.tallies.contains_key(vote)
+    }
+
+    /// Returns how many stay open.
+    pub fn close_final_tallies(&mut self, certified_height: u64) -> usize {
+        self.tallies.retain(|vote, _| vote.height > certified_height);
+        self.tallies.len()
     }
 
     pub fn reset_view(&mut self, min_commit_view: u64) {
@@ -60,13 +77,7 @@ impl VoteCollector {
                 batch.add_decompressed(committee.get_node_key(verifier), digest, *signature);
             },
         ));
-        if !committee.is_quorum(tally.get_stake()) {
-            return None;
-        }
-        let certificate = Certificate::new(vote, tally.iter_signatures());
-        // A certificate covers the ancestors of its block.
-        self.tallies.retain(|open, _| open.phase != vote.phase || open.height > vote.height);
-        Some(certificate)
+        committee.is_quorum(tally.get_stake()).then(|| Certificate::new(vote, tally.iter_signatures()))
     }
 }
 
@@ -80,14 +91,27 @@ impl Core {
     pub(super) fn handle_vote(&mut self, from: NodeIndex, vote: Vote, signature: Signature) {
         self.votes.last_vote_heights[usize::from(from)] = vote.height;
         self.detect_vote_equivocation(from, vote, signature);
-        let Some(certificate) = self.votes.add_vote(&self.committee, from, vote, signature) else { return };
+        self.count_vote(from, vote, signature);
+    }
+
+    pub(super) fn count_vote(&mut self, from: NodeIndex, vote: Vote, signature: Signature) {
+        if let Some(certificate) = self.votes.add_vote(&self.committee, from, vote, signature) {
+            self.complete_tally(certificate);
+        }
+    }
+
+    /// `certificate` is verified, and its tally is open.
+    pub(super) fn complete_tally(&mut self, certificate: Certificate) {
+        let vote = certificate.vote;
+        // A certificate covers the ancestors of its block.
+        self.votes.tallies.retain(|open, _| open.phase != vote.phase || open.height > vote.height);
+        let is_own_view = self.committee.get_view_sequencer(vote.view) == self.node;
         self.adopt_own_certificate(&certificate);
-        match vote.phase {
-            Phase::Attest => {
-                self.votes.open_tally(Vote { phase: Phase::Commit, ..vote });
-                self.record_own_lock(certificate);
-            }
-            Phase::Commit => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
+        match (vote.phase, is_own_view) {
+            (Phase::Attest, true) => self.record_own_lock(certificate),
+            (Phase::Commit, true) => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
+            (Phase::Attest, false) => self.send_lock_to_site(&certificate),
+            (Phase::Commit, false) => {}
         }
     }
 }

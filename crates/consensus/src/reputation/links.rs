@@ -18,6 +18,8 @@ const MIN_ROUND_TRIP_EXCESS_US: u64 = 5_000;
 /// The window for late heartbeats, in heartbeat intervals. A loss of 5% leaves about 8 in it.
 const GAP_WINDOW_INTERVALS: u64 = 200;
 const MIN_EXCESS_GAPS: u64 = 4;
+/// A longer round trip leaves the site.
+const MAX_SITE_ROUND_TRIP_US: u64 = 10_000;
 
 #[derive(Debug, Default)]
 struct Link {
@@ -43,11 +45,19 @@ pub(crate) struct LinkMonitor {
     heartbeat_interval_us: u64,
     links: BTreeMap<NodeIndex, Link>,
     typical_gap_us: u64,
+    is_spread: bool,
+    nearest_sequencer: Option<NodeIndex>,
 }
 
 impl LinkMonitor {
     pub fn new(heartbeat_interval_us: u64) -> Self {
-        Self { heartbeat_interval_us, links: BTreeMap::new(), typical_gap_us: 0 }
+        Self {
+            heartbeat_interval_us,
+            links: BTreeMap::new(),
+            typical_gap_us: 0,
+            is_spread: false,
+            nearest_sequencer: None,
+        }
     }
 
     pub fn find_fault(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {
@@ -57,6 +67,16 @@ impl LinkMonitor {
     /// Returns the longest recent pause of a typical sequencer, which a busy machine or a lossy network raises.
     pub fn get_typical_gap_us(&self) -> u64 {
         self.typical_gap_us
+    }
+
+    /// Returns whether at least half of the sequencers are in other sites.
+    pub fn is_spread(&self) -> bool {
+        self.is_spread
+    }
+
+    /// Returns the nearest sequencer, if `is_spread` and it is in this site.
+    pub fn get_nearest_sequencer(&self) -> Option<NodeIndex> {
+        self.nearest_sequencer
     }
 
     /// Returns whether the heartbeat is late.
@@ -102,6 +122,19 @@ impl LinkMonitor {
         self.links.values_mut().zip(faults).for_each(|(link, fault)| link.fault = fault);
         let longest_gaps = self.links.values().map(|link| link.gaps.iter().map(|(_, gap_us)| *gap_us).max());
         self.typical_gap_us = find_median(longest_gaps.map(Option::unwrap_or_default)).unwrap_or(0);
+        self.locate_sequencers();
+    }
+
+    fn locate_sequencers(&mut self) {
+        let round_trips = || {
+            self.links.iter().filter_map(|(sequencer, link)| Some((link.find_round_trip_us()?, *sequencer)))
+        };
+        let typical_us = find_median(round_trips().map(|(round_trip_us, _)| round_trip_us)).unwrap_or(0);
+        let nearest = round_trips()
+            .min()
+            .filter(|(round_trip_us, _)| round_trip_us + MAX_SITE_ROUND_TRIP_US < typical_us);
+        (self.is_spread, self.nearest_sequencer) =
+            (typical_us > MAX_SITE_ROUND_TRIP_US, nearest.map(|(_, sequencer)| sequencer));
     }
 
     fn judge_link(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {

@@ -27,6 +27,8 @@ struct UnlockedBlock {
     /// The sync that releases the attestation.
     sync_sequence: Option<u64>,
     attested_us: Option<u64>,
+    /// It was proposed before the term's first lock, which can wait for verifiers that the last leader left behind.
+    is_initial: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +58,7 @@ impl Pace {
 pub(crate) struct PaceMonitor {
     unlocked_blocks: VecDeque<UnlockedBlock>,
     samples: Vec<Pace>,
+    has_lock: bool,
     /// The times of the first and the last of the latest consecutive slow samples.
     slow_streak_us: Option<(u64, u64)>,
     /// By sequencer, the median of its last term, and whether that was slow and awaits a faster successor.
@@ -69,7 +72,7 @@ impl PaceMonitor {
     pub fn start_term(&mut self, leader: NodeIndex) {
         self.unlocked_blocks.clear();
         self.samples.clear();
-        self.slow_streak_us = None;
+        (self.slow_streak_us, self.has_lock) = (None, false);
         let others = self.terms.iter().filter(|(sequencer, _)| **sequencer != leader);
         self.typical_wait_us = find_median(others.map(|(_, (pace, _))| pace.wait_us));
     }
@@ -81,8 +84,14 @@ impl PaceMonitor {
 
     pub fn record_proposal(&mut self, id: BlockId, proposed_us: u64) {
         if (self.unlocked_blocks.len() as u64) < MAX_ATTESTED_DEPTH {
-            let block =
-                UnlockedBlock { id, proposed_us, available_us: None, sync_sequence: None, attested_us: None };
+            let block = UnlockedBlock {
+                id,
+                proposed_us,
+                available_us: None,
+                sync_sequence: None,
+                attested_us: None,
+                is_initial: !self.has_lock,
+            };
             self.unlocked_blocks.push_back(block);
         }
     }
@@ -110,11 +119,11 @@ impl PaceMonitor {
     pub fn record_lock(&mut self, height: u64, now_us: u64) {
         for block in self.unlocked_blocks.iter().filter(|block| block.id.height <= height) {
             let pace = block.measure_pace(now_us);
-            self.last_local_us = pace.local_us;
+            (self.last_local_us, self.has_lock) = (pace.local_us, true);
             let is_slow = self.typical_wait_us.is_some_and(|typical_us| pace.is_slow(typical_us));
             let first_us = self.slow_streak_us.map_or(now_us, |(first_us, _)| first_us);
             self.slow_streak_us = is_slow.then_some((first_us, now_us));
-            self.samples.extend((self.samples.len() < MAX_TERM_SAMPLES).then_some(pace));
+            self.samples.extend((!block.is_initial && self.samples.len() < MAX_TERM_SAMPLES).then_some(pace));
         }
         self.unlocked_blocks.retain(|block| block.id.height > height);
     }
@@ -122,6 +131,13 @@ impl PaceMonitor {
     /// Returns when the oldest block that lacks a lock was proposed.
     pub fn find_oldest_unlocked_us(&self) -> Option<u64> {
         self.unlocked_blocks.front().map(|block| block.proposed_us)
+    }
+
+    /// Returns when the oldest block without a lock will have waited longer than other leaders' blocks do.
+    pub fn find_lateness_deadline_us(&self) -> Option<u64> {
+        let threshold_us =
+            Pace { wait_us: 0, local_us: self.last_local_us }.get_threshold_us(self.typical_wait_us?);
+        Some(self.find_oldest_unlocked_us()? + threshold_us)
     }
 
     pub fn was_last_block_slow(&self) -> bool {

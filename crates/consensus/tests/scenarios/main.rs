@@ -7,6 +7,7 @@ mod byzantine;
 mod carry_over;
 mod catch_up;
 mod cluster;
+mod collectors;
 mod commit_heights;
 mod divergence;
 mod executor;

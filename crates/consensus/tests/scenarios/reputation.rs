@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, MS, SECOND};
 const PENALTY_US: u64 = 10 * SECOND;
 
 /// Returns a cluster in which every sequencer has had a term.
-fn start_warm_cluster(verifier_count: usize) -> Cluster {
+pub fn start_warm_cluster(verifier_count: usize) -> Cluster {
     let config = CoreConfig { penalty_us: PENALTY_US, ..CoreConfig::default() };
     let mut cluster = Cluster::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), config, 0);
     cluster.load_interval_us = Some(50 * MS);

@@ -48,8 +48,8 @@ fn liars_that_only_cause_activity_leave_the_honest_sequencer_a_block_within_five
 
 #[test]
 fn liars_that_keep_the_verifiers_busy_delay_no_payment_by_five_seconds() {
-    for refusal in ["none", "throttling"] {
-        let strategy = format!("{CENSORS} padding=continuous refusal={refusal}");
+    for lies in ["refusal=throttling", "false_term_ending=yes offers_forwarding=yes handover_delay=never"] {
+        let strategy = format!("{CENSORS} padding=continuous {lies}");
         require_max_delay(Attack { is_busy: true, ..create_attack(3, &strategy) }, RESUME_TIMEOUT_US);
     }
 }

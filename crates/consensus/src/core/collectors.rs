@@ -1,0 +1,95 @@
+//! Across sites every sequencer collects votes, which saves two of six hops between sites. See `journal/collectors.md`.
+//!
+//! A verifier whose pings show most sequencers in other sites sends its votes to all of them. Each gives its locks to the
+//! verifiers of its site, and its clients their receipts. The leader still sends everything, so nothing depends on this.
+
+use std::collections::BTreeSet;
+
+use attestlog_types::{Certificate, NodeIndex, Phase, Role, Vote};
+
+use super::Core;
+use crate::block_tree::MAX_ATTESTED_DEPTH;
+use crate::handover::get_view_block;
+use crate::rules::Rank;
+use crate::{Message, Proposal, Recipients};
+
+/// A faulty leader can sign any number of proposals.
+const MAX_STANDBY_TALLIES: usize = 4 * MAX_ATTESTED_DEPTH as usize;
+
+/// The verifiers whose last ping named this sequencer as their nearest.
+pub(super) type SiteVerifiers = BTreeSet<NodeIndex>;
+
+/// Returns the highest vote that `message` claims to certify for its view.
+pub(super) fn find_announced_vote(message: &Message) -> Option<Vote> {
+    let certificate = match message {
+        Message::Certificate(certificate) => Some(certificate),
+        Message::Certificates(certificates) => certificates.lock.as_ref(),
+        Message::EndTerm { lock, .. } => lock.as_ref(),
+        _ => None,
+    };
+    certificate.map(|certificate| certificate.vote)
+}
+
+impl Core {
+    pub(super) fn get_vote_recipients(&self) -> Recipients {
+        match self.judge.links.is_spread() {
+            true => Recipients::Sequencers,
+            false => Recipients::Node(self.get_view_sequencer()),
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, from: NodeIndex, sent_us: u64, is_nearest: bool) {
+        match is_nearest {
+            true => self.site_verifiers.insert(from),
+            false => self.site_verifiers.remove(&from),
+        };
+        self.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
+    }
+
+    /// `proposal` is new, and of the current view.
+    pub(super) fn collect_as_standby(&mut self, proposal: Proposal) {
+        let certified_height = self.get_certified_height();
+        if self.role != Role::Sequencer
+            || self.get_view_sequencer() == self.node
+            || !(certified_height + 1..=certified_height + MAX_ATTESTED_DEPTH).contains(&proposal.height)
+            || self.votes.close_final_tallies(certified_height) >= MAX_STANDBY_TALLIES
+        {
+            return;
+        }
+        for vote in self.votes.open_tallies(proposal) {
+            // The votes of the leader's site can overtake its proposal.
+            for (verifier, signature) in self.equivocation.list_signatures(vote) {
+                self.count_vote(verifier, vote, signature);
+            }
+        }
+    }
+
+    pub(super) fn send_lock_to_site(&mut self, lock: &Certificate) {
+        for &verifier in &self.site_verifiers {
+            self.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
+        }
+    }
+
+    /// The pace is the leader's own, so it counts the leader's locks although a collector's came first.
+    pub(super) fn record_leader_lock(&mut self, announced: Vote) {
+        let lock = self.rules.get_lock();
+        if announced.view == self.rules.get_view() && announced.view == lock.view {
+            self.judge.pace.record_lock(announced.height.min(lock.block.height), self.clock.get_now_us());
+        }
+    }
+
+    /// A verifier casts no vote for what is certified already, so a faulty collector could otherwise leave the leader
+    /// short of a quorum. The arguments are from before a message of another node than the leader.
+    pub(super) fn return_certificates(&mut self, lock_rank: Rank, certified_height: u64) {
+        let highest = &self.certificates.highest;
+        let lock = (highest.lock.iter())
+            .filter(|it| it.vote.phase == Phase::Attest && get_view_block(&it.vote).get_rank() > lock_rank);
+        let finality = highest.finality.iter().filter(|it| it.vote.height > certified_height);
+        for certificate in lock.chain(finality) {
+            if certificate.vote.view == self.rules.get_view() && !self.verifier.has_voted(&certificate.vote) {
+                let leader = self.committee.get_view_sequencer(certificate.vote.view);
+                self.outbox.send(Recipients::Node(leader), Message::Certificate(certificate.clone()));
+            }
+        }
+    }
+}
