@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness import formats
-from harness.formats import Header, Json, Signer
+from harness.formats import Account, Header, Json, Signer
 from harness.ledger_model import LedgerModel
 from harness.model import Entry, IdWindow, get_id_result, get_result, load_genesis, load_opening_accounts
 from harness.record import Record, read_events
@@ -21,10 +21,12 @@ ACCOUNT_BYTES = 32
 CHUNK_BYTES = 32_768 * ACCOUNT_BYTES
 
 
-class AccountRead(NamedTuple):
+class StateRead(NamedTuple):
+    """A read of an account or a hold."""
+
     server: str
-    id: str
-    state: tuple[str, str, bool]
+    path: str
+    reply: Json
 
 
 class ModelState(NamedTuple):
@@ -54,11 +56,11 @@ def check_ledger(record: Record) -> tuple[Report, ModelState]:
     """Checks every other result, balance read and exported balance, and returns the model's last state."""
     report = Report()
     model = LedgerModel(load_genesis(record.directory), load_opening_accounts(record.directory))
-    account_reads = load_account_reads(record)
+    state_reads = load_state_reads(record)
     result_counts: Counter[str] = Counter()
     for header, block in read_blocks(record):
         result_counts.update(check_block(model, header, block, report))
-        check_account_reads(model, header.height, account_reads.pop(header.height, []), report)
+        check_state_reads(model, header.height, state_reads.pop(header.height, []), report)
     report.checked_counts["ledger_rules"] += result_counts.total()
     report.figures["log_results"] = dict(result_counts)
     check_balances(model, record.balances_path, report)
@@ -66,14 +68,12 @@ def check_ledger(record: Record) -> tuple[Report, ModelState]:
     return report, ModelState(account_records, model.signers)
 
 
-def load_account_reads(record: Record) -> dict[int, list[AccountRead]]:
+def load_state_reads(record: Record) -> dict[int, list[StateRead]]:
     """Returns the reads by height."""
     reads = defaultdict(list)
     for event in read_events(record.events_path):
-        if event["type"] == "read" and event["kind"] == "account":
-            reply = event["reply"]
-            state = (reply["balance"], reply["currency"], reply["frozen"])
-            reads[event["height"]].append(AccountRead(event["server"], reply["id"], state))
+        if event["type"] == "read" and event["kind"] in ("account", "hold"):
+            reads[event["height"]].append(StateRead(event["server"], event["path"], event["reply"]))
     return reads
 
 
@@ -106,11 +106,28 @@ def check_columns(entry: Entry, columns: Json, report: Report) -> None:
         report.add_violation("ledger_rules", f"{entry} must have {columns}")
 
 
-def check_account_reads(model: LedgerModel, height: int, reads: list[AccountRead], report: Report) -> None:
+def check_state_reads(model: LedgerModel, height: int, reads: list[StateRead], report: Report) -> None:
     for read in reads:
-        account = model.accounts.get(int(read.id))
-        expected = account and (str(account.balance), account.currency, bool(account.frozen_directions))
-        report.expect_equal("balance_reads", read.state, expected, read.server, "account", read.id, "at", height)
+        _, _, table, record_id = read.path.split("/")
+        if table == "holds":
+            hold = model.holds.get(record_id)
+            expected = {name: str(getattr(hold, name)) for name in ("debit", "credit", "amount") if hold}
+            report.expect_equal("hold_reads", read.reply, expected, read.server, read.path, "at", height)
+        else:
+            account = model.accounts.get(int(record_id))
+            fields = account and {"id": record_id} | describe_account(account)
+            report.expect_equal("balance_reads", read.reply, fields, read.server, read.path, "at", height)
+
+
+def describe_account(account: Account) -> Json:
+    amounts = {"balance": account.balance, "held": account.held, "available": account.balance - account.held}
+    limits = {"min_balance": account.get_minimum(), "max_balance": account.max_balance}
+    directions = account.frozen_directions
+    fields = {
+        "currency": account.currency,
+        "frozen_direction": "both" if len(directions) == 2 else min(directions, default=None),
+    }
+    return fields | {name: None if value is None else str(value) for name, value in (amounts | limits).items()}
 
 
 def check_balances(model: LedgerModel, path: Path, report: Report) -> None:

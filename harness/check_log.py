@@ -24,6 +24,7 @@ class LogChecker:
         self.report = report
         self.first_exclusive_position = first_exclusive_position
         self.hashed_entry_count = 0
+        self.is_in_keyed_group = False
 
     def check_log(self, chain: Chain, entries: Iterator[Entry]) -> None:
         for header in chain.headers:
@@ -48,12 +49,16 @@ class LogChecker:
         claims, report, position = self.claims, self.report, int(entry.position)
         content = (debit, credit, amount, linked == "true")
         is_outcome = status in OUTCOMES
+        is_keyed = self.is_in_keyed_group or bool(entry.idempotency_key_hash)
+        self.is_in_keyed_group = is_keyed and linked == "true"
         if receipt_hash := claims.receipt_hashes[position]:
             if receipt_hash != hash_receipt(entry.id, debit, credit, amount, linked, status, reason, height):
                 report.add_violation("acknowledged", f"bench has another receipt for the position of {entry}")
         elif entry.id in claims.refusals and entry.id not in claims.other_submissions:
             server, status_code = claims.refusals[entry.id]
             report.add_violation("refused", f"{server} answered {status_code} to the only request with {entry}")
+        elif is_keyed or entry.id in claims.operation_ids:
+            pass  # `check_operations` compares it with the requests.
         elif is_outcome and entry.kind == "transfer" and position >= self.first_exclusive_position:
             report.expect_true("submitted", content in claims.other_submissions.get(entry.id, ()), "nobody sent", entry)
         for check, source, fields in claims.entry_claims.pop(position, ()):

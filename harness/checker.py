@@ -7,8 +7,10 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from harness.check_chain import Chain
+from harness.check_invariants import check_invariants
 from harness.check_ledger import check_ids, check_ledger, check_state_root
 from harness.check_log import LogChecker
+from harness.check_operations import check_operations
 from harness.check_time import Interval, ReadOrder, check_gaps, check_resources
 from harness.claims import Claims
 from harness.model import load_genesis
@@ -32,9 +34,11 @@ def check_record(record: Record, options: CheckOptions) -> Report:
     worker_count = min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
     with ProcessPoolExecutor(worker_count) as pool:
         # These take longest, so they start first.
-        ledger_task, ids_task = pool.submit(check_ledger, record), pool.submit(check_ids, record)
+        ledger_task = pool.submit(check_ledger, record)
+        report_tasks = [pool.submit(check, record) for check in (check_ids, check_invariants)]
+        report_tasks.append(pool.submit(check_operations, record, options.has_other_clients))
         chain = Chain(record.headers_path.read_bytes(), pool)
-        summaries = pool.map(partial(summarize_receipts, record), record.split_rows(max(worker_count - 3, 1)))
+        summaries = pool.map(partial(summarize_receipts, record), record.split_rows(max(worker_count - 5, 1)))
         chain.check_links(genesis, report)
         chain.check_final_state(genesis, record.read_json("final"), report)
 
@@ -47,7 +51,8 @@ def check_record(record: Record, options: CheckOptions) -> Report:
         first_position = math.inf if options.has_other_clients else record.read_json("schedule")["first_position"]
         LogChecker(claims, report, first_position).check_log(chain, record.read_entries())
 
-        report.add_report(ids_task.result())
+        for task in report_tasks:
+            report.add_report(task.result())
         ledger_report, state = ledger_task.result()
         report.add_report(ledger_report)
         check_state_root(state, chain.headers[-1], pool, report)
@@ -64,6 +69,8 @@ def check_events(record: Record, claims: Claims, report: Report) -> None:
         read_order.add_event(event)
         if event["type"] == "read":
             claims.add_read(event)
+        elif event["type"] == "operate":
+            claims.operation_ids.update(operation.get("id", "") for operation in event["operations"])
         else:
             claims.add_submission(event)
     read_order.check_order(report)

@@ -44,6 +44,8 @@ class Claims:
         self.sent_groups: defaultdict[str, set[Group]] = defaultdict(set)
         # The groups that a gateway said differ from the logged ones, and that gateway.
         self.differing_groups: dict[Group, str] = {}
+        # The ids in requests to `/v1/operations`, which `check_operations` covers.
+        self.operation_ids: set[str] = set()
         self.receipt_times_ms: set[int] = set()
         self.status_counts: Counter[str] = Counter()
 
@@ -132,6 +134,8 @@ class Claims:
             self.chain.check_block(server, reply, self.report)
         elif event["kind"] == "account":
             self.report.expect_equal("balance_reads", f"/v1/accounts/{reply['id']}", event["path"], server)
+        elif event["kind"] == "hold":
+            pass  # `check_ledger` compares it with the model.
         elif event["kind"] == "log":
             first_position = int(event["path"].partition("from=")[2].partition("&")[0])
             for position, entry in enumerate(reply["entries"], first_position):

@@ -52,8 +52,10 @@ class HttpClient:
         """Returns the status code and the reply. Code 0 is a transport error. A `body` makes the request a POST."""
         return self.start_request(path, body)()
 
-    def start_request(self, path: str, body: Json | None = None) -> Callable[[], tuple[int, Json]]:
-        """Sends a request, and returns the function that reads its reply."""
+    def start_request(
+        self, path: str, body: Json | None = None, key: str | None = None
+    ) -> Callable[[], tuple[int, Json]]:
+        """Sends a request with the idempotency `key`, and returns the function that reads its reply."""
 
         def report_error(error: Exception) -> tuple[int, Json]:
             self.connection.close()
@@ -68,7 +70,7 @@ class HttpClient:
 
         try:
             method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
-            self.connection.request(method, path, data, self.headers)
+            self.connection.request(method, path, data, self.headers | ({"Idempotency-Key": key} if key else {}))
         except TRANSPORT_ERRORS as error:
             return partial(report_error, error)
         return read_reply

@@ -176,21 +176,49 @@ def decode_absent_ids(statement: bytes) -> list[str]:
 
 def decode_genesis_accounts(data: bytes) -> Iterator[tuple[int, Account]]:
     """Yields the ids and accounts of a genesis-accounts.bin file, in slot order."""
-    offset = 16
+    (version,) = struct.unpack_from("<H", data, 14)
+    parts = split_parts(data[16:])
+    for chunk in parts:
+        accounts = list(decode_account_chunk(chunk))
+        if version == 2:
+            for (_, account), (_, _, minimum, maximum) in zip(accounts, decode_cells(next(parts)), strict=True):
+                # The default limits are zero.
+                (signed_minimum,) = struct.unpack("<q", struct.pack("<Q", minimum ^ account.is_issuer << 63))
+                account.min_balance = signed_minimum if minimum else None
+                account.max_balance = maximum ^ (2**64 - 1) if maximum else None
+        yield from accounts
+
+
+def split_parts(data: bytes) -> Iterator[bytes]:
+    offset = 0
     while offset < len(data):
-        _, _, account_count = struct.unpack_from("<III", data, offset)
-        offset += 12
-        currency = ""
-        for _ in range(account_count):
-            flags, lengths = data[offset : offset + 2]
-            id_end = offset + 2 + (lengths & 15)
-            account_id = int.from_bytes(data[offset + 2 : id_end], "little")
-            offset = id_end + (lengths >> 4)
-            magnitude = int.from_bytes(data[id_end:offset], "little")
-            if flags & 0x80:
-                currency, offset = data[offset : offset + 3].decode(), offset + 3
-            frozen = next(directions for directions, flag in FREEZE_FLAGS.items() if flag == flags & 0x0E)
-            yield account_id, Account(-magnitude if flags & 0x40 else magnitude, currency, bool(flags & 1), frozen)
+        start, offset = offset + 4, offset + 4 + int.from_bytes(data[offset : offset + 4], "little")
+        yield data[start:offset]
+
+
+def decode_cells(data: bytes) -> Iterator[list[int]]:
+    """Yields the four words of each record of one cell."""
+    offset, words = 0, [0] * 4
+    while offset < len(data):
+        lengths, offset = int.from_bytes(data[offset : offset + 2], "little"), offset + 2
+        for index in range(4):
+            start, offset = offset, offset + (lengths >> 4 * index & 15)
+            words[index] ^= int.from_bytes(data[start:offset], "little")
+        yield words.copy()
+
+
+def decode_account_chunk(data: bytes) -> Iterator[tuple[int, Account]]:
+    offset, currency = 8, ""
+    while offset < len(data):
+        flags, lengths = data[offset : offset + 2]
+        id_end = offset + 2 + (lengths & 15)
+        account_id = int.from_bytes(data[offset + 2 : id_end], "little")
+        offset = id_end + (lengths >> 4)
+        magnitude = int.from_bytes(data[id_end:offset], "little")
+        if flags & 0x80:
+            currency, offset = data[offset : offset + 3].decode(), offset + 3
+        frozen = next(directions for directions, flag in FREEZE_FLAGS.items() if flag == flags & 0x0E)
+        yield account_id, Account(-magnitude if flags & 0x40 else magnitude, currency, bool(flags & 1), frozen)
 
 
 def compute_entries_root(entries: Sequence[bytes]) -> bytes:

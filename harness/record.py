@@ -19,7 +19,8 @@ COMPRESSION_LEVEL = 1
 # The fields of each kind of reply that the checks use.
 READ_FIELDS = {
     "status": ("chain_head", "state_root", "next_position"),
-    "account": ("id", "currency", "balance", "frozen"),
+    "account": ("id", "currency", "balance", "held", "available", "min_balance", "max_balance", "frozen_direction"),
+    "hold": ("debit", "credit", "amount"),
     "log": ("entries",),
     "lookup": ("results", "unavailable", "absence"),
     "block": ("height", "hash", "parent_hash", "delta_hash", "state_root"),
@@ -62,6 +63,8 @@ class EventLog:
         separator = "&" if "?" in path else "?"
         status_code, reply = client.send_request(path + f"{separator}min_height={min_height}" * (min_height > 0), body)
         times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
+        # A hold that is not open has no fields, but the reply states its height.
+        status_code = 200 if (kind, status_code) == ("hold", 404) else status_code
         if status_code not in (0, 200, 429, 503):
             self.append_event("error", **times, path=path, status_code=status_code, reply=reply)
         if status_code != 200 or reply.get("ready") is False:
@@ -81,15 +84,26 @@ class EventLog:
         """Sends `transfers`, and returns the function that reads and records the reply."""
         start_us = get_time_us()
         read_reply = client.start_request(f"/v1/transfers{query}", {"transfers": transfers})
+        return self.wrap_reply("submit", client.server, start_us, read_reply, transfers=transfers)
 
+    def start_operations(
+        self, client: HttpClient, operations: list[Json], key: str | None
+    ) -> Callable[[], list[Json] | None]:
+        """Like `start_submission`, for one linked group of any kinds."""
+        start_us, read_reply = get_time_us(), client.start_request("/v1/operations", {"operations": operations}, key)
+        return self.wrap_reply("operate", client.server, start_us, read_reply, operations=operations, key=key)
+
+    def wrap_reply(
+        self, event_type: str, server: str, start_us: int, read_reply: Callable[[], tuple[int, Json]], **request: object
+    ) -> Callable[[], list[Json] | None]:
         def record_reply() -> list[Json] | None:
             status_code, reply = read_reply()
-            times = {"server": client.server, "start_us": start_us, "end_us": get_time_us()}
+            times = {"server": server, "start_us": start_us, "end_us": get_time_us()}
             results: list[Json] | None = reply.get("results")
             for result in results or []:
                 for proof_field in ("entry", "receipt"):
                     result.pop(proof_field, None)
-            self.append_event("submit", **times, transfers=transfers, status_code=status_code, results=results)
+            self.append_event(event_type, **times, **request, status_code=status_code, results=results)
             return results
 
         return record_reply
@@ -139,11 +153,10 @@ class Record:
     def read_entries(self) -> Iterator[Entry]:
         with open_table(self.log_path) as file:
             columns = next(file).rstrip("\n").split(",")
-            # An export of format 1 lacks the later columns, so they select the empty cell that is appended below.
-            select_fields = itemgetter(*(columns.index(name) if name in columns else -1 for name in Entry._fields))
+            select_fields = itemgetter(*map(columns.index, Entry._fields))
             for line in file:
                 # `Entry._make` is slower, and `select_fields` already fixes the length.
-                yield tuple.__new__(Entry, select_fields((line.rstrip("\n") + ",").split(",")))
+                yield tuple.__new__(Entry, select_fields(line.rstrip("\n").split(",")))
 
 
 def get_compressed_path(path: Path) -> Path:

@@ -14,11 +14,13 @@ from functools import partial
 
 from harness.cluster import GATEWAY, SECOND_GATEWAY, Cluster, HarnessError, HttpClient, get_time_us, wait_until
 from harness.formats import Json
+from harness.operation_client import OperationClient
 from harness.record import COMPRESSION_LEVEL, EventLog, Record, get_compressed_path
 from harness.second_gateway import run_second_gateway
 from harness.workload import TrafficShape, Workload, create_transfers
 
 GATEWAY_CLIENT_COUNT = 6
+OPERATION_CLIENT_COUNT = 6
 # Shared by all pollers, so that the recorder's cost does not grow with the node count.
 POLLS_PER_SECOND = 200
 MIN_POLL_INTERVAL_SECONDS = 0.02
@@ -58,6 +60,7 @@ class Recorder:
         first_position, shape = self.get_next_position(), self.workload.shape
         clients = [partial(self.poll_server, name) for name in self.cluster.node_names + self.gateways]
         clients += [partial(self.run_gateway_client, index) for index in range(GATEWAY_CLIENT_COUNT)]
+        clients += [partial(self.run_operation_client)] * OPERATION_CLIENT_COUNT
         clients += [partial(self.run_burst_reader, index) for index in range(shape.burst_reader_count)]
         clients += [partial(self.run_burst_submitters)] if shape.burst_submitter_count else []
         with ThreadPoolExecutor(len(clients) + 2) as pool:
@@ -125,6 +128,10 @@ class Recorder:
 
     def create_gateway_client(self, index: int) -> HttpClient:
         return self.cluster.create_client(self.gateways[index % len(self.gateways)])
+
+    def run_operation_client(self) -> None:
+        clients = [self.create_gateway_client(index) for index in range(2)]
+        OperationClient(clients, self.events, self.workload, self.stopped).run_steps()
 
     def run_burst_reader(self, client_index: int) -> None:
         """Every reader wakes at the same multiples of the interval, so the gateway batches their reads."""

@@ -54,7 +54,9 @@ def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
             cluster, record.directory, "--scenario=no-quorum", "--traffic=flood", "--duration=12", "--rate=4000"
         )
     # Every envelope of the flood has new ids, so a row has no entry only if its signer removed it.
-    bench_entry_count = sum(int(entry.signer) > GATEWAY_SIGNER for entry in record.read_entries())
+    bench_entry_count = sum(
+        entry.kind == "transfer" and int(entry.signer) > GATEWAY_SIGNER for entry in record.read_entries()
+    )
     assert bench_entry_count < record.read_json("bench")["offered_count"]
 
 

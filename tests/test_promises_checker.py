@@ -5,6 +5,7 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
+from itertools import pairwise
 
 import pytest
 from harness_cluster import run_harness, write_accounts_file
@@ -85,7 +86,21 @@ def edit_final_state(record, edit):
     record.write_json("final", final)
 
 
-SINGLE_COMMITTED = {"status": "committed", "kind": "transfer", "linked": "false"}
+def append_reply(record, edit):
+    """Appends a copy of the last committed keyed request, after `edit` has changed its first result."""
+    events = [event for event in read_events(record.events_path) if event.get("key") and event["results"]]
+    event = [event for event in events if event["results"][0]["status"] == "committed"][-1]
+    edit(event["results"][0])
+    EventLog(record.events_path).append_event(event.pop("type"), **event)
+
+
+def get_resolution(rows):
+    return [row for row in rows if row["hold_id"] and row["status"] == "committed"][-1]
+
+
+# `bench` signs these, so they have no key and no `up_to`.
+PLAIN_TRANSFER = {"kind": "transfer", "origin": ""}
+SINGLE_COMMITTED = PLAIN_TRANSFER | {"status": "committed", "linked": "false"}
 
 
 @breaks_check("acknowledged")
@@ -105,7 +120,7 @@ def acknowledge_beyond_the_log(record):
 
 @breaks_check("acknowledged")
 def report_a_rejection_as_committed(record):
-    entry = get_log_entry(record, status="rejected", linked="false")
+    entry = get_log_entry(record, **PLAIN_TRANSFER, status="rejected", linked="false")
     append_submission(record, entry, {"status": "committed", "position": int(entry["position"]), "height": 1})
 
 
@@ -116,7 +131,7 @@ def apply_an_id_twice(record):
 
 @breaks_check("exactly_once")
 def call_a_new_id_a_duplicate(record):
-    update_row(record.log_path, {"reason": "insufficient_funds"}, status="duplicate", reason="")
+    update_row(record.log_path, PLAIN_TRANSFER | {"reason": "insufficient_funds"}, status="duplicate", reason="")
 
 
 @breaks_check("exactly_once")
@@ -126,12 +141,62 @@ def admit_an_id_outside_the_window(record):
 
 @breaks_check("ledger_rules")
 def commit_an_overdraft(record):
-    update_row(record.log_path, {"reason": "insufficient_funds"}, status="committed", reason="")
+    update_row(record.log_path, PLAIN_TRANSFER | {"reason": "insufficient_funds"}, status="committed", reason="")
 
 
 @breaks_check("ledger_rules")
 def commit_part_of_a_group(record):
-    update_row(record.log_path, {"reason": "linked_failed"}, status="committed", reason="")
+    update_row(record.log_path, PLAIN_TRANSFER | {"reason": "linked_failed"}, status="committed", reason="")
+
+
+@breaks_check("ledger_rules")
+def release_another_amount(record):
+    edit_rows(record.log_path, lambda rows: get_resolution(rows).update(released_amount="123456789"))
+
+
+@breaks_check("holds")
+def resolve_a_hold_twice(record):
+    edit_rows(record.log_path, lambda rows: rows[-1].update(get_resolution(rows[:-1]), position=rows[-1]["position"]))
+
+
+@breaks_check("limits")
+def pay_beyond_the_minimum(record):
+    update_row(record.log_path, SINGLE_COMMITTED | {"debit": "254700000000"}, amount=str(2**64 - 1))
+
+
+@breaks_check("currency_totals")
+def create_money(record):
+    update_row(record.balances_path, {}, balance="-5")
+
+
+@breaks_check("idempotency_keys")
+def answer_a_retry_with_another_id(record):
+    append_reply(record, lambda result: result.update(id=generate_id()))
+
+
+@breaks_check("idempotency_keys")
+def expire_a_keyed_request(record):
+    append_reply(record, lambda result: result.update(status="expired"))
+
+
+@breaks_check("idempotency_keys")
+def pay_a_key_twice(record):
+    def edit(rows):
+        key_hashes = [row["idempotency_key_hash"] for row in rows if row["status"] == "committed"]
+        first_members = [row for previous, row in pairwise(rows) if previous["linked"] == "false"]
+        find_item(first_members, **SINGLE_COMMITTED).update(idempotency_key_hash=max(key_hashes))
+
+    edit_rows(record.log_path, edit)
+
+
+@breaks_check("hold_reads")
+def read_a_hold_that_was_never_opened(record):
+    fields = {
+        "kind": "hold",
+        "path": f"/v1/holds/{generate_id()}",
+        "reply": {"debit": "1", "credit": "2", "amount": "3"},
+    }
+    append_read(record, "account", lambda event: event.update(fields))
 
 
 @breaks_check("submitted")
