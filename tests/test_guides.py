@@ -14,7 +14,7 @@ SETUP_PATTERN = re.compile(r"^attestlog cluster up --dir cluster (.*)$", re.MULT
 SEPARATOR = "--- end of block ---"
 
 
-@pytest.mark.parametrize("team", ["backend", "fraud", "audit", "settlement"])
+@pytest.mark.parametrize("team", ["backend", "recipes", "fraud", "audit", "settlement"])
 def test_guide_commands_give_the_documented_output(team, tmp_path, request):
     text = (GUIDE_DIRECTORY / f"{team}.md").read_text()
     blocks = BLOCK_PATTERN.findall(text)

@@ -17,9 +17,23 @@ pub(super) fn add_constraints(value: &mut Value) {
         Value::Object(object) => {
             constrain_parameter(object);
             constrain_schema(object);
+            // Generators skip, with a warning, a route whose body has no schema.
+            if let Some(content) = object.get_mut("application/octet-stream") {
+                content["schema"] = json!({"type": "string", "format": "binary"});
+            }
             object.values_mut().for_each(add_constraints);
         }
         _ => {}
+    }
+}
+
+/// Adds the fields of accounts and holds to a statement as optional ones, which utoipa cannot derive.
+pub(super) fn add_statement_fields(description: &mut Value) {
+    let schemas = &mut description["components"]["schemas"];
+    let get_fields = |name| schemas.get(name)?["properties"].as_object().cloned();
+    let fields = ["AccountFields", "HoldFields"].map(get_fields);
+    if let Some(Value::Object(properties)) = schemas.pointer_mut("/StatementDocument/properties") {
+        properties.extend(fields.into_iter().flatten().flatten());
     }
 }
 
