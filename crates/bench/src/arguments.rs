@@ -10,6 +10,8 @@ use attestlog_types::MAX_ENVELOPE_OPERATIONS;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
 
+use crate::workload::MixOptions;
+
 /// The longest schedule. It bounds the per-millisecond record of gaps.
 pub(crate) const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -22,11 +24,11 @@ pub struct BenchArguments {
     /// also genesis-accounts.bin if it exists.
     #[arg(long, required = true)]
     pub dir: Option<PathBuf>,
-    #[command(flatten)]
-    pub options: LoadOptions,
     /// Print one JSON object.
     #[arg(long, global = true)]
     pub json: bool,
+    #[command(flatten)]
+    pub options: LoadOptions,
 }
 
 #[derive(Debug, Subcommand)]
@@ -135,9 +137,12 @@ pub struct LoadOptions {
     /// Write the counts and HDR histograms to this file, for `attestlog bench merge`.
     #[arg(long, help_heading = "Output")]
     pub histogram: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub mix: MixOptions,
 }
 
-fn parse_number<const MAX: u32>(text: &str) -> Result<f64> {
+pub(crate) fn parse_number<const MAX: u32>(text: &str) -> Result<f64> {
     let number = text.parse()?;
     ensure!((0.0..=MAX.into()).contains(&number), "expected a number from 0 to {MAX}");
     Ok(number)
@@ -149,7 +154,7 @@ fn parse_limited_duration(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
-fn parse_time(text: &str) -> Result<SystemTime> {
+pub(crate) fn parse_time(text: &str) -> Result<SystemTime> {
     match text.parse::<f64>() {
         Ok(seconds) => UNIX_EPOCH
             .checked_add(Duration::try_from_secs_f64(seconds)?)

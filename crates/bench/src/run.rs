@@ -22,8 +22,8 @@ use crate::pacer::Pacer;
 use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, TransferResult};
 use crate::target::Target;
 use crate::workload::{
-    Batch, IdSource, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload, generate_reads,
-    load_reads,
+    Batch, IdSource, Mix, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload,
+    generate_reads, load_reads,
 };
 use crate::{BenchArguments, BenchCommand, BenchReport, LoadOptions};
 
@@ -161,7 +161,8 @@ impl Schedule {
                     .reads_per_payment
                     .unwrap_or(reads_per_transfer * settings.get_mean_payment_length());
                 let reads = generate_reads(&settings, reads_per_payment, population.clone(), random.random());
-                (Box::new(Traffic::new(settings, population, random.random())), reads)
+                let traffic = Traffic::new(settings, population, random.random());
+                (Box::new(Mix::new(traffic, options.mix, random.random())), reads)
             }
             _ => bail!("pass either --rate or --trace"),
         };

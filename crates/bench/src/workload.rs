@@ -1,5 +1,6 @@
 //! Schedules of transfers and reads.
 
+mod mix;
 mod population;
 mod trace;
 mod traffic;
@@ -8,6 +9,8 @@ use attestlog_types::{Operation, TransferId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub(crate) use mix::Mix;
+pub use mix::MixOptions;
 pub(crate) use population::Population;
 pub(crate) use trace::{Trace, load_reads};
 pub(crate) use traffic::{Traffic, TrafficSettings, generate_reads};

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use attestlog_client::set_cluster_time;
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
-use attestlog_types::{Operation, ResultCode, TransferId};
+use attestlog_types::{Action, Operation, OperationKind, ResultCode, TransferId};
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,20 +31,54 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
-struct TransferRequest {
+struct OperationRequest {
+    /// `None` in a request of transfers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<&'static str>,
     id: TransferId,
-    debit: u64,
-    credit: u64,
-    amount: u64,
+    #[serde(flatten)]
+    fields: Fields,
     linked: bool,
     code: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    idempotency_key: Option<String>,
 }
 
 #[derive(Serialize)]
-struct RequestBody {
-    transfers: Vec<TransferRequest>,
+#[serde(untagged)]
+enum Fields {
+    Transfer { debit: u64, credit: u64, amount: u64 },
+    Hold { debit: u64, credit: u64, amount: u64, timeout_seconds: u32 },
+    Capture { hold_id: TransferId },
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum RequestBody {
+    Transfers(Vec<OperationRequest>),
+    Operations(Vec<OperationRequest>),
+}
+
+impl OperationRequest {
+    fn new(operation: &Operation, has_kind: bool) -> Self {
+        let Operation { id, debit, credit, amount, linked, code, reference, .. } = *operation;
+        let fields = match operation.get_action() {
+            Action::Hold { timeout_seconds, .. } => Fields::Hold { debit, credit, amount, timeout_seconds },
+            Action::Capture { hold_id, .. } => Fields::Capture { hold_id },
+            _ => Fields::Transfer { debit, credit, amount },
+        };
+        Self {
+            kind: has_kind.then(|| operation.kind.get_name()),
+            id,
+            fields,
+            linked,
+            code,
+            reference: (reference != [0; 16]).then(|| hex::encode(reference)),
+            idempotency_key: operation.idempotency_key.map(|key| hex::encode(key.0)),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -82,22 +116,33 @@ impl Transfers {
         Self { items: self.items.drain(..count).collect(), recorder: self.recorder.clone() }
     }
 
-    fn encode_request(&self) -> Vec<u8> {
-        let transfers = self.items.iter().map(
-            |&(Operation { id, debit, credit, amount, linked, code, reference, .. }, _)| {
-                let reference = (reference != [0; 16]).then(|| hex::encode(reference));
-                TransferRequest { id, debit, credit, amount, linked, code, reference }
-            },
-        );
-        serde_json::to_vec(&RequestBody { transfers: transfers.collect() })
-            .expect("the body has only string keys")
+    /// Returns the path and the body.
+    fn encode_request(&self) -> (&'static str, Vec<u8>) {
+        let has_kinds = self.items.iter().any(|(operation, _)| operation.kind != OperationKind::Transfer);
+        let items =
+            self.items.iter().map(|(operation, _)| OperationRequest::new(operation, has_kinds)).collect();
+        let (path, body) = match has_kinds {
+            true => ("/v1/operations", RequestBody::Operations(items)),
+            false => ("/v1/transfers", RequestBody::Transfers(items)),
+        };
+        (path, serde_json::to_vec(&body).expect("the body has only string keys"))
     }
 
     /// Records the final answers, and keeps each group that has a pending member.
     fn apply_reply(&mut self, body: &[u8]) -> Result<()> {
         let ReplyBody { results } = serde_json::from_slice(body)?;
-        let sent_ids = self.items.iter().map(|(operation, _)| operation.id);
-        ensure!(results.iter().map(|result| result.id).eq(sent_ids), "its ids differ from the request's");
+        let mut expected_ids = Vec::with_capacity(results.len());
+        for group in self.items.make_contiguous().split_inclusive(|(operation, _)| !operation.linked) {
+            // The gateway may replace the ids of a group with a key.
+            let has_key = group[0].0.idempotency_key.is_some();
+            expected_ids.extend(group.iter().map(|(operation, _)| (!has_key).then_some(operation.id)));
+        }
+        let is_expected =
+            |(result, id): (&ResultReply, &Option<TransferId>)| id.is_none_or(|id| id == result.id);
+        ensure!(
+            results.len() == expected_ids.len() && results.iter().zip(&expected_ids).all(is_expected),
+            "its ids differ from the request's"
+        );
         for (reply, (_, ticket)) in results.iter().zip(&mut self.items) {
             if let Some(ticket) = ticket.take_if(|_| reply.status != Status::Pending) {
                 self.recorder.record_transfer(0, ticket, reply.to_result());
@@ -210,7 +255,8 @@ impl GatewayTarget {
     async fn send_until_final(&self, transfers: &mut Transfers) -> Result<()> {
         let mut delay = MIN_RETRY_DELAY;
         loop {
-            match self.client.send_request("/v1/transfers", Some(transfers.encode_request())).await {
+            let (path, body) = transfers.encode_request();
+            match self.client.send_request(path, Some(body)).await {
                 Ok((StatusCode::OK, body)) => {
                     transfers.apply_reply(&body).context("the gateway's reply is invalid")?
                 }

@@ -24,7 +24,7 @@ const SURCHARGES: [TypeCode; 4] = [TypeCode::Fee, TypeCode::Tax, TypeCode::Commi
 const OVERDRAFT_SHARE: f64 = 0.085;
 const UNKNOWN_PAYEE_SHARE: f64 = 0.02;
 const REFERENCE_SHARE: f64 = 0.25;
-const OVERDRAFT_AMOUNT: u64 = 1 << 62;
+pub(super) const OVERDRAFT_AMOUNT: u64 = 1 << 62;
 /// Each payroll period has one burst, which takes this share of its time and of its transfers.
 const PAYROLL_SHARE: f64 = 0.02;
 const PAYROLL_PERIOD_US: f64 = 5e6;
