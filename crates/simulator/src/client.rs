@@ -15,6 +15,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::process::Process;
+use crate::workload::{record_rule_coverage, vary_operations};
 use crate::world::{Event, Task, World};
 use crate::{MILLISECOND, SECOND};
 
@@ -81,6 +82,8 @@ pub(crate) struct Client {
     pub unresolved: BTreeSet<usize>,
     /// These ids count as resolved too.
     pub pruned_ids: BTreeSet<TransferId>,
+    /// The highest final block whose entries have been counted as coverage.
+    pub covered_height: u64,
 }
 
 impl Client {
@@ -89,8 +92,15 @@ impl Client {
             let operation_count = world.rng.random_range(1..=3);
             let mut operations: Vec<_> = (0..operation_count).map(|_| self.draw_operation(world)).collect();
             operations[0].linked = operation_count > 1 && world.rng.random_ratio(1, 4);
+            let earlier = self
+                .submissions
+                .iter()
+                .rev()
+                .flat_map(|submission| submission.pooled.envelope.get_operations());
+            vary_operations(&mut operations, earlier);
             self.add_submission(world, operations);
         }
+        record_rule_coverage(world, &mut self.covered_height);
         self.send_envelopes(world, processes);
         let lookup = self.draw_lookup(world);
         for query in [lookup, draw_query(world)] {

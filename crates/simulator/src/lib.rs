@@ -20,6 +20,7 @@ mod setup;
 mod simulation;
 mod submitters;
 mod usage;
+mod workload;
 mod world;
 
 pub use adversaries::{Behavior, Parameter, Strategy};

@@ -2,7 +2,7 @@
 //!
 //! Every choice comes from the random bits of an operation's id, so the workload draws nothing from the seed's generator.
 
-use attestlog_types::{Action, Block, Effect, FreezeDirection, KeyHash, Operation, OperationKind, ResultCode};
+use attestlog_types::{Action, Effect, FreezeDirection, KeyHash, Operation, OperationKind, ResultCode};
 
 use crate::world::World;
 
@@ -12,15 +12,22 @@ const KEY_COUNT: u8 = 64;
 const RECENT_HOLD_COUNT: usize = 24;
 
 /// `earlier` has the client's earlier operations, latest first.
-pub(crate) fn vary_operations<'a>(operations: &mut [Operation], earlier: impl Iterator<Item = &'a Operation> + Clone) {
+pub(crate) fn vary_operations<'a>(
+    operations: &mut [Operation],
+    earlier: impl Iterator<Item = &'a Operation> + Clone,
+) {
     let holds = earlier.filter(|operation| operation.kind == OperationKind::Hold);
     for operation in operations.iter_mut() {
         let Action::Transfer { debit, credit, amount, .. } = operation.get_action() else { continue };
         let [.., kind, choice] = *operation.id.as_bytes();
         let hold = holds.clone().take(1 + usize::from(choice) % RECENT_HOLD_COUNT).last();
         let action = match (kind % 32, hold) {
-            (0..5, _) => Action::Hold { debit, credit, amount: amount / 8, timeout_seconds: 1 + u32::from(choice % 2) },
-            (5..7, Some(hold)) => Action::Capture { hold_id: hold.id, amount: (kind % 2 == 0).then_some(amount / 8) },
+            (0..5, _) => {
+                Action::Hold { debit, credit, amount: amount / 8, timeout_seconds: 1 + u32::from(choice % 2) }
+            }
+            (5..7, Some(hold)) => {
+                Action::Capture { hold_id: hold.id, amount: (kind % 2 == 0).then_some(amount / 8) }
+            }
             (7, Some(hold)) => Action::Void { hold_id: hold.id },
             (8, _) => Action::Transfer { debit, credit, amount: amount * 3, up_to: true },
             (9, _) => Action::SetLimits {
@@ -34,12 +41,16 @@ pub(crate) fn vary_operations<'a>(operations: &mut [Operation], earlier: impl It
         *operation = Operation { linked: operation.linked, ..Operation::new(operation.id, action) };
     }
     let [.., key_choice, _, _] = *operations[0].id.as_bytes();
-    operations[0].idempotency_key = (key_choice < KEY_COUNT).then_some(KeyHash([key_choice + 1; 16]));
+    operations[0].idempotency_key = (key_choice < KEY_COUNT).then(|| KeyHash([key_choice + 1; 16]));
 }
 
-/// Counts the rules that the final `block` exercises.
-pub(crate) fn record_rule_coverage(world: &mut World, block: &Block) {
-    for entry in block.iter_entries() {
+/// Counts the rules that the final blocks above `covered_height` exercise, and advances it.
+pub(crate) fn record_rule_coverage(world: &mut World, covered_height: &mut u64) {
+    let blocks = (*covered_height + 1..)
+        .map_while(|height| world.checker.chain.find_final_block(height)?.block.clone());
+    let blocks: Vec<_> = blocks.collect();
+    *covered_height += blocks.len() as u64;
+    for entry in blocks.iter().flat_map(|block| block.iter_entries()) {
         world.record_coverage(match (entry.operation.kind, entry.result, entry.effect) {
             (OperationKind::ExpireHold, ..) => "final expiry of a hold",
             (OperationKind::Capture, ResultCode::Committed, _) => "final capture",
@@ -47,7 +58,9 @@ pub(crate) fn record_rule_coverage(world: &mut World, block: &Block) {
             (_, ResultCode::UnknownHold, _) => "final rejection of a resolved hold",
             (_, ResultCode::BalanceLimitExceeded, _) => "final rejection by a maximum",
             (_, ResultCode::DuplicateKey, _) => "final retry of a key",
-            (_, _, Some(Effect::Moved { amount })) if amount < entry.operation.amount => "final partial up_to",
+            (_, _, Some(Effect::Moved { amount })) if amount < entry.operation.amount => {
+                "final partial up_to"
+            }
             _ => continue,
         });
     }

@@ -19,6 +19,22 @@ fn quick_seeds_pass() {
 }
 
 #[test]
+fn seeds_reach_the_rules_of_holds_limits_and_keys() {
+    let summaries: Vec<_> = (0..16).map(|seed| run_seed(seed, RunOptions::default()).unwrap()).collect();
+    for path in [
+        "final expiry of a hold",
+        "final capture",
+        "final void",
+        "final rejection of a resolved hold",
+        "final rejection by a maximum",
+        "final retry of a key",
+        "final partial up_to",
+    ] {
+        assert!(summaries.iter().any(|summary| summary.coverage.contains_key(path)), "no {path}");
+    }
+}
+
+#[test]
 fn seeds_pass_with_real_signatures_and_encodings() {
     require_passes(0..4, RunOptions { uses_real_signatures: true, ..RunOptions::default() });
 }
