@@ -12,6 +12,8 @@ use crate::{Output, SyncReply, SyncRequest};
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
 /// After this long without data from any peer, the oldest request or its reply was probably lost.
 const RESEND_DELAY_US: u64 = 1_000_000;
+/// A reply this soon after a retransmission suggests a loss and not a slow link, so the next old request follows at once.
+const PROMPT_REPLY_US: u64 = 250_000;
 /// This only frees the peer's slot, so it can be long enough for a slow link.
 const TIMEOUT_US: u64 = 10_000_000;
 /// How long a peer gets no request after a refusal, a disconnection, a timeout and an invalid reply.
@@ -33,6 +35,8 @@ pub(crate) struct Requests {
     now_us: u64,
     /// The time of the last reply with data, or of the last retransmission.
     activity_us: u64,
+    /// The latest retransmission, and its time.
+    resent: Option<(SyncRequest, u64)>,
     outputs: Vec<Output>,
 }
 
@@ -48,6 +52,7 @@ impl Requests {
             sent_count: 0,
             now_us: 0,
             activity_us: 0,
+            resent: None,
             outputs: Vec::new(),
         };
         requests.update_peers();
@@ -151,7 +156,9 @@ impl Requests {
         if was_in_flight && matches!(reply, SyncReply::Unavailable) {
             self.delay_peer(peer, REFUSAL_DELAY_US);
         } else if was_in_flight {
-            self.activity_us = self.now_us;
+            let resent = self.resent.take_if(|(resent_request, _)| *resent_request == request);
+            let was_lost = resent.is_some_and(|(_, time_us)| self.now_us <= time_us + PROMPT_REPLY_US);
+            self.activity_us = self.now_us.saturating_sub(if was_lost { RESEND_DELAY_US } else { 0 });
         }
         was_in_flight
     }
@@ -173,7 +180,7 @@ impl Requests {
     pub fn resend_oldest_request(&mut self) {
         let Some((oldest, age_us)) = self.iter_requests().max_by_key(|(_, age_us)| *age_us) else { return };
         if age_us.min(self.now_us - self.activity_us) >= RESEND_DELAY_US {
-            self.activity_us = self.now_us;
+            (self.activity_us, self.resent) = (self.now_us, Some((oldest, self.now_us)));
             let copies = self.send_times_us.keys().filter(|(_, request)| *request == oldest);
             self.outputs.extend(copies.map(|&(to, request)| Output::Request { to, request }));
         }
