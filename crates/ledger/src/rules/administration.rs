@@ -12,14 +12,11 @@ use crate::MAX_ACCOUNTS;
 use crate::signer_table::is_active_administrator;
 use crate::store::StateStore;
 
-/// Off until the fault harness and the Python client read headers with `tables_hash`.
-const COUNTS_OPENED_ACCOUNTS: bool = false;
-
 impl<S: StateStore> Interpreter<'_, S> {
     pub(super) fn open_account(&mut self, request: Request, account: Account) -> Result<(), ResultCode> {
         require(self.store.find_slot(account.id).is_none(), ResultCode::AccountExists)?;
         require(self.store.get_account_count() < MAX_ACCOUNTS, ResultCode::CapacityExceeded)?;
-        if COUNTS_OPENED_ACCOUNTS && self.context.format_version >= FORMAT_2 {
+        if self.context.format_version >= FORMAT_2 {
             self.reserve_capacity(Resource::Accounts, request.signer)?;
         }
         self.store.push_account(account);

@@ -3,18 +3,37 @@
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::hash::VectorWidth;
 use attestlog_types::state::{CHUNK_ACCOUNTS, generate_accounts};
-use attestlog_types::testing::TestCluster;
-use attestlog_types::{Block, Currency, ResultCode};
+use attestlog_types::testing::{TestCluster, build_unexecuted_block};
+use attestlog_types::{Block, Currency, Envelope, ResultCode};
 
 use crate::fixture::{Fixture, create_pool, read_all_accounts};
 use crate::workload::Workload;
 
-/// `entries_root`, `delta_hash` and `state_root` of block 2. They change only if the rules or a format change.
+/// `entries_root`, `delta_hash` and `state_root` of block 2, as release 0.1.0 computes them. They must never change.
 const PINNED_HASHES: [&str; 3] = [
     "ea09d4f6e7dea1d6e5f8b71caa5014a0404549d9ed9706fee5c49b1b821db5f4",
     "579807e826e3c5466f2429fd8b079b84d057ecab2edb2cfb318eb76f78d0847a",
     "6f18973084f9a3af064805fb56967bc52e5c8de5e9a09c88fbc476c8c32ffce1",
 ];
+
+/// The ledger builds only format 2, so a trace supplies the results and the hashes.
+fn append_format_1_block(fixture: &mut Fixture, envelopes: &[Envelope]) -> Block {
+    let (parent, timestamp_us) = (*fixture.ledger.get_tip(), fixture.time_ms * 1000);
+    fixture.time_ms += 1;
+    let draft = build_unexecuted_block(&parent, timestamp_us, envelopes).convert_to_format_1().unwrap();
+    let trace = fixture.ledger.trace_block(&draft, ExecutionPath::Plain).unwrap();
+    let block = Block::assemble(
+        &parent,
+        timestamp_us,
+        draft.get_body().clone(),
+        trace.results,
+        trace.delta_hash,
+        trace.state_root,
+    );
+    let block = block.convert_to_format_1().unwrap();
+    fixture.ledger.execute_block(&block, ExecutionPath::Tuned).unwrap();
+    block
+}
 
 #[test]
 fn chain_is_identical_across_threads_vector_widths_hash_seeds_and_profiles() {
@@ -31,9 +50,17 @@ fn chain_is_identical_across_threads_vector_widths_hash_seeds_and_profiles() {
             envelope_count,
             2000,
         );
-        fixture.build_from_envelopes(&envelopes)
+        append_format_1_block(&mut fixture, &envelopes)
     };
-    let blocks = [1, 50, 5].map(build_block);
+    let mut blocks = Vec::from([1, 50, 5].map(build_block));
+    let mut workload = workload.with_format_2();
+    for elapsed_ms in [0, 1000] {
+        fixture.time_ms += elapsed_ms;
+        let signers = fixture.ledger.get_signers();
+        let envelopes =
+            workload.generate_envelopes(&fixture.genesis, signers.as_slice(), fixture.time_ms, 50, 2000);
+        blocks.push(fixture.build_from_envelopes(&envelopes));
+    }
     let committed_count =
         blocks[1].get_results().iter().filter(|result| **result == ResultCode::Committed).count();
     assert!(

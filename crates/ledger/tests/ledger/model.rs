@@ -258,6 +258,7 @@ impl Model {
             Action::OpenAccount { account, currency, kind } => {
                 reject_first(&[(self.find_slot(account).is_ok(), AccountExists)])?;
                 self.accounts.push(Account::new(account, currency, kind, 0));
+                self.account_openers.push(signer);
             }
             Action::Freeze { account, direction } => return self.set_frozen(account, direction, true),
             Action::Unfreeze { account, direction } => return self.set_frozen(account, direction, false),

@@ -10,6 +10,9 @@ use crate::fixture::{
 
 const CHUNK_SIZE: u64 = CHUNK_ACCOUNTS as u64;
 
+/// The index of the first chunk of the usage table, which counts the opened account.
+const USAGE_CHUNK: u32 = 4 << 24;
+
 /// Returns four full chunks at height 0. Block 1 changes chunk 2, and block 2 adds a chunk and a tree level.
 fn create_growing_fixture() -> Fixture {
     let mut fixture = Fixture::new(4 * CHUNK_SIZE);
@@ -58,7 +61,7 @@ fn builder_refuses_wrong_chunks_manifests_and_headers() {
         }
         builder.add_chunk(&chunk).unwrap();
     }
-    assert_eq!(builder.get_missing_chunks(), [0, 1, 3, 4]);
+    assert_eq!(builder.get_missing_chunks(), [0, 1, 3, 4, USAGE_CHUNK]);
     let manifest = builder.get_manifest().clone();
     for account_count in [1, u64::MAX] {
         assert!(builder.retarget(StateManifest { account_count, ..manifest.clone() }).is_err());
@@ -67,7 +70,7 @@ fn builder_refuses_wrong_chunks_manifests_and_headers() {
     assert_eq!(read_all_accounts(&finish_builder(builder, &source, 2), 2), read_all_accounts(&source, 2));
 
     let incomplete = create_builder(&source, 2).finish(header);
-    assert!(matches!(incomplete, Err(StateError::MissingChunks { count: 5, first_index: 0 })));
+    assert!(matches!(incomplete, Err(StateError::MissingChunks { count: 6, first_index: 0 })));
     let outdated: StateBuilder =
         copy_ledger(&source, 1).into_state_builder(source.read_manifest(1).unwrap()).unwrap();
     assert!(matches!(outdated.finish(header), Err(StateError::RootMismatch { height: 2, .. })));
@@ -79,14 +82,16 @@ fn retargeting_keeps_matching_chunks() {
     let mut builder = create_builder(&source, 0);
     (1..4).for_each(|index| builder.add_chunk(&source.read_chunk(0, index).unwrap()).unwrap());
     builder.retarget(source.read_manifest(2).unwrap()).unwrap();
-    assert_eq!(builder.get_missing_chunks(), [0, 2, 4]);
+    assert_eq!(builder.get_missing_chunks(), [0, 2, 4, USAGE_CHUNK]);
     let ledger = finish_builder(builder, &source, 2);
     assert_eq!(ledger.prove_account(0, 2), source.prove_account(0, 2));
 }
 
 #[test]
 fn live_ledger_syncs_to_a_larger_or_smaller_state_and_executes_on() {
-    for (from_height, to_height, expected_chunks) in [(0, 2, vec![2, 4]), (2, 0, vec![2]), (2, 1, vec![])] {
+    for (from_height, to_height, expected_chunks) in
+        [(0, 2, vec![2, 4, USAGE_CHUNK]), (2, 0, vec![2]), (2, 1, vec![])]
+    {
         let mut fixture = create_growing_fixture();
         let manifest = fixture.ledger.read_manifest(to_height).unwrap();
         let builder = copy_ledger(&fixture.ledger, from_height).into_state_builder(manifest).unwrap();

@@ -37,7 +37,8 @@ fn draw_block(context: &mut Context) -> Arc<Block> {
         _ => &mut header.height,
     };
     *field = draw_value(context, *field);
-    Arc::new(Block::decode(header.encode().to_vec().into()).expect("an empty block is its header"))
+    let bytes = [&header.encode()[..], &child.as_bytes()[header.get_encoded_length()..]].concat();
+    Arc::new(Block::decode(bytes.into()).expect("the contents match the header"))
 }
 
 impl ExtremeValues {
