@@ -56,9 +56,11 @@ fn write_disk() -> Result<MemoryFileSystem> {
     store.writer.append(&[record_block(2), record_finality(2), record_block(3), vote])?;
     store.writer.sync()?;
     let height = ledger.get_final_height();
-    let mut snapshot =
-        store.snapshots.begin(*ledger.get_tip(), ledger.read_manifest(height).expect("it is retained"))?;
-    snapshot.add_chunk(&ledger.read_chunk(height, 0).expect("it is retained"))?;
+    let manifest = ledger.read_manifest(height).expect("it is retained");
+    let mut snapshot = store.snapshots.begin(*ledger.get_tip(), manifest.clone())?;
+    for index in manifest.list_chunk_indexes() {
+        snapshot.add_chunk(&ledger.read_chunk(height, index).expect("it is retained"))?;
+    }
     snapshot.commit()?;
     Ok(disk)
 }

@@ -4,9 +4,11 @@ use std::sync::{Arc, LazyLock};
 
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::state::generate_accounts;
+use attestlog_types::testing::sample::build_sample_block;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, derive_test_key};
 use attestlog_types::{
-    AccountKind, Block, Currency, Envelope, FinalityProof, Operation, Permissions, TransferId,
+    AccountKind, Action, Block, Currency, Envelope, FinalityProof, Hash, HeaderOptions, KeyHash, Operation,
+    Permissions, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,7 +22,7 @@ pub static LOG: LazyLock<(Vec<Arc<Block>>, Ledger)> = LazyLock::new(|| {
     let mut ledger = create_ledger();
     let build_block = |height| {
         let (parent_hash, timestamp_us) =
-            (ledger.get_tip().compute_hash(), GENESIS_TIMESTAMP_US + height * 1000);
+            (ledger.get_tip().compute_hash(), GENESIS_TIMESTAMP_US + height * 600_000);
         let block =
             ledger.build_block(parent_hash, timestamp_us, &create_envelopes(height), ExecutionPath::Tuned);
         Arc::new(block.expect("the envelopes are valid"))
@@ -35,8 +37,14 @@ pub fn create_ledger() -> Ledger {
         .expect("the accounts match the genesis")
 }
 
-/// Holds every kind of operation.
-pub fn create_envelopes(height: u64) -> [Envelope; 2] {
+/// Has every kind, optional field and effect, but was not executed.
+pub static SAMPLE: LazyLock<Block> = LazyLock::new(|| {
+    let options = HeaderOptions { tables_hash: Some(Hash([1; 32])), ..HeaderOptions::default() };
+    build_sample_block(&CLUSTER, CLUSTER.genesis.get_header(), options)
+});
+
+/// The holds expire two blocks later.
+pub fn create_envelopes(height: u64) -> [Envelope; 3] {
     let create_id = |index: u64| TransferId::new(GENESIS_TIMESTAMP_US / 1000, (height << 8 | index).into());
     let transfers = vec![
         Operation {
@@ -55,7 +63,18 @@ pub fn create_envelopes(height: u64) -> [Envelope; 2] {
         Operation::new_add_signer(create_id(6), derive_test_key("added").get_public_key(), Permissions::ALL),
         Operation::new_revoke_signer(create_id(7), 1),
     ];
-    [transfers, administration].map(|operations| CLUSTER.sign_envelope(operations))
+    let hold = Action::Hold { debit: 6, credit: 7, amount: 9, timeout_seconds: 1 };
+    let actions = [
+        hold,
+        hold,
+        Action::Capture { hold_id: create_id(8), amount: Some(4) },
+        Action::SetLimits { account: 7, min_balance: Some(-5), max_balance: Some(1_000_100) },
+        Action::Transfer { debit: 6, credit: 7, amount: 500, up_to: true },
+    ];
+    let mut payments: Vec<_> =
+        (8..).zip(actions).map(|(index, action)| Operation::new(create_id(index), action)).collect();
+    payments[4] = Operation { idempotency_key: Some(KeyHash([1; 16])), origin: 5, ..payments[4] };
+    [transfers, administration, payments].map(|operations| CLUSTER.sign_envelope(operations))
 }
 
 /// Links the block at `index` of the log to the certificate of the last block.

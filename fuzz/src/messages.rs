@@ -106,7 +106,7 @@ pub const DISSEMINATION: Target = Target {
 };
 
 fn create_client_frames() -> Vec<Vec<u8>> {
-    let [envelope, _] = create_envelopes(1);
+    let [envelope, ..] = create_envelopes(1);
     let ids = vec![envelope.get_operations()[0].id];
     let lookup = LookupAnswer {
         receipts: vec![BlockReceipt::new(&LOG.0[3], vec![0, 1], prove_finality(3))],

@@ -11,12 +11,15 @@ use bytes::Bytes;
 
 use crate::Target;
 use crate::fixture::{
-    CLUSTER, LOG, create_envelopes, create_ledger, decode_canonical, encode_value, prove_finality,
+    CLUSTER, LOG, SAMPLE, create_envelopes, create_ledger, decode_canonical, encode_value, prove_finality,
 };
 
 pub const OPERATION: Target = Target {
     name: "operation",
-    create_seeds: || LOG.0[0].get_body().get_operations().iter().map(encode_operation).collect(),
+    create_seeds: || {
+        let body = SAMPLE.get_body();
+        body.get_operations()[body.get_expiries().len()..].iter().map(encode_operation).collect()
+    },
     check_input: |input| {
         let mut remaining = input;
         let Ok(operation) = Operation::decode(&mut remaining) else { return false };
@@ -29,10 +32,21 @@ pub const OPERATION: Target = Target {
 /// Also executes what decodes, because an authorized signer can submit anything.
 pub const ENVELOPE: Target = Target {
     name: "envelope",
-    create_seeds: || create_envelopes(1).map(|envelope| envelope.as_bytes().to_vec()).into(),
+    create_seeds: || {
+        let body = SAMPLE.get_body();
+        let samples = body.get_envelopes().iter().map(|span| body.as_bytes()[span.bytes.clone()].to_vec());
+        create_envelopes(1).iter().map(|envelope| envelope.as_bytes().to_vec()).chain(samples).collect()
+    },
     check_input: |input| {
         let Ok(envelope) = Envelope::decode(Bytes::copy_from_slice(input)) else { return false };
-        let envelopes = [CLUSTER.sign_envelope(envelope.get_operations().to_vec())];
+        let (operations, key) = (envelope.get_operations(), &CLUSTER.signer_key);
+        let signed = match envelope.get_attachment() {
+            Some(attachment) => {
+                Envelope::sign_with_attachment(&CLUSTER.genesis, 0, key, operations[0], attachment)
+            }
+            None => Envelope::sign(&CLUSTER.genesis, 0, key, operations.to_vec()),
+        };
+        let envelopes = [signed.expect("a decoded envelope is valid")];
         let (mut ledger, parent_hash) = (create_ledger(), CLUSTER.genesis.get_header().compute_hash());
         let block =
             ledger.build_block(parent_hash, GENESIS_TIMESTAMP_US + 1, &envelopes, ExecutionPath::Tuned);
@@ -45,12 +59,12 @@ pub const ENVELOPE: Target = Target {
 
 pub const BLOCK: Target = Target {
     name: "block",
-    create_seeds: || LOG.0.iter().map(|block| block.as_bytes().to_vec()).collect(),
+    create_seeds: list_blocks,
     check_input: |input| {
         // A fuzzer cannot find `body_hash`, so the body is also decoded by itself.
-        let body = input.get(Header::MIN_ENCODED_BYTES..).unwrap_or_default();
-        for entry_count in 0..body.len().min(16) {
-            let _ = BlockBody::decode(Bytes::copy_from_slice(&body[..body.len() - entry_count]), entry_count);
+        let mut body = input;
+        if let Ok(header) = Header::decode(&mut body) {
+            let _ = BlockBody::decode(Bytes::copy_from_slice(body), header.entry_count as usize);
         }
         let Ok(block) = Block::decode(Bytes::copy_from_slice(input)) else { return false };
         assert_eq!(block.iter_entries().count(), block.get_header().entry_count as usize);
@@ -127,7 +141,7 @@ pub const BLOCK_RECEIPT: Target = Target {
 /// An index that builds gives valid receipts.
 pub const RECEIPT_INDEX: Target = Target {
     name: "receipt_index",
-    create_seeds: || LOG.0.iter().map(|block| block.as_bytes().to_vec()).collect(),
+    create_seeds: list_blocks,
     check_input: |input| {
         let Ok(receipt_index) = ReceiptIndex::build(Bytes::copy_from_slice(input)) else { return false };
         let header = *receipt_index.get_header();
@@ -181,6 +195,10 @@ pub fn prove_balance(id: u64) -> Option<BalanceProof> {
 pub fn prove_balances(ids: &[u64]) -> Option<AccountMultiproof> {
     let proofs = ids.iter().filter_map(|id| prove_balance(*id));
     AccountMultiproof::merge_proofs(proofs.map(|proof| proof.account).collect())
+}
+
+fn list_blocks() -> Vec<Vec<u8>> {
+    LOG.0.iter().map(|block| &**block).chain([&*SAMPLE]).map(|block| block.as_bytes().to_vec()).collect()
 }
 
 fn encode_operation(operation: &Operation) -> Vec<u8> {

@@ -9,8 +9,8 @@ use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_
 use attestlog_config::read_genesis_accounts;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest, generate_accounts};
 use attestlog_types::{
-    Account, AccountKind, AccountState, Currency, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode,
-    Role, SigningKey,
+    Account, AccountKind, AccountState, Currency, FORMAT_1, Genesis, GenesisDocument, GenesisNode, Role,
+    SigningKey,
 };
 
 fn parse_accounts(rows: &str) -> Result<Vec<Account>> {
@@ -46,7 +46,7 @@ fn create_genesis(manifest: &StateManifest) -> Genesis {
         public_key: SigningKey::from_seed([stake; 32]).get_public_key(),
     });
     let document = GenesisDocument {
-        version: FORMAT_VERSION,
+        version: FORMAT_1,
         timestamp_us: 0,
         id_window_before_ms: GenesisDocument::DEFAULT_ID_WINDOW_BEFORE_MS,
         id_window_after_ms: GenesisDocument::DEFAULT_ID_WINDOW_AFTER_MS,

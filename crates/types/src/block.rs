@@ -13,7 +13,7 @@ use crate::entry_tree::compute_entries_root;
 use crate::operation::check_signer_keys;
 use crate::wire::LoggedEntry;
 use crate::{
-    BlockBody, DecodeError, Domain, Effect, Entry, EntryTree, FORMAT_2, FORMAT_VERSION, Hash, Header,
+    BlockBody, DecodeError, Domain, Effect, Entry, EntryTree, FORMAT_1, FORMAT_2, Hash, Header,
     HeaderOptions, IndexedEffect, Operation, ResultCode,
 };
 
@@ -148,7 +148,7 @@ impl Block {
     fn decode_contents(header: Header, bytes: Bytes) -> Result<Self, DecodeError> {
         if !header.has_known_format() {
             return Err(DecodeError::new(format!(
-                "format version is {}, expected {FORMAT_2}, or {FORMAT_VERSION} without optional fields",
+                "format version is {}, expected {FORMAT_2}, or {FORMAT_1} without optional fields",
                 header.version
             )));
         }
@@ -157,7 +157,7 @@ impl Block {
         let (body, results) =
             (BlockBody::decode_prefix(&bytes.slice_ref(contents), entry_count)?, results.to_vec());
         let effects = decode_effects(&contents[body.bytes.len()..], body.get_expiries().len()..entry_count)?;
-        if header.version == FORMAT_VERSION && !fit_format_1(&body, &results, &effects) {
+        if header.version == FORMAT_1 && !fit_format_1(&body, &results, &effects) {
             return Err(DecodeError::new("a block of format 1 holds a kind, field or result of format 2"));
         }
         if Domain::BODY.hash_bytes(&body.bytes) != header.body_hash {
@@ -182,7 +182,7 @@ impl Block {
     /// Builders never call this.
     pub fn convert_to_format_1(&self) -> Result<Self, DecodeError> {
         let mut bytes = self.bytes.to_vec();
-        bytes[0] = FORMAT_VERSION as u8;
+        bytes[0] = FORMAT_1 as u8;
         Self::decode(bytes.into())
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::epoch::EpochConfig;
 use crate::{
-    Committee, Domain, FORMAT_VERSION, Hash, Header, MAX_SIGNERS, PublicKey, Signer, SignerIndex, TransferId,
+    Committee, Domain, FORMAT_1, Hash, Header, MAX_SIGNERS, PublicKey, Signer, SignerIndex, TransferId,
 };
 
 /// A node's permanent id. The genesis nodes have their indexes, and an id is never reused.
@@ -106,7 +106,7 @@ impl Genesis {
         let config = EpochConfig::from_genesis(&document);
         check_document(&document).and_then(|()| config.validate(&document)).map_err(GenesisError)?;
         let header = Header {
-            version: FORMAT_VERSION,
+            version: FORMAT_1,
             cluster_id: Domain::GENESIS.hash_value(&document),
             epoch: 0,
             height: 0,
@@ -190,8 +190,8 @@ impl Genesis {
 /// Checks what `EpochConfig::validate` does not.
 fn check_document(document: &GenesisDocument) -> Result<(), String> {
     let GenesisDocument { version, nodes, signers, .. } = document;
-    if *version != FORMAT_VERSION {
-        return Err(format!("version is {version}, expected {FORMAT_VERSION}"));
+    if *version != FORMAT_1 {
+        return Err(format!("version is {version}, expected {FORMAT_1}"));
     }
     if nodes.len() > MAX_NODES || signers.len() > MAX_SIGNERS {
         return Err(format!("there are more than {MAX_NODES} nodes or {MAX_SIGNERS} signers"));

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{DecodeError, Domain, Hash, VerifyError};
 
 /// The format of every genesis, and of the blocks of release 0.1.0.
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_1: u16 = 1;
 /// The format of new blocks. It accepts every envelope of format 1.
 pub const FORMAT_2: u16 = 2;
 
@@ -128,7 +128,7 @@ impl Header {
 
     pub(crate) fn has_known_format(&self) -> bool {
         self.version == FORMAT_2
-            || (self.version == FORMAT_VERSION && self.get_options() == HeaderOptions::default())
+            || (self.version == FORMAT_1 && self.get_options() == HeaderOptions::default())
     }
 
     fn iter_optional_hashes(&self) -> impl Iterator<Item = &Hash> {

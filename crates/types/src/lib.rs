@@ -76,7 +76,7 @@ pub use envelope::{
 pub use error::{DecodeError, VerifyError};
 pub use genesis::{Genesis, GenesisDocument, GenesisError, GenesisNode, NodeIndex, Role};
 pub use hash::{Domain, Hash};
-pub use header::{FORMAT_2, FORMAT_VERSION, Header, HeaderOptions};
+pub use header::{FORMAT_1, FORMAT_2, Header, HeaderOptions};
 pub use membership::Membership;
 pub use node_list::NodeList;
 pub use node_table::NodeTable;

@@ -144,7 +144,7 @@ impl Operation {
     /// The inverse of [`Self::encode`]. Each operation has exactly one accepted encoding.
     pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
         let operation = Self::decode_next(&mut Authority::default(), input)?;
-        operation.check_signer_key().map(|()| operation)
+        operation.check_fields().map(|()| operation)
     }
 
     /// The inverse of `encode_next`, without `check_signer_key`.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use crate::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root, generate_accounts};
 use crate::{
-    Block, BlockBody, Certificate, Domain, Envelope, FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode,
-    Hash, Header, NodeIndex, Operation, Permissions, Phase, ResultCode, Role, Signer, SigningKey, Vote,
+    Block, BlockBody, Certificate, Domain, Envelope, FORMAT_1, Genesis, GenesisDocument, GenesisNode, Hash,
+    Header, NodeIndex, Operation, Permissions, Phase, ResultCode, Role, Signer, SigningKey, Vote,
 };
 
 /// 2027-01-01T00:00:00Z.
@@ -58,7 +58,7 @@ impl TestCluster {
         let accounts: Vec<_> = generate_accounts(account_count).collect();
         let chunk_roots = accounts.chunks(CHUNK_ACCOUNTS).map(compute_chunk_root).collect();
         let mut document = GenesisDocument {
-            version: FORMAT_VERSION,
+            version: FORMAT_1,
             timestamp_us: GENESIS_TIMESTAMP_US,
             id_window_before_ms: GenesisDocument::DEFAULT_ID_WINDOW_BEFORE_MS,
             id_window_after_ms: GenesisDocument::DEFAULT_ID_WINDOW_AFTER_MS,

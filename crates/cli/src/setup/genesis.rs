@@ -8,7 +8,7 @@ use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
 use attestlog_config::check_duration;
 use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
-use attestlog_types::{FORMAT_VERSION, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
+use attestlog_types::{FORMAT_1, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;
 
 const DEFAULT_ACCOUNT_COUNT: u64 = 100_000;
@@ -70,7 +70,7 @@ impl GenesisArguments {
     ) -> Result<Genesis> {
         self.check_times()?;
         let document = GenesisDocument {
-            version: FORMAT_VERSION,
+            version: FORMAT_1,
             timestamp_us: genesis_time.duration_since(UNIX_EPOCH)?.as_micros().try_into()?,
             id_window_before_ms: self
                 .id_window_before
