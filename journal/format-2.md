@@ -14,7 +14,7 @@ Only the chosen layout was built. The others were rejected on paper, for these r
 | --- | --- | --- |
 | Entry | A fixed 128-byte entry. It doubles the leaf hashing of every transfer, and a receipt would need the header's version before its entries can be read. | Format 1's 63 bytes, with flags in the spare bits of `linked`, then only the fields that are present. Old receipts decode with no dispatch. |
 | Origin and mask | On each group: 9 bytes on a 33-byte transfer, since every request through a gateway has an origin. On the envelope: a gateway could not batch several tokens under one signature. | Stated only where they change within an envelope. |
-| Header | A fixed 230 bytes, with the next epoch's hash in place of `delta_hash` in a boundary. This was announced first, and withdrawn within minutes: the boundary turned out to have entries, and skip links and the hash of the side tables each needed 32 bytes as well. | Optional trailing hashes, flagged in the high byte of the version. Outside the types crate, the size was assumed in six lines of Rust. |
+| Header | A fixed 230 bytes, with the next epoch's hash in place of `delta_hash` in a boundary. This was announced first, and withdrawn within minutes: the boundary turned out to have entries, and skip links and the hash of the side tables each needed 32 bytes as well. | Optional trailing hashes, flagged in the high byte of the version. Outside the types crate, the size was assumed in eight lines of Rust. |
 | Expiries | After the envelopes, outside the body, with UUIDv8 ids. Every loop over operations and results would have skipped them silently, and released funds would not be available to the same block. | The first operations of the body, so the id index, history and exports see them with no change. |
 | Effects | Implied by the kind and the result, which saves 5 bytes each. A lying node's entry with and without a zero effect would then have the same padded leaf. | Self-describing, with a flag in the entry. |
 | A repeated key | Two results, for equal and for different content. The ledger would keep a content hash for each of 100 million keys. | One result with the first group's position. The client compares. |
@@ -24,7 +24,7 @@ An operation is valid if it equals the operation that its own `Action` builds. T
 
 ## Entries that can be undone
 
-`export balances` rebuilds a past state by undoing entries from a recent one, since replaying from the genesis takes days. I first
+`export balances` rebuilds a past state by undoing entries from a recent one, since the old log may be long or pruned. I first
 gave effects only to the entries that move money. That was wrong three times: a freeze of both directions may change one, and
 `set_permissions` and `set_limits` replace values. Each now states what it replaced. The tool undoes runs oldest first, so it
 applies limits as an XOR of the old and the new value, which commutes like the sums do.

@@ -193,8 +193,7 @@ pub fn prove_balance(id: u64) -> Option<BalanceProof> {
 }
 
 pub fn prove_balances(ids: &[u64]) -> Option<AccountMultiproof> {
-    let proofs = ids.iter().filter_map(|id| prove_balance(*id));
-    AccountMultiproof::merge_proofs(proofs.map(|proof| proof.account).collect())
+    LOG.1.prove_accounts(ids, LOG.1.get_final_height()).expect("the state is retained")
 }
 
 fn list_blocks() -> Vec<Vec<u8>> {
