@@ -3,20 +3,20 @@
 use attestlog_ledger::{ExecutionPath, Ledger};
 use attestlog_types::ResultCode::*;
 use attestlog_types::epoch::testing::TestKeys;
-use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof, EpochState};
+use attestlog_types::epoch::{EpochChain, EpochConfig, EpochLimits, EpochProof, EpochState};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{Action, Block, BlockContents, Envelope, Hash, HeaderOptions, Operation};
 
 use crate::fixture::{Fixture, KEYS, OPERATOR, PATHS, SUBMITTER, copy_ledger, link};
 
-struct EpochFixture {
-    base: Fixture,
+pub struct EpochFixture {
+    pub base: Fixture,
     cluster: TestCluster,
     keys: TestKeys,
 }
 
 impl EpochFixture {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let base = Fixture::new(4);
         let cluster = TestCluster { genesis: base.genesis.clone(), ..TestCluster::new(&[1], 1, 0) };
         Self { base, keys: TestKeys::new(&cluster), cluster }
@@ -35,6 +35,15 @@ impl EpochFixture {
                 .sign_schedule_envelope(self.base.create_id(), &self.keys.sign_proposal(current, proposal)),
             self.cluster.sign_activation_envelope(self.base.create_id(), &statements),
         ]
+    }
+
+    /// Begins an epoch with other limits.
+    pub fn change_limits(&mut self, change: impl FnOnce(&mut EpochLimits)) {
+        let current = self.get_state().current;
+        let mut config = current.create_successor();
+        change(&mut config.limits);
+        let envelopes = self.sign_change(&current, &config);
+        assert_eq!(self.base.build_from_envelopes(&envelopes).get_results(), [Committed; 2]);
     }
 
     fn sign_rotation(&mut self) -> (EpochConfig, [Envelope; 2]) {

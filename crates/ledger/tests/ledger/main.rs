@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod capacity;
 mod determinism;
 mod epochs;
 #[cfg(feature = "fault-injection")]
