@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::HealthProblem;
 use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, QueryError, QueryReply};
@@ -17,6 +18,9 @@ use attestlog_types::{
 pub trait QueryService: Send + Sync + 'static {
     /// Waits up to `wire::MAX_WAIT_MS` for `min_height`, then answers `query`. Must not block the thread.
     async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError>;
+
+    /// Returns the epochs up to at least that of every answer so far.
+    fn get_epochs(&self) -> EpochChain;
 
     /// Returns the metrics in the Prometheus or OpenMetrics text format.
     fn encode_metrics(&self) -> String;

@@ -4,6 +4,7 @@ mod accept_clock;
 mod backup;
 mod cluster;
 mod demo;
+mod epoch;
 mod log_limit;
 mod logging;
 mod node;
@@ -51,6 +52,9 @@ enum Command {
     /// Run a cluster of background processes on this machine.
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Change the members, keys, stakes, limits or protocol version, with the approval of separate operators.
+    #[command(subcommand)]
+    Epoch(epoch::EpochCommand),
     /// Write the genesis, keys and configuration for a list of hosts.
     Init(setup::InitArguments),
     /// Create a private key and print its public key.
@@ -94,6 +98,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Demo(arguments) => demo::run_demo(&arguments),
         Command::Cluster(command) => cluster::run_cluster_command(command),
+        Command::Epoch(command) => epoch::run_epoch_command(&command),
         Command::Init(arguments) => setup::run_init(&arguments),
         Command::Keygen(arguments) => setup::run_keygen(&arguments),
         Command::InitNode(arguments) => setup::run_init_node(&arguments),

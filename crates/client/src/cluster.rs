@@ -1,15 +1,25 @@
 //! What the readers and submitters of one process share.
 
+mod epochs;
+
 use std::cmp;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use attestlog_network::{ClientConnection, FrameReader, connect_client};
+use attestlog_network::{
+    ClientConnection, ConnectError, EpochStore, FrameReader, FrameSender, connect_client,
+};
+use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, Scopes, ServerMessage};
-use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex};
+use attestlog_types::{
+    Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex, PublicKey, VerifyError,
+};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tokio::time::Instant;
+
+pub(crate) use epochs::send_single_query;
 
 use crate::finality_verifier::FinalityVerifier;
 use crate::{LogChange, NodeError};
@@ -18,8 +28,14 @@ pub(crate) struct Cluster {
     pub genesis: Arc<Genesis>,
     /// Currencies never change, so no entry becomes stale.
     pub currencies: parking_lot::Mutex<HashMap<CurrencySource, Option<Currency>>>,
-    /// Client-port addresses, by node index.
-    addresses: RwLock<Vec<String>>,
+    epochs: watch::Sender<EpochChain>,
+    epoch_store: Option<EpochStore>,
+    /// When each address was last asked for later epochs. It is locked during the request.
+    search_times: parking_lot::Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
+    /// Of the latest connection to each node.
+    latest_senders: parking_lot::Mutex<HashMap<NodeIndex, FrameSender>>,
+    /// Client-port addresses by node name. They take precedence over those in an epoch's configuration.
+    addresses: RwLock<BTreeMap<String, String>>,
     token: String,
     /// What each node granted to `token` in its last handshake.
     pub token_scopes: RwLock<HashMap<NodeIndex, Scopes>>,
@@ -33,11 +49,20 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(genesis: Arc<Genesis>, addresses: Vec<String>, token: String) -> Self {
+    pub fn new(
+        epochs: EpochChain,
+        epoch_store: Option<EpochStore>,
+        addresses: BTreeMap<String, String>,
+        token: String,
+    ) -> Self {
         let addresses = RwLock::new(addresses);
         Self {
             currencies: Default::default(),
-            genesis,
+            genesis: epochs.get_genesis().clone(),
+            epochs: watch::Sender::new(epochs),
+            epoch_store,
+            search_times: Default::default(),
+            latest_senders: Default::default(),
             addresses,
             token,
             token_scopes: Default::default(),
@@ -48,24 +73,77 @@ impl Cluster {
         }
     }
 
-    pub fn set_address(&self, node: NodeIndex, address: String) {
-        self.addresses.write()[usize::from(node)] = address;
+    pub fn set_address(&self, name: &str, address: String) {
+        self.addresses.write().insert(name.into(), address);
     }
 
-    pub async fn connect_node(&self, node: NodeIndex) -> Result<ClientConnection, NodeError> {
-        let address = &self.addresses.read()[usize::from(node)].clone();
-        let node_key = self.genesis.get_node(node).public_key;
-        let connection = connect_client(address, node_key, self.genesis.get_cluster_id(), &self.token)
-            .await
-            .map_err(|error| NodeError::from_connect_error(address, &error))?;
-        self.token_scopes.write().insert(node, connection.scopes);
-        Ok(connection)
+    /// Returns the client-port address and the key of `member`.
+    pub fn find_member_address(&self, member: &Member) -> Result<(String, PublicKey), NodeError> {
+        let configured = self.addresses.read().get(&member.name).cloned();
+        match configured.or_else(|| Some(member.addresses.as_ref()?.client.clone())) {
+            Some(address) => Ok((address, member.public_key)),
+            None => {
+                Err(NodeError::Unreachable(format!("the addresses have no node named {:?}", member.name)))
+            }
+        }
+    }
+
+    fn find_node_address(&self, node: NodeIndex) -> Result<(String, PublicKey), NodeError> {
+        let member = self.read_member(node, Member::clone);
+        self.find_member_address(
+            &member.ok_or_else(|| NodeError::Unreachable(format!("no epoch has node {node}")))?,
+        )
+    }
+
+    pub async fn connect_address(
+        &self,
+        address: &str,
+        key: PublicKey,
+    ) -> Result<ClientConnection, ConnectError> {
+        connect_client(address, key, self.genesis.get_cluster_id(), &self.token).await
+    }
+
+    /// A failure can mean that `node` has a new key or has left, so it starts a search for later epochs.
+    pub async fn connect_node(self: &Arc<Self>, node: NodeIndex) -> Result<ClientConnection, NodeError> {
+        let error = match self.find_node_address(node) {
+            Ok((address, key)) => match self.connect_address(&address, key).await {
+                Ok(connection) => {
+                    self.token_scopes.write().insert(node, connection.scopes);
+                    self.latest_senders.lock().insert(node, connection.sender.clone());
+                    return Ok(connection);
+                }
+                Err(error @ ConnectError::WrongKey { .. }) => {
+                    self.search_epochs(vec![address.clone()]).await;
+                    match self.find_node_address(node) {
+                        Ok((_, new_key)) if new_key != key => NodeError::Unreachable(error.to_string()),
+                        _ => NodeError::from_connect_error(&address, &error),
+                    }
+                }
+                Err(error) => NodeError::from_connect_error(&address, &error),
+            },
+            Err(error) => error,
+        };
+        if !self.has_open_connection() {
+            tokio::spawn(self.clone().search_if_isolated());
+        }
+        Err(error)
+    }
+
+    /// Verifies `proof` without trusting retired keys, and has no other effect than to cache the verdict.
+    pub fn check_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+        let epochs = self.get_epochs();
+        self.verifier.verify_proof(&epochs, proof, |header| epochs.check_anchor(header))
+    }
+
+    /// Like `check_finality`, for a certified header that a blocking set of the latest committee has confirmed.
+    pub fn accept_confirmed_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+        self.verifier.verify_proof(&self.get_epochs(), proof, |_| Ok(()))
     }
 
     /// Verifies `proof` and raises the floor height to its certified header. Afterwards `proof` holds a valid
     /// certificate, which may be another than it arrived with.
     pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), NodeError> {
-        self.verifier.verify_proof(&self.genesis, proof)?;
+        self.check_finality(proof)?;
         let header = *proof.get_certified_header();
         self.latest_finality.send_if_modified(|latest| {
             if let Some(latest) = latest {
@@ -105,7 +183,7 @@ impl Cluster {
         match reply.map(|reply| reply.answer) {
             Ok(Answer::Finality(proof)) if proof.header == *known => {}
             Ok(Answer::Finality(mut proof)) if proof.header.height == known.height => {
-                self.verifier.verify_proof(&self.genesis, &mut proof)?;
+                self.check_finality(&mut proof)?;
                 self.compare_headers(known, &proof.header);
             }
             Ok(_) => {

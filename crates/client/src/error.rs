@@ -112,6 +112,8 @@ pub enum ReadError {
     /// A reader with `with_min_height(0)` may still get an answer.
     #[error("cannot confirm the latest height: {0}")]
     NotFresh(FreshnessError),
+    #[error("no node has shown the epoch proofs up to the checkpoint: {0}")]
+    CheckpointNotReached(VerifyError),
     /// Retrying does not help. Data that was derived from the earlier log has to be reconciled.
     #[error("{0}; the cluster was restored from an older backup, or its log has forked")]
     LogChanged(#[from] LogChange),

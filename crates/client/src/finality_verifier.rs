@@ -4,7 +4,8 @@ use std::collections::{HashMap, VecDeque};
 // Not `parking_lot`, whose process-wide table a child of `fork` could inherit while it is locked.
 use std::sync::{Arc, Mutex};
 
-use attestlog_types::{Certificate, FinalityProof, Genesis, Hash, VerifyError};
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::{Certificate, FinalityProof, Hash, Header, VerifyError};
 
 /// Many seconds of blocks at the highest block rate.
 const CACHED_BLOCK_COUNT: usize = 1024;
@@ -26,8 +27,19 @@ struct Cache {
 impl FinalityVerifier {
     /// If the block has a cached certificate, that one replaces the certificate in `proof`: the proof
     /// may end up in a portable receipt, so it must not keep signatures that nobody has checked.
-    pub fn verify_proof(&self, genesis: &Genesis, proof: &mut FinalityProof) -> Result<(), VerifyError> {
-        proof.check_links(genesis)?;
+    ///
+    /// `check_anchor` decides about a certified header that is not cached. A boundary is refused until `epochs`
+    /// holds its proof, so a caller never knows a final height without the committee of the next one.
+    pub fn verify_proof(
+        &self,
+        epochs: &EpochChain,
+        proof: &mut FinalityProof,
+        check_anchor: impl FnOnce(&Header) -> Result<(), VerifyError>,
+    ) -> Result<(), VerifyError> {
+        let header = *proof.get_certified_header();
+        let committee = epochs.select_committee(&header)?;
+        epochs.find_committee(header.get_child_epoch())?;
+        proof.check_skip_links(committee)?;
         let Some(certificate) = &mut proof.certificate else { return Ok(()) };
         let slot = self.get_slot(certificate.vote.block_hash);
         let mut cached = slot.lock().expect("no holder panics");
@@ -35,7 +47,8 @@ impl FinalityVerifier {
             Some(verified) if verified == certificate => {}
             Some(verified) => *certificate = verified.clone(),
             None => {
-                certificate.verify(genesis)?;
+                check_anchor(&header)?;
+                certificate.verify(committee)?;
                 *cached = Some(certificate.clone());
             }
         }
@@ -72,14 +85,15 @@ mod tests {
         let minority_certificate = cluster.sign_certificate(certificate.vote, [0]);
         let valid = FinalityProof { header, descendants: Vec::new(), certificate: Some(certificate) };
         let mut invalid = FinalityProof { certificate: Some(minority_certificate), ..valid.clone() };
-        let verifier = FinalityVerifier::default();
+        let (verifier, epochs) = (FinalityVerifier::default(), EpochChain::new(cluster.genesis.clone()));
+        let verify_proof = |proof: &mut _| verifier.verify_proof(&epochs, proof, |_| Ok(()));
 
-        assert!(verifier.verify_proof(&cluster.genesis, &mut invalid).is_err());
-        assert_eq!(verifier.verify_proof(&cluster.genesis, &mut valid.clone()), Ok(()));
-        assert_eq!(verifier.verify_proof(&cluster.genesis, &mut invalid), Ok(()));
+        assert!(verify_proof(&mut invalid).is_err());
+        assert_eq!(verify_proof(&mut valid.clone()), Ok(()));
+        assert_eq!(verify_proof(&mut invalid), Ok(()));
         assert_eq!(invalid, valid);
 
         invalid.header.entry_count += 1;
-        assert!(verifier.verify_proof(&cluster.genesis, &mut invalid).is_err());
+        assert!(verify_proof(&mut invalid).is_err());
     }
 }

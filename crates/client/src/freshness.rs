@@ -4,13 +4,16 @@
 //! quorum of later replies includes an honest one with at least that block's height. The round is confirmed
 //! once a quorum has reported heights that the caller knows to be final. A false high reply is left out of that
 //! quorum, and a false low one cannot hide the honest one.
+//!
+//! A round counts only while its epoch is the latest known: a quorum of an epoch that has ended reports at least its
+//! boundary, and whoever knows that to be final knows the next epoch.
 
 mod query_order;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,6 +33,9 @@ const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
 
 /// How a client or a node reaches the verifiers and learns of finality.
 pub trait RoundTransport: Send + Sync + 'static {
+    /// Returns the committee of the next epoch by the time that `wait_for_final_height` reports a boundary.
+    fn get_committee(&self) -> Arc<Committee>;
+
     /// Returns the commit height in an authenticated reply to a request that this call sends.
     fn query_commit_height(&self, verifier: NodeIndex)
     -> impl Future<Output = Result<u64, NodeError>> + Send;
@@ -43,11 +49,10 @@ pub trait RoundTransport: Send + Sync + 'static {
 
 /// Runs one round for all the reads that arrived before it started. Rounds overlap.
 pub struct FreshnessRounds<T> {
-    genesis: Arc<Genesis>,
     transport: T,
-    spacing: Duration,
     schedule: Mutex<Schedule>,
-    query_order: Mutex<QueryOrder>,
+    /// With its epoch.
+    query_order: Mutex<(u64, QueryOrder)>,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
 }
@@ -62,6 +67,7 @@ struct Schedule {
 
 pub(crate) struct Round {
     pub number: u64,
+    committee: Arc<Committee>,
     replies: Mutex<Replies>,
 }
 
@@ -75,11 +81,11 @@ struct Replies {
 
 /// Returns the lowest value that is at least that of each member of some quorum. `reports` holds a value and a
 /// stake for each verifier, in ascending order.
-pub fn find_quorum_bound(genesis: &Genesis, reports: &[(u64, u64)]) -> Option<u64> {
+pub fn find_quorum_bound(committee: &Committee, reports: &[(u64, u64)]) -> Option<u64> {
     let mut total_stake = 0;
     let completes_quorum = |(_, stake): &&(u64, u64)| {
         total_stake += stake;
-        genesis.is_quorum(total_stake)
+        committee.is_quorum(total_stake)
     };
     reports.iter().find(completes_quorum).map(|(value, _)| *value)
 }
@@ -99,28 +105,29 @@ impl Replies {
         }
     }
 
-    fn build_error(&self, genesis: &Genesis) -> FreshnessError {
-        match (find_quorum_bound(genesis, &self.heights), &self.rejection) {
+    fn build_error(&self, committee: &Committee) -> FreshnessError {
+        match (find_quorum_bound(committee, &self.heights), &self.rejection) {
             (Some(height), _) => FreshnessError::NotFinal { height },
-            (None, Some((stake, node, error))) if genesis.is_blocking(*stake) => {
+            (None, Some((stake, node, error))) if committee.is_blocking(*stake) => {
                 FreshnessError::Rejected { node: *node, error: error.clone() }
             }
             (None, _) => FreshnessError::NoQuorum {
                 replied_stake: self.heights.iter().map(|(_, stake)| stake).sum(),
-                total_stake: genesis.get_total_stake(),
+                total_stake: committee.get_total_stake(),
             },
         }
     }
 }
 
+fn create_query_order(committee: &Committee) -> (u64, QueryOrder) {
+    (committee.epoch, QueryOrder::new(committee, rand::random::<u16>().into()))
+}
+
 impl<T: RoundTransport> FreshnessRounds<T> {
-    pub fn new(genesis: Arc<Genesis>, transport: T) -> Arc<Self> {
-        let spacing = ROUND_SPACING_PER_VERIFIER * genesis.get_verifiers().len() as u32;
+    pub fn new(transport: T) -> Arc<Self> {
         Arc::new(Self {
-            query_order: Mutex::new(QueryOrder::new(&genesis, rand::random::<u16>().into())),
-            genesis,
+            query_order: Mutex::new(create_query_order(&transport.get_committee())),
             transport,
-            spacing: spacing.max(MIN_ROUND_SPACING),
             schedule: Mutex::default(),
             confirmed: watch::Sender::new((0, 0)),
         })
@@ -138,7 +145,9 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         let is_first = schedule.open_round.is_none();
         schedule.round_count += u64::from(is_first);
         let number = schedule.round_count;
-        let create_round = || Arc::new(Round { number, replies: Mutex::default() });
+        let create_round = || {
+            Arc::new(Round { number, committee: self.transport.get_committee(), replies: Mutex::default() })
+        };
         let round = schedule.open_round.get_or_insert_with(create_round).clone();
         if let Some(due_time) = self.start_round_if_due(&mut schedule).filter(|_| is_first) {
             let rounds = self.clone();
@@ -158,6 +167,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     ) -> Result<u64, FreshnessError> {
         let deadline = Instant::now() + timeout;
         let mut confirmed = self.confirmed.subscribe();
+        let mut later_round: Option<Arc<Round>> = None;
         loop {
             let confirmation = confirmed.wait_for(|(number, _)| *number >= round.number);
             if let Ok(Ok(value)) =
@@ -165,18 +175,26 @@ impl<T: RoundTransport> FreshnessRounds<T> {
             {
                 return Ok(value.1);
             }
-            let error = round.replies.lock().build_error(&self.genesis);
-            if Instant::now() >= deadline || matches!(error, FreshnessError::Rejected { .. }) {
+            let Round { committee, replies, .. } = later_round.as_deref().unwrap_or(round);
+            let is_current = committee.epoch == self.transport.get_committee().epoch;
+            let error = replies.lock().build_error(committee);
+            if Instant::now() >= deadline || (is_current && matches!(error, FreshnessError::Rejected { .. }))
+            {
                 return Err(error);
             }
-            self.join_round();
+            let joined_round = self.join_round();
+            if !is_current {
+                later_round = Some(joined_round);
+            }
         }
     }
 
     /// Returns the time at which the open round is due, if that is in the future.
     fn start_round_if_due(self: &Arc<Self>, schedule: &mut Schedule) -> Option<Instant> {
         let now = Instant::now();
-        let due_time = schedule.last_start_time.map(|time| time + self.spacing).filter(|time| now < *time);
+        let verifier_count = schedule.open_round.as_ref()?.committee.get_verifiers().len();
+        let spacing = MIN_ROUND_SPACING.max(ROUND_SPACING_PER_VERIFIER * verifier_count as u32);
+        let due_time = schedule.last_start_time.map(|time| time + spacing).filter(|time| now < *time);
         if let Some(round) = schedule.open_round.take_if(|_| due_time.is_none()) {
             schedule.last_start_time = Some(now);
             tokio::spawn(timeout(MAX_ROUND_DURATION, self.clone().run_round(round)));
@@ -185,12 +203,18 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     }
 
     async fn run_round(self: Arc<Self>, round: Arc<Round>) {
-        let (genesis, transport) = (&self.genesis, &self.transport);
+        let (committee, transport) = (&*round.committee, &self.transport);
         transport.prefetch_finality();
         let query_verifier =
             |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
         let start_time = Instant::now();
-        let (mut unanswered, others) = self.query_order.lock().split_verifiers(genesis, start_time);
+        let (mut unanswered, others) = {
+            let mut order = self.query_order.lock();
+            if order.0 != committee.epoch {
+                *order = create_query_order(committee);
+            }
+            order.1.split_verifiers(committee, start_time)
+        };
         let mut queries: FuturesUnordered<_> = unanswered.iter().copied().map(query_verifier).collect();
         let (mut others, mut reports) = (others.into_iter(), Vec::new());
         let mut confirmed = self.confirmed.subscribe();
@@ -206,10 +230,14 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                         Err(_) => queries.extend(others.next().map(query_verifier)),
                     }
                     let mut replies = round.replies.lock();
-                    replies.add_reply(verifier, genesis.get_stake(verifier), reply);
-                    quorum_height = find_quorum_bound(genesis, &replies.heights);
+                    replies.add_reply(verifier, committee.get_stake(verifier), reply);
+                    quorum_height = find_quorum_bound(committee, &replies.heights);
                 }
                 () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
+                    if transport.get_committee().epoch != committee.epoch {
+                        // A later round also serves the reads of this one.
+                        return drop(self.join_round());
+                    }
                     self.confirmed.send_if_modified(|latest| {
                         *latest = (round.number, height).max(*latest);
                         latest.0 == round.number
@@ -221,7 +249,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                     // The round waits for the silent ones, or for a height that may be false.
                     let is_awaited = |height: &u64| quorum_height.is_some_and(|awaited| *height >= awaited);
                     unanswered.extend(reports.iter().filter(|(_, height)| is_awaited(height)).map(|it| it.0));
-                    self.query_order.lock().demote_verifiers(&unanswered, Instant::now());
+                    self.query_order.lock().1.demote_verifiers(&unanswered, Instant::now());
                     queries.extend(others.by_ref().map(query_verifier));
                 }
             }

@@ -26,6 +26,7 @@
 mod block_checks;
 mod clock;
 mod cluster;
+mod epoch_change;
 mod error;
 mod finality_verifier;
 mod freshness;
@@ -37,6 +38,7 @@ mod submitter;
 
 pub use attestlog_types::receipt::UnknownReason;
 pub use clock::{generate_id, get_cluster_time_us, get_unix_time_us, set_cluster_time};
+pub use epoch_change::{EpochSubmitter, ReadinessSurvey};
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
 pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};

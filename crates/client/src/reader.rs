@@ -4,8 +4,10 @@ mod accounts;
 mod block_stream;
 mod chain;
 mod connection;
+mod connections;
 mod denials;
 mod entries;
+mod epochs;
 mod facts;
 mod failover;
 mod fresh;
@@ -18,7 +20,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use attestlog_network::{ClientAddresses, ClientFiles};
+use attestlog_network::{ClientAddresses, ClientFiles, EpochStore};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{Answer, MAX_WAIT_MS, NodeStatus, Query, QueryReply, Scopes};
 use attestlog_types::{Genesis, Header, NodeIndex};
 use tokio::time::{Instant, timeout};
@@ -35,6 +38,7 @@ use crate::cluster::Cluster;
 use crate::{FreshnessRounds, LogChange, NodeError, ReadError};
 use accounts::AccountQueue;
 use connection::NodeConnection;
+pub(crate) use connections::Connections;
 use failover::Verdict;
 use fresh::ClientTransport;
 
@@ -62,8 +66,7 @@ pub struct Reader {
 
 struct Shared {
     cluster: Arc<Cluster>,
-    /// By node index.
-    connections: Arc<[NodeConnection]>,
+    connections: Arc<Connections>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
     clock: ClusterClock,
@@ -76,10 +79,28 @@ struct Shared {
 }
 
 impl Reader {
-    /// Connections open on first use. Fails if `addresses` lacks a node of `genesis`.
+    /// Connections open on first use. `addresses` needs the nodes of `genesis` that are still members, or at least
+    /// one later member. The reader learns the others from the epoch proofs.
     pub fn new(genesis: Arc<Genesis>, addresses: &impl ClientAddresses, token: &str) -> anyhow::Result<Self> {
-        let client_addresses = addresses.list_client_addresses(&genesis)?;
-        Ok(Self::from_cluster(Arc::new(Cluster::new(genesis, client_addresses, token.to_owned()))))
+        Self::from_epochs(EpochChain::new(genesis), None, addresses, token)
+    }
+
+    /// Like [`new`](Self::new), starting from known `epochs`. It passes each longer chain to `epoch_store`.
+    pub fn from_epochs(
+        epochs: EpochChain,
+        epoch_store: Option<EpochStore>,
+        addresses: &impl ClientAddresses,
+        token: &str,
+    ) -> anyhow::Result<Self> {
+        let (addresses, committee) = (addresses.list_client_addresses(), epochs.get_latest().clone());
+        let cluster = Arc::new(Cluster::new(epochs, epoch_store, addresses, token.to_owned()));
+        // The address of an unknown node may lead to a later epoch, which the missing nodes have left.
+        if cluster.list_configured_addresses(true).is_empty() {
+            committee
+                .iter_members()
+                .try_for_each(|(_, member)| cluster.find_member_address(member).map(drop))?;
+        }
+        Ok(Self::from_cluster(cluster))
     }
 
     /// Returns a new reader with the same floor height and its own connections, whose tasks run on the runtime that
@@ -89,12 +110,11 @@ impl Reader {
     }
 
     fn from_cluster(cluster: Arc<Cluster>) -> Self {
-        let nodes = cluster.genesis.get_nodes();
-        let connections: Arc<[_]> = nodes.map(|node| NodeConnection::new(cluster.clone(), node)).collect();
-        let transport = ClientTransport::new(cluster.clone(), connections.clone());
+        let connections = Connections::new(cluster.clone());
+        let transport = ClientTransport::new(connections.clone());
         let shared = Shared {
             connections,
-            rounds: FreshnessRounds::new(cluster.genesis.clone(), transport),
+            rounds: FreshnessRounds::new(transport),
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_offset: rand::random::<u16>().into(),
@@ -112,14 +132,13 @@ impl Reader {
     }
 
     pub fn from_directory(directory: &impl ClientFiles) -> anyhow::Result<Self> {
-        let (genesis, addresses, token) = directory.load_client_files()?;
-        Self::new(genesis, &addresses, &token)
+        let (epochs, addresses, token) = directory.load_client_files()?;
+        Self::from_epochs(epochs, Some(directory.create_epoch_store()), &addresses, &token)
     }
 
     /// Returns a reader that gets its answers only from `node`. It still verifies proofs, but believes that node about
-    /// unknown accounts, signers and blocks. Panics if `node` is not in the genesis.
+    /// unknown accounts, signers and blocks.
     pub fn with_pinned_node(&self, node: NodeIndex) -> Self {
-        assert!(self.get_genesis().get_nodes().contains(&node), "node index {node} is not in the genesis");
         Self { pinned_node: Some(node), account_queue: Arc::default(), ..self.clone() }
     }
 
@@ -135,9 +154,16 @@ impl Reader {
     }
 
     /// Changes the client-port address that later connections to `node` use, also for clones and submitters.
-    /// Panics if `node` is not in the genesis.
+    /// Does nothing if no known epoch has `node`.
     pub fn set_node_address(&self, node: NodeIndex, address: String) {
-        self.shared.cluster.set_address(node, address);
+        if let Some(name) = self.shared.cluster.read_member(node, |member| member.name.clone()) {
+            self.set_named_address(&name, address);
+        }
+    }
+
+    /// Like [`set_node_address`](Self::set_node_address), also for a node of an epoch that is not known yet.
+    pub fn set_named_address(&self, name: &str, address: String) {
+        self.shared.cluster.set_address(name, address);
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -168,9 +194,8 @@ impl Reader {
     }
 
     /// Returns the reply of `node`, **unverified** and without regard to the floor height.
-    /// Panics if `node` is not in the genesis.
     pub async fn query_node(&self, node: NodeIndex, query: Query) -> Result<QueryReply, ReadError> {
-        timeout(self.timeout, self.get_connection(node).send_query(self.min_height.unwrap_or(0), query))
+        timeout(self.timeout, self.shared.connections.send_query(node, self.min_height.unwrap_or(0), query))
             .await
             .map_err(|_| ReadError::Timeout(self.timeout))?
             .map_err(|error| self.make_node_error(node, error))
@@ -208,8 +233,12 @@ impl Reader {
         &self.shared.cluster
     }
 
-    fn get_connection(&self, node: NodeIndex) -> &NodeConnection {
-        &self.shared.connections[usize::from(node)]
+    pub(crate) fn get_connections(&self) -> &Arc<Connections> {
+        &self.shared.connections
+    }
+
+    fn get_connection(&self, node: NodeIndex) -> Arc<NodeConnection> {
+        self.shared.connections.get_connection(node)
     }
 
     fn get_min_height(&self) -> u64 {

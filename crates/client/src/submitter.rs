@@ -120,11 +120,10 @@ impl Submitter {
         reader.synchronize_clock().await;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let signers = Arc::new(SignerCache::new(reader.clone()));
-        let genesis = reader.get_genesis().clone();
-        let mut forwarder_order = Vec::from_iter(0..genesis.get_sequencers().len());
+        let epochs = reader.get_epochs();
+        let mut forwarder_order = Vec::from_iter(0..epochs.get_latest().get_sequencers().len());
         forwarder_order.shuffle(&mut rand::rng());
-        let senders = vec![None; forwarder_order.len()];
-        let engine = Engine::new(genesis, (signer, key), config, forwarder_order, read_clocks(reader));
+        let engine = Engine::new(&epochs, (signer, key), config, forwarder_order, read_clocks(reader));
         let (statistics, (accepting_sender, is_accepting)) =
             (engine.statistics.clone(), watch::channel(false));
         let task = EngineTask {
@@ -133,7 +132,7 @@ impl Submitter {
             reader: reader.without_rounds(),
             signers: signers.clone(),
             is_accepting: accepting_sender,
-            senders,
+            senders: Vec::new(),
         };
         tokio::spawn(task.run(receiver));
         let shared = Shared {

@@ -3,29 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use attestlog_types::NodeIndex;
 
 use crate::{Addresses, ClusterDirectory, NodeAddresses, files};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ClusterDirectory {
-    /// Like `watch_named_addresses`, for the nodes that this directory's epochs hold.
-    pub fn watch_addresses(
-        &self,
-        addresses: Addresses,
-        apply_change: impl Fn(NodeIndex, &NodeAddresses) + Send + 'static,
-    ) -> Result<()> {
-        let directory = self.clone();
-        self.watch_named_addresses(addresses, move |name, addresses| {
-            if let Ok(member) =
-                directory.load_epoch_chain().and_then(|chain| directory.find_member(&chain, name))
-            {
-                apply_change(member.id, addresses);
-            }
-        })
-    }
-
     /// Starts a thread that calls `apply_change` for each entry that is new or differs from `addresses`.
     /// An invalid version of the file is reported once and ignored as a whole.
     pub fn watch_named_addresses(

@@ -29,8 +29,8 @@ pub struct ListenAddresses {
 }
 
 impl ClientAddresses for Addresses {
-    fn find_client_address(&self, name: &str) -> Option<&str> {
-        self.nodes.get(name).map(|node| node.client.as_str())
+    fn list_client_addresses(&self) -> BTreeMap<String, String> {
+        self.nodes.iter().map(|(name, node)| (name.clone(), node.client.clone())).collect()
     }
 }
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_network::{ClientAddresses, ClientFiles, PeerConfig};
-use attestlog_types::epoch::Member;
+use attestlog_network::{ClientAddresses, ClientFiles, EpochStore, PeerConfig};
+use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::{Genesis, Membership, NodeIndex, Roster, SigningKey};
 
 use crate::addresses::{derive_http_listen_address, derive_listen_address};
@@ -280,7 +280,17 @@ impl ClusterDirectory {
 }
 
 impl ClientFiles for ClusterDirectory {
-    fn load_client_files(&self) -> Result<(Arc<Genesis>, impl ClientAddresses, String)> {
-        Ok((self.load_genesis()?, self.load_addresses()?, self.load_token()?))
+    fn load_client_files(&self) -> Result<(EpochChain, impl ClientAddresses, String)> {
+        Ok((self.load_epoch_chain()?, self.load_addresses()?, self.load_token()?))
+    }
+
+    /// A read-only directory is no error: its clients fetch the proofs at each start.
+    fn create_epoch_store(&self) -> EpochStore {
+        let directory = self.clone();
+        Arc::new(move |epochs| {
+            if let Err(error) = directory.save_epoch_chain(epochs) {
+                tracing::debug!("cannot store the epoch proofs: {error:#}");
+            }
+        })
     }
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_api::{HttpListener, serve};
-use attestlog_client::{Reader, Submitter, SubmitterConfig};
+use attestlog_client::{EpochSubmitter, Reader, Submitter, SubmitterConfig};
 use attestlog_config::{ClusterDirectory, GatewayConfig, get_worker_thread_count};
-use attestlog_network::DescriptorBudget;
+use attestlog_network::{ClientFiles, DescriptorBudget};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::epoch_activation::activate_scheduled_epochs;
 use crate::{GatewayHealth, create_gateway_router};
 
 /// A readiness probe within this time shows that a load balancer sends traffic here.
@@ -39,20 +40,25 @@ pub fn run_gateway(arguments: &GatewayArguments) -> Result<()> {
 
 async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> Result<()> {
     let signals = ShutdownSignals::listen()?;
-    let genesis = directory.load_genesis()?;
-    let max_sockets = DescriptorBudget::for_gateway(genesis.nodes.len())?.http_connections;
+    let epochs = directory.load_epoch_chain()?;
+    let max_sockets = DescriptorBudget::for_gateway(epochs.get_latest().get_nodes().len())?.http_connections;
     let listener = HttpListener::bind(directory.load_gateway_listen_address()?, &config.http)?
         .with_max_sockets(max_sockets);
     let tokens = directory.open_token_store()?;
     let addresses = directory.load_addresses()?;
-    let reader = Reader::new(genesis, &addresses, &directory.load_gateway_token()?)?;
+    let reader = Reader::from_epochs(
+        epochs,
+        Some(directory.create_epoch_store()),
+        &addresses,
+        &directory.load_gateway_token()?,
+    )?;
     let watched_reader = reader.clone();
-    directory.watch_addresses(addresses, move |node, addresses| {
-        watched_reader.set_node_address(node, addresses.client.clone());
+    directory.watch_named_addresses(addresses, move |name, addresses| {
+        watched_reader.set_named_address(name, addresses.client.clone());
     })?;
     let key = directory.load_gateway_key()?;
     let public_key = key.get_public_key();
-    let submitter = Submitter::start(&reader, key, SubmitterConfig::default())
+    let submitter = Submitter::start(&reader, key.clone(), SubmitterConfig::default())
         .await
         .context("the gateway's key cannot sign")?;
     tracing::info!(
@@ -60,6 +66,11 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
         signer = submitter.get_signer_index(),
         "the gateway is listening"
     );
+    tokio::spawn(activate_scheduled_epochs(EpochSubmitter {
+        reader: reader.clone(),
+        submitter: submitter.clone(),
+        key,
+    }));
     let health = GatewayHealth::start(&reader, submitter.clone(), public_key);
     let shutdown =
         wait_until_drained(signals, health.clone(), config.drain_delay.unwrap_or(DEFAULT_DRAIN_DELAY));

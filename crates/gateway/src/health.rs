@@ -58,7 +58,7 @@ impl GatewayHealth {
 
     /// Returns what keeps the gateway from paying, and its other problems, most fundamental first.
     pub(crate) fn list_problems(&self) -> Vec<HealthProblem> {
-        let (state, genesis) = (self.state.lock(), self.reader.get_genesis());
+        let (state, committee) = (self.state.lock(), self.reader.get_committee());
         let mut problems = PROCESS_PROBLEMS.list_problems();
         problems.extend(
             state.is_draining.then(|| HealthProblem::new(ProblemKind::Draining, "the gateway is stopping")),
@@ -69,7 +69,7 @@ impl GatewayHealth {
             problems.push(HealthProblem::new(ProblemKind::LogChanged, message));
         }
         let wall_offset_us = get_unix_time_us() as i64 - self.reader.get_time_us() as i64;
-        problems.extend(find_wall_clock_problem(genesis, GATEWAY_NAME, wall_offset_us));
+        problems.extend(find_wall_clock_problem(&committee, GATEWAY_NAME, wall_offset_us));
         problems.extend(self.find_signer_problem(&state));
         problems.extend(self.find_sequencer_problem(&state));
         problems.extend(self.find_finality_problem(&state));
@@ -140,7 +140,7 @@ impl GatewayHealth {
     }
 
     fn find_sequencer_problem(&self, state: &State) -> Option<HealthProblem> {
-        let sequencers = self.reader.get_genesis().get_sequencers();
+        let sequencers = self.reader.get_committee().get_sequencers();
         let known_scopes = sequencers.clone().filter_map(|sequencer| self.reader.get_token_scopes(sequencer));
         if known_scopes.map(|scopes| scopes.relay).max() == Some(false) {
             let message = "no sequencer grants the relay scope to the token in gateway/token";

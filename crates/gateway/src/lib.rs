@@ -2,6 +2,7 @@
 
 mod block_tail;
 mod command;
+mod epoch_activation;
 mod health;
 mod metrics;
 mod proofs;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, MAX_LOOKUP_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId};
@@ -134,6 +135,12 @@ impl VerifiedReads {
                 return Ok(QueryReply { height: page.height, answer });
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
+            Query::EpochProofs { from_epoch } => {
+                Answer::EpochProofs(reader.get_epochs().get_proof_page(from_epoch))
+            }
+            // The caller verifies it.
+            Query::BoundaryLink { .. } => reader.query_any_node(query).await?.answer,
+            Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
             Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),
             Query::CommitHeight => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
@@ -153,7 +160,7 @@ impl VerifiedReads {
         let reply = self.get_reader().query_any_node(Query::Accounts { ids, certificate: None }).await?;
         let is_valid = matches!(&reply.answer, Answer::Accounts { proof, finality: Some(finality) }
             if finality.header.height == reply.height
-                && finality.verify(self.get_reader().get_genesis()).is_ok()
+                && self.get_reader().get_epochs().verify_linked_finality(finality).is_ok()
                 && proof.clone().is_none_or(|proof| proof.check_inclusion(&finality.header).is_ok()));
         if !is_valid {
             return Err(QueryError::Unavailable("a node answered with an invalid proof of accounts".into()));
@@ -219,7 +226,7 @@ async fn read_account(reader: &Reader, id: u64, with_proof: bool) -> Result<Quer
 #[async_trait]
 impl QueryService for VerifiedReads {
     async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {
-        if query != Query::Status {
+        if !matches!(query, Query::Status | Query::EpochProofs { .. }) {
             self.admit_read(min_height).await?;
         }
         // A future is as large as its largest branch, so balance reads do not share one with the rest.
@@ -232,6 +239,10 @@ impl QueryService for VerifiedReads {
     async fn confirm_fresh_height(&self) -> Result<u64, QueryError> {
         self.admit_read(0).await?;
         Ok(self.get_reader().confirm_fresh_height().await?)
+    }
+
+    fn get_epochs(&self) -> EpochChain {
+        self.reader.get_epochs()
     }
 
     fn is_fresh_by_default(&self) -> bool {

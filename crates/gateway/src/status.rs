@@ -1,14 +1,16 @@
 //! The gateway's status: a verified head, its own problems, and what the nodes claim about their cause.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use attestlog_client::Reader;
 use attestlog_config::GATEWAY_NAME;
+use attestlog_types::NodeIndex;
 use attestlog_types::health::{
     HealthProblem, ProblemKind, describe_clock_offset, describe_problems, format_list,
 };
+use attestlog_types::protocol_version::get_supported_versions;
 use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, QueryReply};
-use attestlog_types::{Genesis, NodeIndex};
 use futures_util::future::join_all;
 
 /// How long a status request waits for a verified head before it reports `ready: false`.
@@ -22,7 +24,6 @@ const MAX_CLAIM_BYTES: usize = 1024;
 /// The head, view and sequencer are those of a verified certificate. The votes, the latency and `history_safe` are that
 /// sequencer's claim, and no claim affects `ready`.
 pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem>) -> QueryReply {
-    let genesis = reader.get_genesis();
     // `NodeIndex::MAX` names no node.
     let mut status =
         NodeStatus { name: GATEWAY_NAME.into(), sequencer: NodeIndex::MAX, ..NodeStatus::default() };
@@ -30,10 +31,14 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     match reader.with_timeout(HEAD_TIMEOUT).read_finality(BlockSelector::Latest).await {
         Ok(head) => {
             status.view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
-            status.sequencer = genesis.get_view_sequencer(status.view);
+            let epochs = reader.get_epochs();
+            status.sequencer = epochs
+                .get_committee(head.header.epoch)
+                .unwrap_or(epochs.get_latest())
+                .get_view_sequencer(status.view);
             status.head = Some(head.header);
             if let Ok(claims) = reader.with_timeout(CLAIMS_TIMEOUT).read_status(status.sequencer).await {
-                problems.extend(quote_problems(genesis, status.sequencer, &claims).filter(|_| !is_stalled));
+                problems.extend(quote_problems(reader, status.sequencer, &claims).filter(|_| !is_stalled));
                 status.history_safe = claims.history_safe;
                 (status.finality_latency_us, status.vote_heights) =
                     (claims.finality_latency_us, claims.vote_heights);
@@ -52,32 +57,37 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     }
     status.ready = !problems.iter().any(|problem| problem.kind.blocks_readiness());
     status.head = status.head.filter(|_| status.ready);
+    let config = reader.get_committee().get_config().clone();
+    (status.epoch, status.protocol_version) = (config.epoch, config.protocol_version);
+    status.latest_protocol_version = *get_supported_versions().end();
+    status.binary_version = env!("CARGO_PKG_VERSION").into();
     (status.problems, status.clock_us) = (problems, reader.get_time_us());
     QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
 }
 
 /// Asks every node, and names those that do not answer, those whose clocks are off and a sequencer's problems.
 async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
-    let (genesis, reader) = (reader.get_genesis(), &reader.with_timeout(DIAGNOSIS_TIMEOUT));
-    let replies = join_all(genesis.get_nodes().map(|node| async move {
+    let (committee, reader) = (reader.get_committee(), &reader.with_timeout(DIAGNOSIS_TIMEOUT));
+    let replies = join_all(committee.get_nodes().map(|node| async move {
         let status = reader.read_status(node).await.ok()?;
-        Some((i128::from(status.clock_us) - i128::from(reader.get_time_us()), status))
+        Some((node, (i128::from(status.clock_us) - i128::from(reader.get_time_us()), status)))
     }))
     .await;
-    let get_reply = |node: NodeIndex| replies[usize::from(node)].as_ref();
-    let get_name = |node: NodeIndex| &genesis.get_node(node).name;
+    let replies = BTreeMap::from_iter(replies.into_iter().flatten());
+    let get_reply = |node: NodeIndex| replies.get(&node);
+    let get_name = |node: NodeIndex| &committee.get_node(node).name;
     let mut messages = Vec::new();
 
     let unreachable_names =
-        format_list(genesis.get_nodes().filter(|node| get_reply(*node).is_none()).map(get_name));
+        format_list(committee.get_nodes().filter(|node| get_reply(*node).is_none()).map(get_name));
     if !unreachable_names.is_empty() {
         messages.push(format!("the gateway has no answer from {unreachable_names}"));
     }
-    let mut offsets_us: Vec<_> = replies.iter().flatten().map(|(offset_us, _)| *offset_us).collect();
+    let mut offsets_us: Vec<_> = replies.values().map(|(offset_us, _)| *offset_us).collect();
     offsets_us.sort_unstable();
-    let wrong_clocks = format_list(genesis.get_nodes().filter_map(|node| {
+    let wrong_clocks = format_list(committee.get_nodes().filter_map(|node| {
         let offset_us = get_reply(node)?.0 - offsets_us[offsets_us.len() / 2];
-        (offset_us.abs() > 1_000 * i128::from(genesis.max_clock_skew_ms)).then(|| {
+        (offset_us.abs() > 1_000 * i128::from(committee.max_clock_skew_ms)).then(|| {
             format!(
                 "the clock of {} is {} the nodes' median",
                 get_name(node),
@@ -89,16 +99,16 @@ async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
         messages.push(wrong_clocks);
     }
     let sequencer_problem =
-        genesis.get_sequencers().find_map(|node| quote_problems(genesis, node, &get_reply(node)?.1));
+        committee.get_sequencers().find_map(|node| quote_problems(reader, node, &get_reply(node)?.1));
     let reports = messages.into_iter().map(|message| HealthProblem::new(ProblemKind::NodeReport, message));
     reports.chain(sequencer_problem).collect()
 }
 
-fn quote_problems(genesis: &Genesis, node: NodeIndex, claims: &NodeStatus) -> Option<HealthProblem> {
+fn quote_problems(reader: &Reader, node: NodeIndex, claims: &NodeStatus) -> Option<HealthProblem> {
     let text = describe_problems(&claims.problems)?;
     let text = &text[..text.floor_char_boundary(MAX_CLAIM_BYTES)];
     Some(HealthProblem::new(
         ProblemKind::NodeReport,
-        format!("{} reports: {text}", genesis.get_node(node).name),
+        format!("{} reports: {text}", reader.get_node_name(node)),
     ))
 }

@@ -23,8 +23,8 @@ mod socket;
 mod tls;
 
 pub use client::{
-    Authorizer, ClientAddresses, ClientConnection, ClientFiles, ClientLimits, ClientListener, FrameReader,
-    FrameSender, connect_client,
+    Authorizer, ClientAddresses, ClientConnection, ClientFiles, ClientLimits, ClientListener, EpochStore,
+    FrameReader, FrameSender, connect_client,
 };
 pub use descriptors::DescriptorBudget;
 #[cfg(feature = "fuzzing")]

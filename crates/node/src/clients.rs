@@ -87,7 +87,12 @@ pub async fn serve_clients(mut listener: ClientListener, shared: Arc<Shared>, se
             large_query_slots: Arc::new(Semaphore::new(MAX_LARGE_QUERIES_PER_CONNECTION)),
         };
         tokio::spawn(async move {
-            if let Err(error) = session.serve_requests(reader).await {
+            let result = tokio::select! {
+                biased;
+                () = session.announce_epochs() => Ok(()),
+                result = session.serve_requests(reader) => result,
+            };
+            if let Err(error) = result {
                 tracing::warn!(%remote_address, %error, "closing a client connection after a malformed request");
             }
             session.shared.replica.submissions.lock().remove_client(session.client);
@@ -122,6 +127,18 @@ fn estimate_cost(frame_bytes: usize, screening: Screening, refusal: Option<&Serv
 }
 
 impl Session {
+    /// An idle client must learn of new sequencers too. Returns only when the node stops.
+    async fn announce_epochs(&self) {
+        let (mut memberships, mut announced_epoch) = (self.shared.membership.subscribe(), 0);
+        while let Ok(epochs) =
+            memberships.wait_for(|it| it.committee.epoch > announced_epoch).await.map(|it| it.epochs.clone())
+        {
+            announced_epoch = epochs.get_latest().epoch;
+            let proof = epochs.get_proofs(announced_epoch - 1)[0].clone();
+            self.sink.send_frames(vec![encode_frame(&ServerMessage::Epoch(proof))]);
+        }
+    }
+
     /// Returns when the connection closes, or with the error of a malformed request.
     async fn serve_requests(&self, mut reader: FrameReader) -> std::io::Result<()> {
         while let Ok(frame) = reader.read_frame().await {

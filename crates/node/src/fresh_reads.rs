@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use attestlog_client::{NodeError, RoundTransport};
 use attestlog_driver::{CommitHeightMessage, PeerFrame};
 use attestlog_network::PeerNetwork;
-use attestlog_types::NodeIndex;
 use attestlog_types::wire::QueryError;
+use attestlog_types::{Committee, NodeIndex};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -63,6 +63,10 @@ impl CommitHeightExchange {
 pub struct PeerTransport(pub Arc<Shared>);
 
 impl RoundTransport for PeerTransport {
+    fn get_committee(&self) -> Arc<Committee> {
+        self.0.replica.get_committee()
+    }
+
     async fn query_commit_height(&self, verifier: NodeIndex) -> Result<u64, NodeError> {
         let height = match verifier == self.0.replica.node {
             true => self.0.replica.get_commit_height(),
@@ -75,5 +79,8 @@ impl RoundTransport for PeerTransport {
         let mut heights = self.0.readable_height.subscribe();
         // The sender lives in `Shared`.
         let _ = heights.wait_for(|readable_height| *readable_height >= Some(height)).await;
+        let epoch = self.0.replica.chain.get_head().get_child_epoch();
+        let _ =
+            self.0.membership.subscribe().wait_for(|membership| membership.committee.epoch >= epoch).await;
     }
 }

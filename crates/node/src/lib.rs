@@ -37,6 +37,7 @@ mod metrics;
 mod peer_inbox;
 mod peer_metrics;
 mod peer_receiver;
+mod readiness;
 mod reports;
 mod service;
 mod shared;

@@ -8,6 +8,7 @@ use attestlog_api::{QueryService, async_trait};
 use attestlog_client::{FreshnessRounds, ReadError};
 use attestlog_history::{HistoryIndex, HistoryQuery};
 use attestlog_types::Certificate;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply};
 use tokio::runtime::Handle;
 
@@ -41,7 +42,7 @@ pub struct NodeService {
 impl NodeService {
     pub fn new(shared: Arc<Shared>, history: Option<Arc<HistoryIndex>>) -> Self {
         Self {
-            rounds: FreshnessRounds::new(shared.replica.genesis.clone(), PeerTransport(shared.clone())),
+            rounds: FreshnessRounds::new(PeerTransport(shared.clone())),
             shared,
             history,
             recent_reads: FairSemaphore::new(MAX_RUNNING_READS, MAX_RECENT_READ_WAIT),
@@ -157,6 +158,9 @@ impl NodeService {
                     answer: Answer::Holdings(Box::new(holdings)),
                 })
             }
+            (Query::Readiness, _) => {
+                Ok(QueryReply { height: 0, answer: Answer::Readiness(shared.state_readiness()) })
+            }
             (query, _) => shared.replica.answer_query(&query, shared.get_monotonic_us()),
         });
         read.await?
@@ -175,10 +179,12 @@ impl QueryService for NodeService {
                 let height = status.head.map_or(0, |head| head.height);
                 return Ok(QueryReply { height, answer: Answer::Status(Box::new(status)) });
             }
-            Query::Holdings => return self.run_slow_read(query).await,
+            Query::Holdings | Query::Readiness => return self.run_slow_read(query).await,
             // Reports matter most when the node is not ready.
             Query::Reports => return Ok(build_reply(Answer::Reports(shared.reports.list_reports()))),
-            Query::CommitHeight => return shared.replica.answer_query(&query, shared.get_monotonic_us()),
+            Query::CommitHeight | Query::EpochProofs { .. } => {
+                return shared.replica.answer_query(&query, shared.get_monotonic_us());
+            }
             Query::Accounts { certificate: Some(ref certificate), .. }
                 if certificate.vote.height >= min_height =>
             {
@@ -216,6 +222,10 @@ impl QueryService for NodeService {
         self.wait_for_height(0, 0).await?;
         let height = self.rounds.confirm_height(Duration::from_millis(MAX_WAIT_MS.into())).await;
         Ok(height.map_err(ReadError::NotFresh)?)
+    }
+
+    fn get_epochs(&self) -> EpochChain {
+        self.shared.replica.get_membership().epochs.clone()
     }
 
     fn encode_metrics(&self) -> String {

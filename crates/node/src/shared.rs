@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Input, Time};
 use attestlog_driver::CatchUpEvent;
 use attestlog_replica::Replica;
@@ -40,6 +41,7 @@ pub enum Event {
 
 pub struct Shared {
     pub replica: Arc<Replica>,
+    pub directory: ClusterDirectory,
     pub data_directory: PathBuf,
     pub metrics: Metrics,
     pub liveness: VerifierLiveness,

@@ -77,6 +77,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let metrics = Metrics::new(membership.own.role == Role::Sequencer);
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(membership.clone(), store.reader, &store.recovered)),
+        directory: directory.clone(),
         data_directory,
         liveness: VerifierLiveness::new(&membership.committee, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),

@@ -135,6 +135,11 @@ impl FinalChain {
         Ok(recent.find_block(height).cloned())
     }
 
+    pub(crate) fn read_header(&self, height: u64) -> Result<Header, StorageError> {
+        self.find_recent_block(height)?
+            .map_or_else(|| self.reader.read_header(height), |block| Ok(*block.get_header()))
+    }
+
     pub fn read_block(&self, height: u64) -> Result<Arc<Block>, StorageError> {
         self.find_recent_block(height)?.map_or_else(|| self.reader.read_block(height), Ok)
     }

@@ -93,11 +93,20 @@ impl Replica {
             Query::AccountHistory { .. } => {
                 return Err(QueryError::Unavailable("a sequencer keeps no account histories".into()));
             }
+            Query::EpochProofs { from_epoch } => {
+                let proofs = self.get_membership().epochs.get_proof_page(*from_epoch);
+                return Ok(QueryReply { height: 0, answer: Answer::EpochProofs(proofs) });
+            }
+            Query::BoundaryLink { height } => {
+                let read_header = |height| self.chain.read_header(height).map_err(|error| error.to_string());
+                let link = self.get_membership().epochs.link_to_boundary(*height, read_header);
+                (self.chain.get_head(), Answer::Finality(Box::new(link.map_err(QueryError::Unavailable)?)))
+            }
             Query::CommitHeight => {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
-            Query::Status | Query::Reports | Query::Holdings => {
+            Query::Status | Query::Reports | Query::Holdings | Query::Readiness => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }
         };

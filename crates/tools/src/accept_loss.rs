@@ -53,12 +53,12 @@ fn parse_heights(text: &str) -> Result<RangeInclusive<u64>> {
 
 pub async fn run_accept_loss(arguments: &AcceptLossArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
-    let genesis = directory.load_genesis()?;
+    let committee = directory.load_epoch_chain()?.get_latest().clone();
     let is_local =
-        |name: &String| genesis.find_node(name).is_some() && directory.get_node_key_path(name).exists();
+        |name: &String| committee.find_node(name).is_some() && directory.get_node_key_path(name).exists();
     let mut nodes = arguments.nodes.clone();
     if nodes.is_empty() {
-        nodes = genesis.nodes.iter().map(|node| node.name.clone()).filter(is_local).collect();
+        nodes = committee.iter_members().map(|(_, node)| node.name.clone()).filter(is_local).collect();
     }
     let path = directory.get_path().display();
     ensure!(!nodes.is_empty(), "{path} holds no node's key; run this command on each node's machine");
@@ -75,10 +75,10 @@ pub async fn run_accept_loss(arguments: &AcceptLossArguments) -> Result<()> {
 }
 
 async fn check_loss(reader: &Reader, heights: &RangeInclusive<u64>) -> Result<()> {
-    let (genesis, holdings) = (reader.get_genesis(), read_all_holdings(reader).await);
+    let (holdings, committee) = (read_all_holdings(reader).await, reader.get_committee());
     let (first_height, last_height) = (heights.start(), heights.end());
-    for node in genesis.get_nodes() {
-        let name = &genesis.get_node(node).name;
+    for node in committee.get_nodes() {
+        let name = &committee.get_node(node).name;
         let stated = holdings
             .get(&node)
             .with_context(|| format!("{name} does not answer, and may hold the blocks"))?;

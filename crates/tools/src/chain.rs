@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::mpsc::sync_channel;
 
 use anyhow::Result;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Block, Certificate, Hash, Header, VerifyError};
 use rayon::prelude::*;
 
@@ -83,14 +84,15 @@ fn verify_batch(source: &Source, parent: &mut Header, batch: EncodedBatch) -> Re
     }
     let decoded: Vec<_> = batch.blocks.into_par_iter().map(Block::decode).collect();
     let mut blocks = Vec::with_capacity(decoded.len());
-    let mut parent_hash = parent.compute_hash();
+    let (epochs, mut parent_hash) = (source.get_epochs(), parent.compute_hash());
     for (height, block) in (first_height..).zip(decoded) {
         let block = block.map_err(|error| InvalidLog::new(height, error))?;
         check_link(source, parent, &parent_hash, block.get_header())?;
+        epochs.select_committee(block.get_header()).map_err(|error| InvalidLog::new(height, error))?;
         (*parent, parent_hash) = (*block.get_header(), block.get_hash());
         blocks.push(block);
     }
-    let find_error = |certificate| verify_certificate(source, &blocks, certificate).err();
+    let find_error = |certificate| verify_certificate(&epochs, &blocks, certificate).err();
     match batch.certificates.par_iter().find_map_first(find_error) {
         Some(error) => Err(error),
         None => Ok(BlockBatch { blocks, certificate_count: batch.certificates.len() as u64 }),
@@ -117,7 +119,7 @@ fn check_link(
 }
 
 fn verify_certificate(
-    source: &Source,
+    epochs: &EpochChain,
     blocks: &[Block],
     certificate: &Certificate,
 ) -> Result<(), InvalidLog> {
@@ -128,6 +130,6 @@ fn verify_certificate(
     };
     certificate
         .check_finalizes(block.get_header())
-        .and_then(|()| certificate.verify(&source.genesis))
+        .and_then(|()| epochs.verify_certificate(certificate))
         .map_err(|error| InvalidLog::new(height, format!("certificate: {error}")))
 }

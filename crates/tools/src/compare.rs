@@ -72,7 +72,7 @@ pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
         },
     };
     let nodes =
-        join_all(reader.get_genesis().get_nodes().map(|node| inspect_node(&reader, node, height))).await;
+        join_all(reader.get_committee().get_nodes().map(|node| inspect_node(&reader, node, height))).await;
     let chain_heads: BTreeSet<_> = nodes.iter().filter_map(|node| node.chain_head).collect();
     let failed_names: Vec<_> =
         nodes.iter().filter(|node| node.problem.is_some()).map(|node| node.name.clone()).collect();
@@ -103,7 +103,7 @@ async fn find_ranges_at_risk(reader: &Reader, max_height: u64) -> Vec<RangeAtRis
     let leading = holdings.values().filter(|stated| stated.durable_height >= last_height);
     let timestamp_us = leading.map(|stated| stated.final_timestamp_us).min().unwrap_or(0);
     list_ranges_at_risk(
-        reader.get_genesis(),
+        &reader.get_committee(),
         holdings,
         None,
         last_height,
@@ -112,7 +112,7 @@ async fn find_ranges_at_risk(reader: &Reader, max_height: u64) -> Vec<RangeAtRis
 }
 
 async fn inspect_node(reader: &Reader, node: NodeIndex, height: u64) -> NodeReport {
-    let name = reader.get_genesis().get_node(node).name.clone();
+    let name = reader.get_node_name(node);
     match read_header(reader, node, height).await {
         Ok(header) => NodeReport {
             name,
@@ -133,6 +133,6 @@ async fn read_header(reader: &Reader, node: NodeIndex, height: u64) -> Result<He
         bail!("the answer does not match the query");
     };
     ensure!(proof.header.height == height, "the answer is for height {}", proof.header.height);
-    proof.verify(reader.get_genesis()).context("the proof of finality is invalid")?;
+    reader.get_epochs().verify_linked_finality(&proof).context("the proof of finality is invalid")?;
     Ok(proof.header)
 }

@@ -1,13 +1,14 @@
 //! The command-line options of the tools that need a running cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
-use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_key;
+use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_types::MAX_ENVELOPE_OPERATIONS;
+use attestlog_types::epoch::{Checkpoint, EpochChain};
 use clap::Args;
 use tokio::runtime::{Builder, Runtime};
 
@@ -16,11 +17,32 @@ pub struct ClusterArguments {
     /// The cluster directory. It needs only genesis.json, addresses.toml and client/token.
     #[arg(long, value_name = "DIRECTORY")]
     dir: PathBuf,
+    #[command(flatten)]
+    checkpoint: CheckpointArguments,
+}
+
+#[derive(Args, Debug, Default)]
+pub struct CheckpointArguments {
+    /// Refuse every history without this boundary from `epoch status` [default: the file `checkpoint` beside the
+    /// genesis].
+    #[arg(long, value_name = "EPOCH:HEIGHT:HASH")]
+    checkpoint: Option<Checkpoint>,
+}
+
+impl CheckpointArguments {
+    /// Returns the genesis at `genesis_path` with the epoch proofs beside it.
+    pub fn load_epochs(&self, genesis_path: &Path) -> Result<EpochChain> {
+        let mut epochs = load_epoch_chain(genesis_path)?;
+        self.checkpoint.map_or(Ok(()), |checkpoint| epochs.require_checkpoint(checkpoint))?;
+        Ok(epochs)
+    }
 }
 
 impl ClusterArguments {
     pub fn create_reader(&self) -> Result<Reader> {
-        Reader::from_directory(&ClusterDirectory::open(&self.dir)?)
+        let reader = Reader::from_directory(&ClusterDirectory::open(&self.dir)?)?;
+        self.checkpoint.checkpoint.map_or(Ok(()), |checkpoint| reader.require_checkpoint(checkpoint))?;
+        Ok(reader)
     }
 }
 

@@ -16,5 +16,9 @@ pub async fn read_all_holdings(reader: &Reader) -> BTreeMap<NodeIndex, Holdings>
             _ => None,
         }
     };
-    join_all(reader.get_genesis().get_nodes().map(read_holdings)).await.into_iter().flatten().collect()
+    join_all(reader.search_epochs().await.get_latest().get_nodes().map(read_holdings))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
 }

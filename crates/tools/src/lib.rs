@@ -28,7 +28,7 @@ mod verify;
 use anyhow::Result;
 use clap::Subcommand;
 
-use connection::create_runtime;
+pub use connection::create_runtime;
 
 #[derive(Debug, Subcommand)]
 pub enum ToolCommand {

@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use attestlog_api::json::Time;
+use attestlog_api::json::{Time, encode_epoch_proofs};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Hash, Header};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -23,6 +24,15 @@ impl OutputArguments {
 
     pub fn is_json(self) -> bool {
         self.json
+    }
+
+    /// Like `print_report`. As JSON, it adds the epoch proofs that `attestlog verify` needs for the report's proof.
+    pub fn print_proof(self, report: &impl Serialize, epochs: &EpochChain) -> Result<()> {
+        let mut report = serde_json::to_value(report)?;
+        if let Some(proofs) = encode_epoch_proofs(epochs).filter(|_| self.json) {
+            report["epoch_proofs"] = serde_json::to_value(proofs)?;
+        }
+        self.print_report(&report)
     }
 
     /// Prints `report` as JSON, or as one `name: value` line for each field.

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::{StateChunk, StateManifest, generate_accounts};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, derive_test_key};
 use attestlog_types::wire::BlockSelector;
@@ -85,6 +86,7 @@ impl TestLog {
         let genesis = cluster.genesis.clone();
         Source {
             name: "test".into(),
+            epochs: EpochChain::new(genesis.clone()).into(),
             genesis,
             genesis_path: PathBuf::new(),
             access: Box::new(self),
@@ -148,6 +150,10 @@ fn generate_operation(random: &mut StdRng, hold_ids: &mut Vec<TransferId>, time_
 }
 
 impl LogAccess for TestLog {
+    fn read_epoch_proofs(&self, _: u64) -> Result<Vec<std::sync::Arc<EpochProof>>> {
+        Ok(Vec::new())
+    }
+
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
         let height = match selector {
             BlockSelector::Latest => self.blocks.len() as u64,

@@ -97,6 +97,7 @@ impl Certificate {
 pub struct FinalityProof {
     pub header: Header,
     /// Consecutive headers above `header`, ending with the certified one. Empty if `header` is certified.
+    /// A client's link to a boundary may skip heights.
     pub descendants: Vec<Header>,
     /// `None` only for the genesis header.
     pub certificate: Option<Certificate>,
@@ -118,13 +119,25 @@ impl FinalityProof {
 
     /// Checks everything but `Certificate::verify`, for callers that cache verified certificates.
     pub fn check_links(&self, committee: &Committee) -> Result<(), VerifyError> {
+        self.check_chain(committee, false)
+    }
+
+    /// Like `check_links`, and a descendant may also name the header before it by its `skip_hash`.
+    pub fn check_skip_links(&self, committee: &Committee) -> Result<(), VerifyError> {
+        self.check_chain(committee, true)
+    }
+
+    fn check_chain(&self, committee: &Committee, may_skip: bool) -> Result<(), VerifyError> {
         let expected = committee.get_cluster_id();
         if self.header.cluster_id != expected {
             return Err(VerifyError::WrongCluster { expected, actual: self.header.cluster_id });
         }
         let mut parent = &self.header;
         for header in &self.descendants {
-            header.check_parent(parent, &parent.compute_hash())?;
+            let parent_hash = parent.compute_hash();
+            if !(may_skip && header.skip_hash == Some(parent_hash)) {
+                header.check_parent(parent, &parent_hash)?;
+            }
             parent = header;
         }
         match &self.certificate {

@@ -1,9 +1,12 @@
 //! Messages between clients and nodes. Each frame is the borsh encoding of one of them.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::account_denial::{AccountDenial, DenialRequest};
+use crate::epoch::{EpochProof, Readiness};
 use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
 use crate::statement::{Claim, Subject};
@@ -44,7 +47,12 @@ impl Scopes {
     pub const ALL: Self = Self { read: true, relay: true, submit: true, monitor: true };
 
     pub fn allows_query(&self, query: &Query) -> bool {
-        self.read || (self.monitor && matches!(query, Query::Status))
+        match query {
+            // Every client needs them to find the members.
+            Query::EpochProofs { .. } => true,
+            Query::Status => self.read || self.monitor,
+            _ => self.read,
+        }
     }
 }
 
@@ -96,6 +104,8 @@ pub enum ServerMessage {
     /// Whether this sequencer has so many clients that small envelopes should go through a standby, which spares
     /// the leader their packets. False until it is first sent.
     Forwarding(bool),
+    /// The proof that opened the node's latest epoch. Sent on connecting and at each change.
+    Epoch(Arc<EpochProof>),
 }
 
 /// Why one sequencer did not take an envelope. It proves nothing about other sequencers.
@@ -194,6 +204,17 @@ pub enum Query {
         position: u64,
         count: u32,
     },
+    /// The proof that ends `from_epoch` and those after it, as many as fit into a reply. It ignores `min_height`,
+    /// and a node that is catching up answers.
+    EpochProofs {
+        from_epoch: u64,
+    },
+    /// Answered by `Answer::Finality`: the header at `height`, linked to the boundary of its epoch.
+    BoundaryLink {
+        height: u64,
+    },
+    /// Whether the node can take over in the scheduled epoch.
+    Readiness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -266,6 +287,31 @@ pub enum Answer {
     },
     /// `None` if retention has removed the block, or the operator has accepted its loss.
     Entries(Option<Box<BlockReceipt>>),
+    EpochProofs(Vec<Arc<EpochProof>>),
+    /// `None` if no change is scheduled. An `Err` says why the node is not ready.
+    Readiness(Option<Result<Readiness, String>>),
+}
+
+impl Answer {
+    pub fn iter_finality_proofs(&mut self) -> impl Iterator<Item = &mut FinalityProof> {
+        let (proof, receipts) = match self {
+            Self::Account { proof, .. } => {
+                (proof.as_mut().map(|proof| &mut proof.finality), Default::default())
+            }
+            Self::Entries(receipt) => {
+                (receipt.as_mut().map(|receipt| &mut receipt.finality), Default::default())
+            }
+            Self::Lookup(answer) => (None, &mut answer.receipts[..]),
+            Self::Finality(finality) | Self::StateManifest { finality, .. } => {
+                (Some(&mut **finality), Default::default())
+            }
+            Self::Blocks { finality, .. } | Self::Accounts { finality, .. } => {
+                (finality.as_deref_mut(), Default::default())
+            }
+            _ => Default::default(),
+        };
+        proof.into_iter().chain(receipts.iter_mut().map(|receipt| &mut receipt.finality))
+    }
 }
 
 /// An id in none of the fields has no outcome yet, as far as this node knows.

@@ -12,4 +12,4 @@ pub use entry::LogEntry;
 pub use outcome::SubmitResults;
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 pub use state::{AccountFields, OpenHold, StatementDocument};
-pub use text::{Hex, Time};
+pub use text::{Hex, Time, encode_epoch_proofs};

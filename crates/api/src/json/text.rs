@@ -1,5 +1,6 @@
 //! Bytes and times as JSON strings.
 
+use attestlog_types::epoch::EpochChain;
 use borsh::BorshSerialize;
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -52,4 +53,9 @@ impl<'de> Deserialize<'de> for Time {
         })?;
         Ok(Self(time.as_microsecond().try_into().unwrap_or(0)))
     }
+}
+
+/// Returns what an exported proof needs beside the genesis file, which is nothing in epoch 0.
+pub fn encode_epoch_proofs(epochs: &EpochChain) -> Option<Hex> {
+    (epochs.get_latest().epoch > 0).then(|| Hex::encode_value(&epochs.get_proofs(0)))
 }

@@ -12,7 +12,7 @@ use super::freshness::{is_fresh, resolve_min_height};
 use super::{ReadClass, acquire_slot_at, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{AccountFields, Decimal, Hex, LogEntry, Time};
+use crate::json::{AccountFields, Decimal, Hex, LogEntry, Time, encode_epoch_proofs};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
@@ -26,6 +26,10 @@ pub(super) struct AccountBalance {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     proof: Option<Hex>,
+    /// After epoch 0, beside a proof: the canonical list of `EpochProof`s from the genesis on, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    epoch_proofs: Option<Hex>,
     /// With `proof=true`: the `TermsProof` of `held` and the limits, in hex. Absent while the ledger has only
     /// accounts and signers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -73,6 +77,7 @@ pub(super) async fn get_account(
         id: Decimal(id),
         fields: AccountFields::from(&account),
         height: reply.height,
+        epoch_proofs: with_proof.then(|| encode_epoch_proofs(&service.get_epochs())).flatten(),
         proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
         terms_proof: terms_proof.as_ref().map(Hex::encode_value),
     }))

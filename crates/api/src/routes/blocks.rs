@@ -1,7 +1,8 @@
 //! Blocks by height or time.
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::BlockSelector;
-use attestlog_types::{Block, Certificate, FinalityProof, Genesis, Hash, Header};
+use attestlog_types::{Block, Certificate, FinalityProof, Hash, Header};
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -21,6 +22,7 @@ use crate::{ApiState, Problem};
 #[derive(Serialize, ToSchema)]
 pub(super) struct FinalBlock {
     height: u64,
+    epoch: u64,
     /// The final height at which the server answered.
     read_height: u64,
     #[schema(value_type = String)]
@@ -76,26 +78,28 @@ struct CertificateSummary {
 }
 
 impl CertificateSummary {
-    fn new(genesis: &Genesis, certificate: &Certificate) -> Self {
-        let signers = || certificate.iter_signers().filter_map(|index| genesis.nodes.get(usize::from(index)));
+    fn new(epochs: &EpochChain, certificate: &Certificate) -> Self {
+        let committee = epochs.get_committee(certificate.vote.get_epoch()).unwrap_or(epochs.get_latest());
+        let signers = || certificate.iter_signers().filter_map(|node| committee.find_member(node));
         Self {
             view: certificate.vote.view,
             height: certificate.vote.height,
             block_hash: certificate.vote.block_hash,
             signers: signers().map(|node| node.name.clone()).collect(),
             stake: signers().map(|node| node.stake).sum::<u64>().into(),
-            total_stake: genesis.get_total_stake().into(),
+            total_stake: committee.get_total_stake().into(),
             bytes: Hex::encode_value(certificate),
         }
     }
 }
 
 impl FinalBlock {
-    fn new(genesis: &Genesis, read_height: u64, proof: &FinalityProof) -> Self {
+    fn new(epochs: &EpochChain, read_height: u64, proof: &FinalityProof) -> Self {
         let Header { height, parent_hash, first_position, entry_count, .. } = proof.header;
         let Header { timestamp_us, body_hash, entries_root, delta_hash, state_root, .. } = proof.header;
         Self {
             height,
+            epoch: proof.header.epoch,
             read_height,
             hash: proof.header.compute_hash(),
             parent_hash,
@@ -108,7 +112,7 @@ impl FinalBlock {
             state_root,
             header: Hex::encode_value(&proof.header),
             linking_headers: proof.descendants.iter().map(Hex::encode_value).collect(),
-            certificate: proof.certificate.as_ref().map(|value| CertificateSummary::new(genesis, value)),
+            certificate: proof.certificate.as_ref().map(|value| CertificateSummary::new(epochs, value)),
             finality_proof: Hex::encode_value(proof),
             block: None,
             entries: None,
@@ -146,7 +150,7 @@ pub(super) async fn get_block(
 ) -> Result<Response, Problem> {
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let (read_height, proof) = read_finality(&state, min_height, BlockSelector::Height(height)).await?;
-    let mut reply = FinalBlock::new(state.get_genesis(), read_height, &proof);
+    let mut reply = FinalBlock::new(&state.get_service().get_epochs(), read_height, &proof);
     if !body || height == 0 {
         reply.entries = body.then(Vec::new);
         return Ok(Json(reply).into_response());
@@ -185,5 +189,5 @@ pub(super) async fn find_height(
     }
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let (read_height, proof) = read_finality(&state, min_height, BlockSelector::TimeUs(time.0)).await?;
-    Ok(Json(FinalBlock::new(state.get_genesis(), read_height, &proof)))
+    Ok(Json(FinalBlock::new(&state.get_service().get_epochs(), read_height, &proof)))
 }

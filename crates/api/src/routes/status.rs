@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use attestlog_types::epoch::{Checkpoint, EpochChain};
 use attestlog_types::health::{DROPPED_LOG_LINE_COUNT, HealthProblem, ProblemKind, describe_problems};
 use attestlog_types::wire::{Answer, BlockSelector, CatchUpProgress, NodeStatus, Query};
-use attestlog_types::{Genesis, Hash, Header};
+use attestlog_types::{Hash, Header};
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
@@ -30,6 +31,15 @@ pub(super) struct Status {
     name: String,
     /// The release of the server's binary.
     version: &'static str,
+    /// The latest epoch that the server knows.
+    epoch: u64,
+    /// `EPOCH:HEIGHT:HASH` of the block that opened `epoch`.
+    #[schema(value_type = String)]
+    checkpoint: Checkpoint,
+    /// The protocol version of `epoch`.
+    protocol_version: u16,
+    /// The latest protocol version that the binary speaks.
+    latest_protocol_version: u16,
     #[schema(value_type = String)]
     cluster_id: Hash,
     /// Whether a node answers reads, or a gateway can pay. While false, the fields of the final head are omitted.
@@ -116,18 +126,23 @@ impl From<Header> for Head {
 }
 
 impl Status {
-    fn new(genesis: &Genesis, status: NodeStatus) -> Self {
-        let verifiers = genesis.get_verifiers().map(|index| VerifierStatus {
-            name: genesis.get_node(index).name.clone(),
-            stake: genesis.get_stake(index).into(),
+    fn new(epochs: &EpochChain, status: NodeStatus) -> Self {
+        let committee = epochs.get_latest();
+        let verifiers = committee.get_verifiers().map(|index| VerifierStatus {
+            name: committee.get_node(index).name.clone(),
+            stake: committee.get_stake(index).into(),
             vote_height: status.vote_heights.get(usize::from(index)).copied().unwrap_or(0),
         });
-        let sequencer = genesis.nodes.get(usize::from(status.sequencer));
+        let sequencer = epochs.find_member(status.sequencer);
         Self {
             verifiers: verifiers.collect(),
             name: status.name,
             version: env!("CARGO_PKG_VERSION"),
-            cluster_id: genesis.get_cluster_id(),
+            cluster_id: committee.get_cluster_id(),
+            epoch: committee.epoch,
+            checkpoint: epochs.get_checkpoint(),
+            protocol_version: committee.get_config().protocol_version,
+            latest_protocol_version: status.latest_protocol_version,
             ready: status.ready,
             voting: status.voting,
             head: status.head.filter(|_| status.ready).map(Head::from).unwrap_or_default(),
@@ -168,7 +183,7 @@ pub(super) async fn get_status(
     }
     let reply = state.get_service().run_query(min_height, Query::Status).await?;
     let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error().into()) };
-    Ok(Json(Status::new(state.get_genesis(), *status)))
+    Ok(Json(Status::new(&state.get_service().get_epochs(), *status)))
 }
 
 /// The genesis file. Compare its cluster id with one obtained out of band before trusting it.

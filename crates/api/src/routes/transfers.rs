@@ -14,7 +14,7 @@ use super::freshness::resolve_min_height;
 use super::{ReadClass, ReadParameters, acquire_slot_at, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
-use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult};
+use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult, encode_epoch_proofs};
 use crate::{ApiState, IdState, LookupReply, Problem};
 
 #[derive(Serialize, ToSchema)]
@@ -28,6 +28,10 @@ pub(super) struct TransferLookup {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     absence: Option<Hex>,
+    /// After epoch 0, beside a proof: the canonical list of `EpochProof`s from the genesis on, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    epoch_proofs: Option<Hex>,
 }
 
 /// The outcome of an id, with its receipt. An id without one is `pending` or `unknown`; only the gateway reports `expired`.
@@ -50,7 +54,9 @@ pub(super) async fn get_transfer(
         Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
     })?;
     result.height.get_or_insert(height);
-    Ok(Json(TransferLookup { result, read_height: height, absence }))
+    let epoch_proofs =
+        result.receipt.as_ref().and_then(|_| encode_epoch_proofs(&state.get_service().get_epochs()));
+    Ok(Json(TransferLookup { result, read_height: height, absence, epoch_proofs }))
 }
 
 #[derive(Deserialize, ToSchema)]

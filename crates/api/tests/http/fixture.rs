@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use attestlog_api::{ApiState, QueryService, async_trait, create_router};
 use attestlog_config::Scope;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use attestlog_types::wire::*;
 use attestlog_types::*;
@@ -222,6 +223,10 @@ impl QueryService for MockService {
         }
         let answer = self.answer_query(query).await?;
         Ok(QueryReply { height: get_height(), answer })
+    }
+
+    fn get_epochs(&self) -> EpochChain {
+        EpochChain::new(self.cluster.genesis.clone())
     }
 
     fn encode_metrics(&self) -> String {

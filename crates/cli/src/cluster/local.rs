@@ -35,8 +35,10 @@ pub enum Condition {
 
 pub struct LocalCluster {
     pub directory: ClusterDirectory,
-    /// The nodes in genesis order, then the gateway.
+    /// The nodes of the latest known epoch by id, then the gateway.
     pub members: Vec<Member>,
+    /// The other nodes with a directory: those that have left, and those of a change that is not complete.
+    pub other_nodes: Vec<Member>,
     pub lifetime: Lifetime,
     /// Setting this makes a running [`Self::start_members`] return an error.
     pub is_interrupted: Arc<AtomicBool>,
@@ -52,24 +54,34 @@ struct StartingMember<'a> {
 
 impl LocalCluster {
     pub fn open(directory: ClusterDirectory) -> Result<Self> {
-        let genesis = directory.load_genesis()?;
-        let mut members: Vec<Member> = Vec::new();
-        for node in &genesis.nodes {
-            let process = BackgroundProcess::new(&directory.get_node_directory(&node.name));
-            members.push(Member {
-                name: node.name.clone(),
-                role: Some(node.role),
-                stake: node.stake,
-                process,
-            });
-        }
+        let epochs = directory.load_epoch_chain()?;
+        let create_member = |name: &str, role, stake| Member {
+            name: name.into(),
+            role: Some(role),
+            stake,
+            process: BackgroundProcess::new(&directory.get_node_directory(name)),
+        };
+        let nodes = epochs.get_latest().iter_members();
+        let mut members: Vec<_> =
+            nodes.map(|(_, node)| create_member(&node.name, node.role, node.stake)).collect();
+        let other_names = directory
+            .list_node_names()?
+            .into_iter()
+            .filter(|name| epochs.get_latest().find_node(name).is_none());
+        let other_nodes = other_names.map(|name| create_member(&name, Role::Observer, 0)).collect();
         let process = BackgroundProcess::new(&directory.get_gateway_directory());
         members.push(Member { name: GATEWAY_NAME.to_owned(), role: None, stake: 0, process });
-        Ok(Self { directory, members, lifetime: Lifetime::Detached, is_interrupted: Arc::default() })
+        Ok(Self {
+            directory,
+            members,
+            other_nodes,
+            lifetime: Lifetime::Detached,
+            is_interrupted: Arc::default(),
+        })
     }
 
     pub fn get_member(&self, name: &str) -> Result<&Member> {
-        self.members.iter().find(|member| member.name == name).with_context(|| {
+        self.members.iter().chain(&self.other_nodes).find(|member| member.name == name).with_context(|| {
             format!(
                 "{} has no node named {name:?}; `cluster status` lists them",
                 self.directory.get_path().display()

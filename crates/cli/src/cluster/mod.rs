@@ -1,6 +1,7 @@
 //! `attestlog cluster`: every node and the gateway as background processes on this machine.
 
 mod local;
+mod membership;
 mod ports;
 mod probe;
 mod process;
@@ -50,6 +51,8 @@ pub enum ClusterCommand {
     },
     /// Stop every process. The data stays.
     Down(StopOptions),
+    #[command(flatten)]
+    Membership(membership::MembershipCommand),
 }
 
 #[derive(Args)]
@@ -100,8 +103,10 @@ pub fn run_cluster_command(command: ClusterCommand) -> Result<()> {
         }
         ClusterCommand::Down(options) => {
             let cluster = open_cluster(options.dir)?;
-            cluster.stop_members(&cluster.list_members(), options.grace_period)
+            let processes: Vec<_> = cluster.members.iter().chain(&cluster.other_nodes).collect();
+            cluster.stop_members(&processes, options.grace_period)
         }
+        ClusterCommand::Membership(command) => membership::run_membership_command(&command),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 const FIRST_AUTOMATIC_PORT: u16 = 10_000;
 /// Higher ports are left to clusters with an explicit `--base-port`.
@@ -26,6 +26,17 @@ pub fn choose_base_port(base_port: Option<u16>, port_count: usize) -> Result<u16
         .with_context(|| {
             format!("found no {port_count} consecutive free ports from {FIRST_AUTOMATIC_PORT} to {limit}; pass --base-port")
         })
+}
+
+/// Returns the first of `port_count` consecutive free ports, none of which `is_reserved`.
+pub fn choose_unreserved_ports(port_count: usize, is_reserved: impl Fn(u16) -> bool) -> Result<u16> {
+    for _ in 0..MAX_ATTEMPTS {
+        let base_port = choose_base_port(None, port_count)?;
+        if !(base_port..).take(port_count).any(&is_reserved) {
+            return Ok(base_port);
+        }
+    }
+    bail!("found no {port_count} consecutive ports that the cluster does not use")
 }
 
 fn check_ports_are_free(base_port: u16, port_count: usize) -> Result<()> {

@@ -3,14 +3,17 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
-use attestlog_config::{ClusterDirectory, get_worker_thread_count};
+use attestlog_config::{ClusterDirectory, NodeAddresses, get_worker_thread_count};
 use attestlog_types::Role;
+use attestlog_types::epoch::{EpochChain, EpochConfig};
 use attestlog_types::genesis::MAX_NODES;
 use clap::Args;
 
-use super::ports::choose_base_port;
+use super::ports::{choose_base_port, choose_unreserved_ports};
+use crate::epoch::NewNode;
 use crate::setup::{
-    ClusterPlan, GatewayPlan, GenesisArguments, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster,
+    ClusterPlan, GatewayPlan, GenesisArguments, NodePlan, PORTS_PER_NODE, create_node_addresses,
+    get_role_name, initialize_node, is_node_initialized, write_cluster,
 };
 
 const HOST: &str = "127.0.0.1";
@@ -75,12 +78,10 @@ fn build_plan(topology: &TopologyArguments) -> Result<ClusterPlan> {
     ensure!(node_count <= MAX_NODES, "the cluster would have {node_count} nodes; the limit is {MAX_NODES}");
     let base_port = choose_base_port(topology.base_port, 1 + node_count * usize::from(PORTS_PER_NODE))?;
     let core_count = get_worker_thread_count(None);
-    let (replica_threads, front_threads) = divide_cores(core_count, node_count + 1);
 
     let mut nodes = Vec::new();
     for (role, stakes) in stakes_by_role {
-        let worker_threads =
-            NonZeroUsize::new(if role == Role::Sequencer { front_threads } else { replica_threads });
+        let worker_threads = choose_thread_count(role, node_count);
         for (index, stake) in stakes.into_iter().enumerate() {
             let name = format!("{}-{index}", get_role_name(role));
             let first_port = base_port + 1 + PORTS_PER_NODE * nodes.len() as u16;
@@ -88,15 +89,58 @@ fn build_plan(topology: &TopologyArguments) -> Result<ClusterPlan> {
         }
     }
     // 50,000 fresh reads a second keep four threads nearly busy, and then queue. See `journal/fresh-reads.md`.
-    let gateway_threads = NonZeroUsize::new(front_threads.max(core_count / 4));
+    let gateway_threads =
+        choose_thread_count(Role::Sequencer, node_count).max(NonZeroUsize::new(core_count / 4));
     let gateway = GatewayPlan { worker_threads: gateway_threads, ..GatewayPlan::new(HOST, base_port) };
     Ok(ClusterPlan { shares_cores: node_count >= core_count, ..ClusterPlan::new(nodes, gateway) })
 }
 
-/// Returns the worker thread count of a verifier or observer, and of a sequencer or the gateway.
-/// All verifiers work at once, so each gets an equal share. The active sequencer and the gateway
+/// All verifiers work at once, so each gets an equal share of the cores. The active sequencer and the gateway
 /// serve every client and get more.
-fn divide_cores(core_count: usize, process_count: usize) -> (usize, usize) {
-    let equal_share = core_count.div_ceil(process_count);
-    (equal_share, equal_share.max(core_count / 8))
+fn choose_thread_count(role: Role, node_count: usize) -> Option<NonZeroUsize> {
+    let core_count = get_worker_thread_count(None);
+    let equal_share = core_count.div_ceil(node_count + 1);
+    NonZeroUsize::new(if role == Role::Sequencer { equal_share.max(core_count / 8) } else { equal_share })
+}
+
+/// Returns names that no node has had, each with free ports.
+pub fn plan_added_nodes(
+    directory: &ClusterDirectory,
+    epochs: &EpochChain,
+    role: Role,
+    count: u16,
+) -> Result<Vec<(String, NodeAddresses)>> {
+    let addresses = directory.load_addresses()?;
+    let node_addresses = addresses.nodes.values().flat_map(NodeAddresses::list_addresses);
+    let used_addresses: Vec<_> = node_addresses.chain([&addresses.gateway]).collect();
+    // The ports of a stopped node are free.
+    let is_reserved = |port| used_addresses.contains(&&format!("{HOST}:{port}"));
+    let base_port = choose_unreserved_ports(usize::from(count) * usize::from(PORTS_PER_NODE), is_reserved)?;
+    let names = (0..).map(|index| format!("{}-{index}", get_role_name(role)));
+    let names = names
+        .filter(|name| epochs.find_member_by_name(name).is_none() && !is_node_initialized(directory, name));
+    let ports = (0..count).map(|index| base_port + index * PORTS_PER_NODE);
+    Ok(names.zip(ports).map(|(name, port)| (name, create_node_addresses(HOST, port))).collect())
+}
+
+/// Writes the addresses, settings and first disks of the `nodes` that `config` adds.
+pub fn create_added_nodes(
+    directory: &ClusterDirectory,
+    nodes: &[NewNode],
+    config: &EpochConfig,
+) -> Result<()> {
+    let (_lock, genesis, node_count) = (directory.lock()?, directory.load_genesis()?, config.nodes.len());
+    let shares_cores = node_count >= get_worker_thread_count(None);
+    let plan = ClusterPlan { shares_cores, ..ClusterPlan::new(Vec::new(), GatewayPlan::new(HOST, 0)) };
+    for NewNode { name, role, addresses, .. } in nodes {
+        let node = NodePlan {
+            worker_threads: choose_thread_count(*role, node_count),
+            ..NodePlan::new(name, *role, 0, HOST, 0)
+        };
+        plan.write_node_settings(directory, &node, config.limits.block_interval_ms)?;
+        initialize_node(directory, &genesis, name, false)?;
+        // A copy of this file then finds the cluster after every genesis node has left.
+        directory.add_node_addresses(name, addresses)?;
+    }
+    Ok(())
 }

@@ -41,6 +41,10 @@ pub fn initialize_node(
     result.with_context(|| format!("cannot initialize {}", data_directory.display()))
 }
 
+pub fn is_node_initialized(directory: &ClusterDirectory, name: &str) -> bool {
+    get_marker_path(directory, name).exists()
+}
+
 pub fn check_node_is_initialized(directory: &ClusterDirectory, node: &Member) -> Result<()> {
     let (name, marker_path) = (&node.name, get_marker_path(directory, &node.name));
     ensure!(

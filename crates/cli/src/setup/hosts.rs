@@ -85,7 +85,7 @@ fn parse_port(row: &Row, column: Column) -> Result<Option<u16>> {
     port.map(Some).ok_or_else(|| row.make_error(column, format!("is not a port from 1 to {max_port}")))
 }
 
-/// A stake cannot change after the genesis, so a verifier's empty value is an error and not the default.
+/// A stake decides who can sign, so a verifier's empty value is an error and not the default.
 fn parse_stake(row: &Row, column: Column, role: Role) -> Result<u64> {
     if role == Role::Verifier {
         row.check_terminated(&[column])?;
@@ -119,6 +119,6 @@ fn parse_role(row: &Row, name_column: Column, role_column: Column) -> Result<Rol
             .find(|&role| name.starts_with(get_role_name(role)))
             .ok_or_else(|| row.make_error(name_column, cause));
     }
-    let role = roles.find(|&role| role_name.eq_ignore_ascii_case(get_role_name(role)));
-    role.ok_or_else(|| row.make_error(role_column, "is not verifier, sequencer or observer"))
+    super::parse_role(role_name)
+        .map_err(|_| row.make_error(role_column, "is not verifier, sequencer or observer"))
 }

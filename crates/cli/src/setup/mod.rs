@@ -14,14 +14,16 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
 use attestlog_types::PublicKey;
+use attestlog_types::epoch::EpochChain;
 use clap::Args;
 use serde_json::json;
 
 use crate::output::{print_json, print_line};
-pub use first_disk::check_node_is_initialized;
+pub use first_disk::{check_node_is_initialized, initialize_node, is_node_initialized};
 pub use genesis::GenesisArguments;
 pub use plan::{
-    CLIENT_TOKEN_NAME, ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name, write_cluster,
+    CLIENT_TOKEN_NAME, ClusterPlan, GatewayPlan, NODE_NAME_RULE, NodePlan, PORTS_PER_NODE,
+    create_node_addresses, get_role_name, is_valid_node_name, parse_role, write_cluster,
 };
 use secrets::SecretSource;
 pub use summary::GenesisSummary;
@@ -76,6 +78,9 @@ pub struct KeygenArguments {
     /// A node's name, or "gateway" or "operator". An existing key is kept.
     #[arg(long)]
     name: String,
+    /// Create the key that replaces a member's current one, for `epoch propose --rekey`.
+    #[arg(long)]
+    next: bool,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -144,20 +149,33 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
 
 pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::new(&arguments.dir)?, arguments.name.as_str());
-    let path = match name {
-        GATEWAY_NAME => directory.get_gateway_key_path(),
-        plan::OPERATOR_NAME => directory.get_operator_key_path(),
-        _ => {
-            ensure!(plan::is_valid_node_name(name), "--name {name:?} {}", plan::NODE_NAME_RULE);
-            directory.get_node_key_path(name)
+    let public_key = match name {
+        _ if arguments.next => create_next_key(&directory, &directory.load_epoch_chain()?, name)?,
+        GATEWAY_NAME => SecretSource::Random.load_or_create_key(&directory.get_gateway_key_path(), name)?,
+        plan::OPERATOR_NAME => {
+            SecretSource::Random.load_or_create_key(&directory.get_operator_key_path(), name)?
         }
+        _ => create_node_key(&directory, name)?,
     };
-    let public_key = SecretSource::Random.load_or_create_key(&path, name)?;
     if arguments.json {
         print_json(&json!({"name": name, "public_key": public_key}))
     } else {
         print_line(public_key)
     }
+}
+
+/// Keeps an existing key.
+pub fn create_node_key(directory: &ClusterDirectory, name: &str) -> Result<PublicKey> {
+    ensure!(is_valid_node_name(name), "--name {name:?} {NODE_NAME_RULE}");
+    SecretSource::Random.load_or_create_key(&directory.get_node_key_path(name), name)
+}
+
+/// Keeps an existing next key, unless the latest of `epochs` uses it already.
+pub fn create_next_key(directory: &ClusterDirectory, epochs: &EpochChain, name: &str) -> Result<PublicKey> {
+    let member = epochs.get_latest().get_config().find_member_by_name(name);
+    directory
+        .promote_next_key(member.with_context(|| format!("the cluster has no member named {name:?}"))?)?;
+    SecretSource::Random.load_or_create_key(&directory.get_next_node_key_path(name), name)
 }
 
 pub fn run_init_node(arguments: &InitNodeArguments) -> Result<()> {
@@ -170,7 +188,7 @@ pub fn run_init_node(arguments: &InitNodeArguments) -> Result<()> {
         public_key == expected_key,
         "{name} has the public key {public_key}, but the cluster lists {expected_key}"
     );
-    first_disk::initialize_node(&directory, genesis, name, arguments.replacement)?;
+    initialize_node(&directory, genesis, name, arguments.replacement)?;
     print_line(format!("Initialized {name} in cluster {}", genesis.get_cluster_id()))
 }
 

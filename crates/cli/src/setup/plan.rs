@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use attestlog_config::{
     Addresses, ClusterDirectory, GATEWAY_NAME, NodeAddresses, SUBMITTER_COUNT, Scope, TokenFile, TokenRecord,
     derive_submitter_key, files,
@@ -79,10 +79,20 @@ pub fn get_role_name(role: Role) -> &'static str {
     }
 }
 
+pub fn parse_role(text: &str) -> Result<Role> {
+    let mut roles = [Role::Verifier, Role::Sequencer, Role::Observer].into_iter();
+    let role = roles.find(|&role| text.eq_ignore_ascii_case(get_role_name(role)));
+    role.with_context(|| format!("the role {text:?} is not verifier, sequencer or observer"))
+}
+
+pub fn create_node_addresses(host: &str, first_port: u16) -> NodeAddresses {
+    let [peer, client, http] = [0, 1, 2].map(|offset| format!("{host}:{}", first_port + offset));
+    NodeAddresses { peer, client, http }
+}
+
 impl NodePlan {
     pub fn new(name: &str, role: Role, stake: u64, host: &str, first_port: u16) -> Self {
-        let [peer, client, http] = [0, 1, 2].map(|offset| format!("{host}:{}", first_port + offset));
-        let addresses = NodeAddresses { peer, client, http };
+        let addresses = create_node_addresses(host, first_port);
         Self { name: name.to_owned(), role, stake, addresses, public_key: None, worker_threads: None }
     }
 }
@@ -111,10 +121,7 @@ pub fn write_cluster(
     plan.write_tokens(directory)?;
     plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, "")?;
     for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
-        let is_tuned =
-            plan.shares_cores && node.role == Role::Sequencer && genesis.block_interval_ms.is_none();
-        let tuning = if is_tuned { SHARED_CORE_TUNING } else { "" };
-        plan.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, tuning)?;
+        plan.write_node_settings(directory, node, genesis.get_document().block_interval_ms)?;
         initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
     }
     files::write_file(&directory.get_genesis_path(), &genesis.to_json())?;
@@ -191,6 +198,17 @@ impl ClusterPlan {
             file.tokens.insert(name.to_owned(), TokenRecord::new(&token, scopes.iter().copied()));
         }
         files::write_toml(&directory.get_token_file_path(), &file)
+    }
+
+    pub fn write_node_settings(
+        &self,
+        directory: &ClusterDirectory,
+        node: &NodePlan,
+        block_interval_ms: Option<u32>,
+    ) -> Result<()> {
+        let is_tuned = self.shares_cores && node.role == Role::Sequencer && block_interval_ms.is_none();
+        let tuning = if is_tuned { SHARED_CORE_TUNING } else { "" };
+        self.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, tuning)
     }
 
     /// Keeps a file that the operator prepared, and omits defaults so that upgrades can change them.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use attestlog_types::{Genesis, NodeIndex};
+use attestlog_types::{Committee, NodeIndex};
 use tokio::time::Instant;
 
 const DEMOTION_DURATION: Duration = Duration::from_secs(2);
@@ -17,21 +17,21 @@ pub(super) struct QueryOrder {
 
 impl QueryOrder {
     /// `rotation` spreads callers over the verifiers of equal stake.
-    pub fn new(genesis: &Genesis, rotation: usize) -> Self {
-        let mut verifiers: Vec<_> = genesis.get_verifiers().map(|verifier| (verifier, None)).collect();
-        verifiers.rotate_left(rotation % genesis.get_verifiers().len());
-        verifiers.sort_by_key(|(verifier, _)| Reverse(genesis.get_stake(*verifier)));
+    pub fn new(committee: &Committee, rotation: usize) -> Self {
+        let mut verifiers: Vec<_> = committee.get_verifiers().map(|verifier| (verifier, None)).collect();
+        verifiers.rotate_left(rotation % committee.get_verifiers().len());
+        verifiers.sort_by_key(|(verifier, _)| Reverse(committee.get_stake(*verifier)));
         Self { verifiers }
     }
 
     /// Returns the verifiers to ask at once, and the others in order of preference.
-    pub fn split_verifiers(&self, genesis: &Genesis, now: Instant) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
+    pub fn split_verifiers(&self, committee: &Committee, now: Instant) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
         let mut verifiers = self.verifiers.clone();
         verifiers.sort_by_key(|(_, demotion_end)| demotion_end.is_some_and(|time| now < time));
-        let (margin, mut asked_stake) = (genesis.get_total_stake().div_ceil(STAKE_PER_MARGIN), 0u64);
+        let (margin, mut asked_stake) = (committee.get_total_stake().div_ceil(STAKE_PER_MARGIN), 0u64);
         verifiers.into_iter().map(|(verifier, _)| verifier).partition(|verifier| {
-            let is_needed = !genesis.is_quorum(asked_stake.saturating_sub(margin));
-            asked_stake += genesis.get_stake(*verifier);
+            let is_needed = !committee.is_quorum(asked_stake.saturating_sub(margin));
+            asked_stake += committee.get_stake(*verifier);
             is_needed
         })
     }
@@ -53,11 +53,12 @@ mod tests {
 
     #[test]
     fn highest_stakes_are_asked_unless_they_are_demoted() {
-        let (genesis, now) = (TestCluster::new(&[1, 5, 1, 5, 1, 5, 1, 1], 1, 0).genesis, Instant::now());
-        let mut order = QueryOrder::new(&genesis, 0);
-        assert_eq!(order.split_verifiers(&genesis, now), (vec![1, 3, 5, 0], vec![2, 4, 6, 7]));
+        let cluster = TestCluster::new(&[1, 5, 1, 5, 1, 5, 1, 1], 1, 0);
+        let (committee, now) = (cluster.genesis.get_first_committee(), Instant::now());
+        let mut order = QueryOrder::new(committee, 0);
+        assert_eq!(order.split_verifiers(committee, now), (vec![1, 3, 5, 0], vec![2, 4, 6, 7]));
         order.demote_verifiers(&[0], now);
-        assert_eq!(order.split_verifiers(&genesis, now), (vec![1, 3, 5, 2], vec![4, 6, 7, 0]));
-        assert_eq!(order.split_verifiers(&genesis, now + DEMOTION_DURATION).0, [1, 3, 5, 0]);
+        assert_eq!(order.split_verifiers(committee, now), (vec![1, 3, 5, 2], vec![4, 6, 7, 0]));
+        assert_eq!(order.split_verifiers(committee, now + DEMOTION_DURATION).0, [1, 3, 5, 0]);
     }
 }

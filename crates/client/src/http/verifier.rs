@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
@@ -19,12 +20,13 @@ use crate::finality_verifier::FinalityVerifier;
 /// Reuse one: it caches certificates, which the receipts of a block share.
 pub struct ProofVerifier {
     genesis: Arc<Genesis>,
+    epochs: EpochChain,
     certificates: FinalityVerifier,
 }
 
 impl ProofVerifier {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { genesis, certificates: FinalityVerifier::default() }
+        Self { epochs: EpochChain::new(genesis.clone()), genesis, certificates: FinalityVerifier::default() }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -33,7 +35,7 @@ impl ProofVerifier {
 
     /// Afterwards `proof` holds a valid certificate, which may be another than it arrived with.
     pub(super) fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
-        self.certificates.verify_proof(&self.genesis, proof)
+        self.certificates.verify_proof(&self.epochs, proof, |header| self.epochs.check_anchor(header))
     }
 
     /// A stored proof must be valid by itself, so a cached certificate cannot stand in for its own.

@@ -191,8 +191,8 @@ impl Reader {
         }
     }
 
-    /// Answers and removes at least one account of `batch`. Absence has no proof and is asked of a third
-    /// of the stake, so that is left to a query without the accounts that exist.
+    /// Answers and removes at least one account of `batch`, unless the epoch ends. Absence has no proof and is asked
+    /// of a third of the stake, so that is left to a query without the accounts that exist.
     async fn query_batch(&self, batch: &mut Batch) -> Result<(), ReadError> {
         // Loaded after each of the reads began, so it covers every receipt that their callers had seen.
         let min_height = self.get_min_height();
@@ -202,6 +202,7 @@ impl Reader {
         let query = Query::Accounts { ids: batch.keys().copied().collect(), certificate };
         // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked them.
         let (mut absent_stake, mut absent_height) = (0, u64::MAX);
+        let committee = self.get_committee();
         let judge = |node, reply| {
             let reply = Arc::new(self.check_accounts(batch, known.as_ref(), min_height, reply)?);
             let height = reply.finality.header.height;
@@ -212,23 +213,31 @@ impl Reader {
             if reply.accounts.is_some() {
                 return Ok(Verdict::Accept(()));
             }
-            absent_stake += self.get_genesis().get_stake(node);
+            absent_stake += committee.get_stake(node);
             absent_height = absent_height.min(height);
-            if !self.is_confirmed(absent_stake) {
+            if !self.is_confirmed(&committee, absent_stake) {
                 return Ok(Verdict::AskVerifiers);
             }
             let read = AccountRead { height: absent_height, state: None, reply: None };
             send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
             Ok(Verdict::Accept(()))
         };
-        self.query_nodes(min_height, query, self.select_account_server(min_height), judge).await
+        self.query_committee(
+            &committee,
+            min_height,
+            query,
+            self.select_account_server(min_height).into(),
+            judge,
+        )
+        .await
+        .map(drop)
     }
 
     /// Fresh reads name a certificate that is new to most nodes, so those of one height go to one node, which
     /// checks it once.
     fn select_account_server(&self, height: u64) -> Option<NodeIndex> {
-        let genesis = self.get_genesis();
-        let mut nodes = genesis.get_verifiers().chain(genesis.get_observers());
+        let committee = self.get_committee();
+        let mut nodes = committee.get_verifiers().chain(committee.get_observers());
         let index = (height as usize).wrapping_add(self.shared.server_offset) % nodes.clone().count();
         nodes.nth(index).filter(|_| self.is_fresh())
     }

@@ -50,9 +50,9 @@ impl Reader {
     async fn read_highest_head(&self) -> Result<FinalityProof, ReadError> {
         let selector = BlockSelector::Latest;
         let (_, mut latest) = self.query_finality(selector).await?;
-        let nodes = self.get_genesis().get_nodes().filter(|_| self.pinned_node.is_none());
+        let nodes = self.get_committee().get_nodes().filter(|_| self.pinned_node.is_none());
         let mut replies: FuturesUnordered<_> =
-            nodes.map(|node| self.get_connection(node).send_query(0, Query::Finality(selector))).collect();
+            nodes.map(|node| self.get_connections().send_query(node, 0, Query::Finality(selector))).collect();
         let deadline = Instant::now() + STRAGGLER_TIMEOUT;
         while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
             let min_height = latest.header.height + 1;
@@ -98,10 +98,13 @@ impl Reader {
         let mut remaining_attempts = self.get_attempt_limit();
         loop {
             let (node, proof) = self.query_finality(BlockSelector::TimeUs(time_us)).await?;
-            let next_header = match proof.descendants.first() {
-                Some(header) => *header,
-                None => self.query_finality(BlockSelector::Height(proof.header.height + 1)).await?.1.header,
-            };
+            let next_header =
+                match proof.descendants.first().filter(|next| next.height == proof.header.height + 1) {
+                    Some(header) => *header,
+                    None => {
+                        self.query_finality(BlockSelector::Height(proof.header.height + 1)).await?.1.header
+                    }
+                };
             if next_header.timestamp_us > time_us {
                 return Ok(proof);
             }
@@ -115,7 +118,7 @@ impl Reader {
 
     /// How often to repeat a read whose answer proved false only afterwards.
     pub(super) fn get_attempt_limit(&self) -> usize {
-        if self.pinned_node.is_some() { 1 } else { self.get_genesis().nodes.len() }
+        if self.pinned_node.is_some() { 1 } else { self.get_committee().get_nodes().len() }
     }
 
     async fn query_finality(&self, selector: BlockSelector) -> Result<(NodeIndex, FinalityProof), ReadError> {

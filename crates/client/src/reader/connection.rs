@@ -6,14 +6,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use attestlog_network::ClientConnection;
-use attestlog_types::NodeIndex;
 use attestlog_types::wire::{ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame};
+use attestlog_types::{NodeIndex, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::NodeError;
-use crate::cluster::{Cluster, create_header_query, read_message};
+use crate::cluster::{Cluster, read_message};
 
 const MAX_QUERIES_IN_FLIGHT: usize = 4096;
 /// After a failed connection attempt, queries fail at once for this long.
@@ -32,6 +32,8 @@ struct Request {
 pub(super) struct NodeConnection {
     cluster: Arc<Cluster>,
     node: NodeIndex,
+    /// The node's key when this was created. Later sessions may use a newer one.
+    pub key: Option<PublicKey>,
     requests: OnceLock<mpsc::Sender<Request>>,
     demoted_until: Mutex<Option<Instant>>,
     /// How many sessions have been opened.
@@ -43,6 +45,7 @@ pub(super) struct NodeConnection {
 impl NodeConnection {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
         Self {
+            key: cluster.read_member(node, |member| member.public_key),
             cluster,
             node,
             requests: OnceLock::new(),
@@ -52,28 +55,18 @@ impl NodeConnection {
         }
     }
 
-    /// Returns the node's unverified reply. It has no timeout.
-    pub async fn send_query(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
-        let has_proofs =
-            !matches!(query, Query::Status | Query::Reports | Query::CommitHeight | Query::Holdings);
-        let known = has_proofs.then(|| self.cluster.get_latest_finality()).flatten();
-        let reply = self.send_request(min_height, query).await?;
+    /// Returns the number of the current session, unless it has been marked as checked.
+    pub fn find_unchecked_session(&self) -> Option<u64> {
         let session = self.session_count.load(Ordering::SeqCst);
-        if has_proofs && self.checked_session.load(Ordering::SeqCst) < session {
-            match known.map(|proof| proof.header) {
-                Some(header) if reply.height < header.height => return Ok(reply),
-                Some(header) => {
-                    let header_reply = self.send_request(header.height, create_header_query(&header)).await;
-                    self.cluster.check_header_reply(&header, header_reply)?;
-                }
-                None => {}
-            }
-            self.checked_session.fetch_max(session, Ordering::SeqCst);
-        }
-        Ok(reply)
+        (self.checked_session.load(Ordering::SeqCst) < session).then_some(session)
     }
 
-    async fn send_request(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
+    pub fn mark_session_checked(&self, session: u64) {
+        self.checked_session.fetch_max(session, Ordering::SeqCst);
+    }
+
+    /// Returns the node's unverified reply. It has no timeout.
+    pub async fn send_request(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
         let requests = self.requests.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUERIES_IN_FLIGHT);
             tokio::spawn(run_connection(
@@ -116,7 +109,7 @@ async fn run_connection(
         match connection {
             Ok(connection) => {
                 session_count.fetch_add(1, Ordering::SeqCst);
-                Session::new(connection).serve_requests(request, &mut requests).await;
+                Session::new(connection).serve_requests(&cluster, node, request, &mut requests).await;
             }
             Err(error) => drop(request.reply.send(Err(error))),
         }
@@ -134,7 +127,13 @@ impl Session {
         Self { connection, replies: HashMap::new(), next_request_id: 0 }
     }
 
-    async fn serve_requests(mut self, first_request: Request, requests: &mut mpsc::Receiver<Request>) {
+    async fn serve_requests(
+        mut self,
+        cluster: &Cluster,
+        node: NodeIndex,
+        first_request: Request,
+        requests: &mut mpsc::Receiver<Request>,
+    ) {
         self.send_request(first_request);
         let error = loop {
             tokio::select! {
@@ -143,6 +142,11 @@ impl Session {
                     None => return self.connection.sender.close(),
                 },
                 message = read_message(&mut self.connection.reader) => match message {
+                    Ok(ServerMessage::Epoch(proof)) => {
+                        if let Err(error) = cluster.handle_epoch_notice(node, proof).await {
+                            break error;
+                        }
+                    }
                     Ok(message) => self.handle_message(message),
                     Err(error) => break error,
                 },

@@ -34,7 +34,9 @@ impl Reader {
             Ok(receipt) => Ok(Some(
                 (0..receipt.entries.len()).map(|index| Receipt::new(receipt.clone(), index)).collect(),
             )),
-            Err(ReadError::Unconfirmed) if self.is_exhaustive(&pruned_nodes) => Ok(None),
+            Err(ReadError::Unconfirmed) if self.is_exhaustive(&self.get_committee(), &pruned_nodes) => {
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
     }

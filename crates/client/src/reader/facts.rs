@@ -8,7 +8,7 @@ use attestlog_types::{BatchRecord, Hold, NodeIndex, Signature, TransferId};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::failover::Verdict;
+use super::failover::Candidates;
 use super::{Reader, check_match, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
@@ -83,22 +83,16 @@ impl Reader {
     }
 
     async fn confirm_claim(&self, subject: Subject, height: u64) -> Result<Claim, ReadError> {
-        let mut claims = Vec::new();
-        let judge = |node, reply| {
-            let (claim, _) = take_claim(reply, subject, height)?;
-            claims.push((claim.clone(), self.get_genesis().get_stake(node)));
-            let stake = claims.iter().filter(|(other, _)| *other == claim).map(|(_, stake)| stake).sum();
-            Ok(if self.is_confirmed(stake) { Verdict::Accept(claim) } else { Verdict::AskVerifiers })
-        };
+        let parse_claim = |reply| Ok(take_claim(reply, subject, height)?.0);
         let query = Query::Fact { subject, height: Some(height), with_signature: false };
-        self.query_nodes(height, query, None, judge).await
+        self.query_blocking_set(height, query, Candidates::All, parse_claim).await
     }
 
     async fn collect_signatures(&self, subject: Subject, height: u64) -> Result<Statement, ReadError> {
-        let committee = self.get_genesis().get_first_committee();
+        let committee = &self.get_committee();
         let request_signature = async |node: NodeIndex| {
             let query = Query::Fact { subject, height: Some(height), with_signature: true };
-            let reply = self.get_connection(node).send_query(height, query).await?;
+            let reply = self.get_connections().send_query(node, height, query).await?;
             let (claim, signature) = take_claim(reply, subject, height)?;
             let signature =
                 signature.filter(|_| claim.epoch == committee.epoch).ok_or_else(make_mismatch_error)?;

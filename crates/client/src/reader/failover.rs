@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use attestlog_types::wire::{Query, QueryError, QueryReply};
-use attestlog_types::{NodeIndex, Role};
+use attestlog_types::{Committee, NodeIndex, Role};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
@@ -28,9 +28,25 @@ pub(super) enum Verdict<T> {
     AskVerifiers,
 }
 
+/// The nodes that a read asks, unless its reader is pinned.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Candidates {
+    All,
+    /// All, beginning with this one.
+    StartingAt(NodeIndex),
+    WithRole(Role),
+}
+
+impl From<Option<NodeIndex>> for Candidates {
+    fn from(first_choice: Option<NodeIndex>) -> Self {
+        first_choice.map_or(Self::All, Self::StartingAt)
+    }
+}
+
 /// The progress of one read.
 struct Attempt<'a> {
     reader: &'a Reader,
+    committee: &'a Committee,
     /// Nodes still to ask, best first.
     candidates: VecDeque<NodeIndex>,
     /// Nodes asked since the last hedge that have not answered.
@@ -49,46 +65,80 @@ struct Attempt<'a> {
 }
 
 impl Reader {
-    /// Passes replies to `judge` until it accepts one. `judge` sees each node at most once.
+    /// Passes replies to `judge` until it accepts one. `judge` must keep no count of stake.
     pub(super) async fn query_nodes<T>(
         &self,
         min_height: u64,
         query: Query,
-        first_choice: Option<NodeIndex>,
-        judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
-    ) -> Result<T, ReadError> {
-        self.query_candidates(self.order_nodes(first_choice), min_height, query, judge).await
-    }
-
-    /// Like `query_nodes`, but asks only the nodes with `role`, or the pinned node.
-    pub(super) async fn query_role<T>(
-        &self,
-        role: Role,
-        min_height: u64,
-        query: Query,
-        judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
-    ) -> Result<T, ReadError> {
-        let mut nodes = self.order_nodes(None);
-        nodes.retain(|node| self.pinned_node.is_some() || self.get_genesis().get_node(*node).role == role);
-        self.query_candidates(nodes, min_height, query, judge).await
-    }
-
-    async fn query_candidates<T>(
-        &self,
-        candidates: Vec<NodeIndex>,
-        min_height: u64,
-        query: Query,
+        candidates: impl Into<Candidates>,
         mut judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
     ) -> Result<T, ReadError> {
-        let mut attempt = Attempt::new(self, candidates);
+        let candidates = candidates.into();
+        loop {
+            let committee = self.get_committee();
+            let result = self.query_committee(&committee, min_height, query.clone(), candidates, &mut judge);
+            if let Some(value) = result.await? {
+                return Ok(value);
+            }
+        }
+    }
+
+    /// Returns the value that `parse` makes of the replies of a blocking set, or of the pinned node.
+    pub(super) async fn query_blocking_set<T: PartialEq>(
+        &self,
+        min_height: u64,
+        query: Query,
+        candidates: Candidates,
+        parse: impl Fn(QueryReply) -> Result<T, NodeError>,
+    ) -> Result<T, ReadError> {
+        loop {
+            let (committee, mut claims) = (self.get_committee(), Vec::new());
+            let judge = |node, reply| {
+                let value = parse(reply)?;
+                let equal_claims = claims.iter().filter(|(claim, _)| *claim == value);
+                let (stake, other_stake) =
+                    (committee.get_stake(node), equal_claims.map(|it| it.1).sum::<u64>());
+                if self.is_confirmed(&committee, stake + other_stake) {
+                    return Ok(Verdict::Accept(value));
+                }
+                claims.push((value, stake));
+                Ok(Verdict::AskVerifiers)
+            };
+            if let Some(value) =
+                self.query_committee(&committee, min_height, query.clone(), candidates, judge).await?
+            {
+                return Ok(value);
+            }
+        }
+    }
+
+    /// Like `query_nodes`, and `judge` sees each node of `committee` at most once. Returns `None` when a later
+    /// epoch becomes known, because stakes of different epochs must never be added.
+    pub(super) async fn query_committee<T>(
+        &self,
+        committee: &Committee,
+        min_height: u64,
+        query: Query,
+        candidates: Candidates,
+        mut judge: impl FnMut(NodeIndex, QueryReply) -> Result<Verdict<T>, NodeError>,
+    ) -> Result<Option<T>, ReadError> {
+        let mut epochs = self.get_cluster().subscribe_to_epochs();
+        let is_outdated = || self.get_cluster().get_epoch() != committee.epoch;
+        if epochs.borrow().check_checkpoint_reached().is_err() {
+            return Box::pin(self.reach_checkpoint()).await.map(|()| None);
+        }
+        let mut attempt = Attempt::new(self, committee, self.order_nodes(committee, candidates));
         let deadline = Instant::now() + self.timeout;
         let mut hedge_delay = get_hedge_delay(&query);
         let mut hedge_time = Instant::now() + hedge_delay;
         let mut replies = FuturesUnordered::new();
         loop {
             self.check_log_unchanged()?;
+            if is_outdated() {
+                return Ok(None);
+            }
             while let Some(node) = attempt.select_next_node() {
-                let reply = self.get_connection(node).send_query(min_height, query.clone());
+                let reply = self.get_connections().send_query(node, min_height, query.clone());
                 replies.push(async move { (node, reply.await) });
             }
             if replies.is_empty() && !attempt.can_retry() {
@@ -97,11 +147,19 @@ impl Reader {
             tokio::select! {
                 biased;
                 Some((node, reply)) = replies.next() => {
+                    if is_outdated() {
+                        return Ok(None);
+                    }
                     let verdict = reply.and_then(|reply| judge(node, reply));
+                    // An epoch that began while `judge` ran can have made a valid reply fail.
+                    if verdict.is_err() && is_outdated() {
+                        return Ok(None);
+                    }
                     if let Some(result) = attempt.handle_verdict(node, verdict) {
-                        return result;
+                        return result.map(Some);
                     }
                 }
+                _ = epochs.changed() => {}
                 () = sleep_until(hedge_time.min(deadline)) => {
                     if hedge_time >= deadline {
                         return Err(attempt.into_error());
@@ -115,36 +173,41 @@ impl Reader {
     }
 
     /// Returns whether `stake` makes an unproven answer believable. A pinned reader believes its node.
-    pub(super) fn is_confirmed(&self, stake: u64) -> bool {
-        self.pinned_node.is_some() || self.get_genesis().is_blocking(stake)
+    pub(super) fn is_confirmed(&self, committee: &Committee, stake: u64) -> bool {
+        self.pinned_node.is_some() || committee.is_blocking(stake)
     }
 
     pub(super) fn make_node_error(&self, node: NodeIndex, error: NodeError) -> ReadError {
-        ReadError::Node { node: self.get_genesis().get_node(node).name.clone(), error }
+        ReadError::Node { node: self.get_node_name(node), error }
     }
 
     /// Rotates over verifiers and observers. Sequencers, which are on the write path, come after them,
     /// and demoted nodes last.
-    fn order_nodes(&self, first_choice: Option<NodeIndex>) -> Vec<NodeIndex> {
+    fn order_nodes(&self, committee: &Committee, candidates: Candidates) -> Vec<NodeIndex> {
         if let Some(node) = self.pinned_node {
             return vec![node];
         }
-        let genesis = self.get_genesis();
         let now = Instant::now();
         let is_healthy = |node: &NodeIndex| !self.get_connection(*node).is_demoted(now);
         let (mut nodes, mut demoted): (Vec<_>, Vec<_>) =
-            genesis.get_verifiers().chain(genesis.get_observers()).partition(is_healthy);
+            committee.get_verifiers().chain(committee.get_observers()).partition(is_healthy);
         let rotation = self.shared.rotation.fetch_add(1, Ordering::Relaxed);
         for list in [&mut nodes, &mut demoted] {
-            // The successor replaces a demoted `first_choice`, so that all clients agree on the replacement.
-            let index = first_choice.map_or(rotation, |first| list.partition_point(|node| *node < first));
+            // The successor replaces a demoted first choice, so that all clients agree on the replacement.
+            let index = match candidates {
+                Candidates::StartingAt(first) => list.partition_point(|node| *node < first),
+                _ => rotation,
+            };
             let first_index = index.checked_rem(list.len()).unwrap_or(0);
             list.rotate_left(first_index);
         }
-        for node in genesis.get_sequencers() {
+        for node in committee.get_sequencers() {
             if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
         }
         nodes.append(&mut demoted);
+        if let Candidates::WithRole(role) = candidates {
+            nodes.retain(|node| committee.find_role(*node) == Some(role));
+        }
         nodes
     }
 }
@@ -158,9 +221,10 @@ fn get_hedge_delay(query: &Query) -> Duration {
 }
 
 impl<'a> Attempt<'a> {
-    fn new(reader: &'a Reader, candidates: Vec<NodeIndex>) -> Self {
+    fn new(reader: &'a Reader, committee: &'a Committee, candidates: Vec<NodeIndex>) -> Self {
         Self {
             reader,
+            committee,
             candidates: candidates.into(),
             awaited: Vec::new(),
             transient_failures: Vec::new(),
@@ -175,11 +239,10 @@ impl<'a> Attempt<'a> {
     }
 
     fn select_next_node(&mut self) -> Option<NodeIndex> {
-        let genesis = self.reader.get_genesis();
-        let awaited_stake: u64 = self.awaited.iter().map(|node| genesis.get_stake(*node)).sum();
-        let needs_stake = self.claim_stake.is_some_and(|stake| !genesis.is_blocking(stake + awaited_stake));
-        let verifier_index =
-            || self.candidates.iter().position(|node| genesis.get_node(*node).role == Role::Verifier);
+        let committee = self.committee;
+        let awaited_stake: u64 = self.awaited.iter().map(|node| committee.get_stake(*node)).sum();
+        let needs_stake = self.claim_stake.is_some_and(|stake| !committee.is_blocking(stake + awaited_stake));
+        let verifier_index = || self.candidates.iter().position(|node| committee.is_verifier(*node));
         let index = needs_stake.then(verifier_index).flatten().or(self.awaited.is_empty().then_some(0))?;
         self.candidates.remove(index).inspect(|node| self.awaited.push(*node))
     }
@@ -205,27 +268,27 @@ impl<'a> Attempt<'a> {
     ) -> Option<Result<T, ReadError>> {
         self.awaited.retain(|awaited| *awaited != node);
         self.has_definite_answer |= !verdict.as_ref().is_err_and(NodeError::is_transient);
-        let stake = self.reader.get_genesis().get_stake(node);
+        let stake = self.committee.get_stake(node);
         match verdict {
             Ok(Verdict::Accept(value)) => return Some(Ok(value)),
             Ok(Verdict::AskAnother) => return None,
             Ok(Verdict::AskVerifiers) => {}
             Err(NodeError::Query(QueryError::NotFound(message))) => {
                 self.not_found_stake += stake;
-                if self.reader.is_confirmed(self.not_found_stake) {
+                if self.reader.is_confirmed(self.committee, self.not_found_stake) {
                     return Some(Err(ReadError::NotFound(message)));
                 }
             }
             Err(NodeError::Query(QueryError::Invalid(message))) => {
                 self.invalid_query_stake += stake;
-                if self.reader.is_confirmed(self.invalid_query_stake) {
+                if self.reader.is_confirmed(self.committee, self.invalid_query_stake) {
                     return Some(Err(ReadError::InvalidQuery(message)));
                 }
             }
             Err(NodeError::Query(QueryError::Pruned(message))) => {
                 self.pruned_stake += stake;
                 // Other nodes may retain more, so this ends the read only once all of them have answered.
-                if self.reader.is_confirmed(self.pruned_stake) {
+                if self.reader.is_confirmed(self.committee, self.pruned_stake) {
                     self.pruned_message.get_or_insert(message.clone());
                 }
                 self.record_failure(node, NodeError::Query(QueryError::Unavailable(message)));

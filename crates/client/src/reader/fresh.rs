@@ -1,15 +1,16 @@
 //! Runs freshness rounds over the client port.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
+use attestlog_types::{Committee, NodeIndex, NodeList};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::connection::NodeConnection;
-use super::{DEFAULT_TIMEOUT, Reader, make_mismatch_error};
+use super::{Connections, DEFAULT_TIMEOUT, Reader, make_mismatch_error};
 use crate::cluster::Cluster;
 use crate::freshness::{Round, RoundTransport};
 use crate::{FreshnessError, LogChange, NodeError, ReadError};
@@ -80,40 +81,53 @@ pub(super) struct ClientTransport(Arc<FinalityPoller>);
 /// Long-polls nodes for the next finality certificate, with at most one poll at each node.
 struct FinalityPoller {
     cluster: Arc<Cluster>,
-    connections: Arc<[NodeConnection]>,
-    /// By node index: the requests for a poll that no finished poll covers.
-    request_counts: Vec<AtomicUsize>,
+    connections: Arc<Connections>,
+    /// The nodes with a poll in progress, and whether another one follows it.
+    polled_nodes: Mutex<HashMap<NodeIndex, bool>>,
     /// A sequencer or an observer. Verifiers learn of finality up to 15 ms later.
     preferred_node: AtomicU16,
 }
 
 impl ClientTransport {
-    pub fn new(cluster: Arc<Cluster>, connections: Arc<[NodeConnection]>) -> Self {
-        let preferred_node = cluster.genesis.get_view_sequencer(rand::random()).into();
-        let request_counts = connections.iter().map(|_| AtomicUsize::new(0)).collect();
-        Self(Arc::new(FinalityPoller { cluster, connections, request_counts, preferred_node }))
+    pub fn new(connections: Arc<Connections>) -> Self {
+        let cluster = connections.cluster.clone();
+        let preferred_node = choose_node(cluster.get_committee().get_sequencers()).into();
+        Self(Arc::new(FinalityPoller {
+            cluster,
+            connections,
+            polled_nodes: Mutex::default(),
+            preferred_node,
+        }))
     }
 }
 
+fn choose_node(nodes: NodeList) -> NodeIndex {
+    nodes.as_slice()[rand::random_range(0..nodes.len())]
+}
+
 impl RoundTransport for ClientTransport {
+    fn get_committee(&self) -> Arc<Committee> {
+        self.0.cluster.get_committee()
+    }
+
     async fn query_commit_height(&self, verifier: NodeIndex) -> Result<u64, NodeError> {
-        match self.0.connections[usize::from(verifier)].send_query(0, Query::CommitHeight).await?.answer {
+        match self.0.connections.send_query(verifier, 0, Query::CommitHeight).await?.answer {
             Answer::CommitHeight(height) => Ok(height),
             _ => Err(make_mismatch_error()),
         }
     }
 
     async fn wait_for_final_height(&self, height: u64) {
-        let (poller, verifiers) = (&self.0, self.0.cluster.genesis.get_verifiers());
+        let poller = &self.0;
         let mut finality = poller.cluster.subscribe_to_finality();
         let (mut hedge_delay, mut hedge_time) = (HEDGE_DELAY, Instant::now() + HEDGE_DELAY);
         // After a log change no height is verified again, and `wait_for_round` discards the result.
         while poller.cluster.get_verified_height() < height && poller.cluster.check_log_unchanged().is_ok() {
             self.prefetch_finality();
             if timeout_at(hedge_time, finality.changed()).await.is_err() {
-                let non_verifiers =
-                    poller.cluster.genesis.get_nodes().filter(|node| !verifiers.contains(node));
-                let verifier = verifiers.choose_node(rand::random_range);
+                let committee = self.get_committee();
+                let non_verifiers = committee.get_sequencers().chain(committee.get_observers());
+                let verifier = choose_node(committee.get_verifiers());
                 non_verifiers.chain([verifier]).for_each(|node| poller.request_poll(node));
                 hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
                 hedge_time = Instant::now() + hedge_delay;
@@ -122,29 +136,34 @@ impl RoundTransport for ClientTransport {
     }
 
     fn prefetch_finality(&self) {
-        self.0.request_poll(self.0.preferred_node.load(Ordering::Relaxed));
+        let (committee, node) = (self.get_committee(), self.0.preferred_node.load(Ordering::Relaxed));
+        self.0.request_poll(if committee.is_member(node) {
+            node
+        } else {
+            choose_node(committee.get_sequencers())
+        });
     }
 }
 
 impl FinalityPoller {
     /// A poll in progress may be for a lower height than the caller needs, so another one follows it.
     fn request_poll(self: &Arc<Self>, node: NodeIndex) {
-        if self.request_counts[usize::from(node)].fetch_add(1, Ordering::SeqCst) == 0 {
+        if !*self.polled_nodes.lock().entry(node).and_modify(|is_repeated| *is_repeated = true).or_default() {
             tokio::spawn(self.clone().run_polls(node));
         }
     }
 
     async fn run_polls(self: Arc<Self>, node: NodeIndex) {
-        let request_count = &self.request_counts[usize::from(node)];
         loop {
-            let covered_count = request_count.load(Ordering::SeqCst);
             let result = timeout(DEFAULT_TIMEOUT, self.poll_node(node)).await;
-            if result == Ok(Ok(true)) && !self.cluster.genesis.is_verifier(node) {
+            if result == Ok(Ok(true)) && !self.cluster.get_committee().is_verifier(node) {
                 self.preferred_node.store(node, Ordering::Relaxed);
             }
-            if request_count.fetch_sub(covered_count, Ordering::SeqCst) == covered_count {
+            let mut polled_nodes = self.polled_nodes.lock();
+            if polled_nodes.remove(&node) != Some(true) {
                 return;
             }
+            polled_nodes.insert(node, false);
         }
     }
 
@@ -152,7 +171,7 @@ impl FinalityPoller {
     async fn poll_node(&self, node: NodeIndex) -> Result<bool, NodeError> {
         let (min_height, query) =
             (self.cluster.get_verified_height() + 1, Query::Finality(BlockSelector::Latest));
-        let reply = self.connections[usize::from(node)].send_query(min_height, query).await?;
+        let reply = self.connections.send_query(node, min_height, query).await?;
         let Answer::Finality(mut proof) = reply.answer else { return Err(make_mismatch_error()) };
         self.cluster.verify_finality(&mut proof)?;
         Ok(proof.header.height >= min_height.max(self.cluster.get_verified_height()))

@@ -7,7 +7,7 @@ use std::ops::Range;
 use attestlog_types::Role;
 use attestlog_types::wire::{Answer, BlockSelector, LoggedEntry, Query, QueryReply};
 
-use super::failover::Verdict;
+use super::failover::Candidates;
 use super::{Reader, check_min_height, make_mismatch_error};
 use crate::ReadError;
 
@@ -39,7 +39,7 @@ impl Reader {
             return self.read_observed_page(&request).await;
         }
         match self.read_confirmed_page(&request).await {
-            Err(ReadError::Pruned(_)) if self.get_genesis().get_observers().next().is_some() => {
+            Err(ReadError::Pruned(_)) if self.get_committee().get_observers().next().is_some() => {
                 self.read_observed_page(&request).await
             }
             result => result,
@@ -47,24 +47,16 @@ impl Reader {
     }
 
     async fn read_confirmed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
-        let (height, mut stakes_by_page) = (request.height, Vec::<(HistoryPage, u64)>::new());
-        let judge = |node, reply: QueryReply| {
+        let height = request.height;
+        let parse_page = |reply: QueryReply| {
             let Answer::AccountHistory { entries, next_position } = reply.answer else {
                 return Err(make_mismatch_error());
             };
             check_min_height(reply.height, height)?;
-            let page = HistoryPage { height, entries, next_position };
-            let index = stakes_by_page.iter().position(|(other, _)| *other == page).unwrap_or_else(|| {
-                stakes_by_page.push((page, 0));
-                stakes_by_page.len() - 1
-            });
-            stakes_by_page[index].1 += self.get_genesis().get_stake(node);
-            Ok(match self.is_confirmed(stakes_by_page[index].1) {
-                true => Verdict::Accept(stakes_by_page.swap_remove(index).0),
-                false => Verdict::AskVerifiers,
-            })
+            Ok(HistoryPage { height, entries, next_position })
         };
-        self.query_role(Role::Verifier, height, request.to_query(), judge).await
+        self.query_blocking_set(height, request.to_query(), Candidates::WithRole(Role::Verifier), parse_page)
+            .await
     }
 }
 

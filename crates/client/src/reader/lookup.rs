@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
-use attestlog_types::{AbsenceStatement, BlockReceipt, NodeIndex, TransferId};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, NodeIndex, TransferId};
 use futures_util::stream::{self, StreamExt};
 
-use super::failover::Verdict;
+use super::failover::{Candidates, Verdict};
 use super::{Reader, check_match, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError, Receipt, UnknownReason};
 
@@ -54,6 +54,7 @@ struct Evidence {
 
 /// The replies to one query.
 struct Survey {
+    committee: Arc<Committee>,
     evidence: HashMap<TransferId, Evidence>,
     answered_nodes: HashSet<NodeIndex>,
     statements: Vec<AbsenceStatement>,
@@ -71,9 +72,9 @@ impl Reader {
         }
         for members in split_members(&members) {
             let survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
-            let is_exhaustive = self.is_exhaustive(&survey.answered_nodes);
+            let is_exhaustive = self.is_exhaustive(&survey.committee, &survey.answered_nodes);
             for (id, index) in members {
-                results[*index] = self.evaluate_evidence(id, &survey.evidence[id], is_exhaustive);
+                results[*index] = self.evaluate_evidence(id, &survey, is_exhaustive);
             }
         }
         Ok(results)
@@ -129,8 +130,8 @@ impl Reader {
 
     /// Returns `members` by the verifier or observer to ask first.
     fn partition_members(&self, members: Vec<Member>) -> BTreeMap<NodeIndex, Vec<Member>> {
-        let genesis = self.get_genesis();
-        let nodes: Vec<_> = genesis.get_verifiers().chain(genesis.get_observers()).collect();
+        let committee = self.get_committee();
+        let nodes: Vec<_> = committee.get_verifiers().chain(committee.get_observers()).collect();
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for member in members {
             let node = nodes[(get_period(&member) % nodes.len() as u64) as usize];
@@ -168,25 +169,25 @@ impl Reader {
 
     /// Returns whether the nodes that may still hold old blocks have answered: every observer, and a quorum. A
     /// lookup that is not conclusive asks all nodes.
-    pub(super) fn is_exhaustive(&self, answered_nodes: &HashSet<NodeIndex>) -> bool {
-        let genesis = self.get_genesis();
-        let stake = answered_nodes.iter().map(|node| genesis.get_stake(*node)).sum();
+    pub(super) fn is_exhaustive(&self, committee: &Committee, answered_nodes: &HashSet<NodeIndex>) -> bool {
+        let stake = answered_nodes.iter().map(|node| committee.get_stake(*node)).sum();
         self.pinned_node.is_some()
-            || (genesis.is_quorum(stake)
-                && genesis.get_observers().all(|node| answered_nodes.contains(&node)))
+            || (committee.is_quorum(stake)
+                && committee.get_observers().all(|node| answered_nodes.contains(&node)))
     }
 
-    fn evaluate_evidence(&self, id: &TransferId, evidence: &Evidence, is_exhaustive: bool) -> LookupResult {
-        let genesis = self.get_genesis();
-        let is_pruned = evidence.is_reported_pruned && self.is_confirmed(evidence.pruned_stake);
+    fn evaluate_evidence(&self, id: &TransferId, survey: &Survey, is_exhaustive: bool) -> LookupResult {
+        let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
+        let is_pruned = evidence.is_reported_pruned && self.is_confirmed(committee, evidence.pruned_stake);
         match &evidence.receipt {
             Some(receipt) => LookupResult::Found(receipt.clone()),
-            None if genesis.is_blocking(evidence.absent_stake) => {
-                UnknownReason::for_absent_id(genesis, id).map_or(LookupResult::Expired, LookupResult::Unknown)
+            None if committee.is_blocking(evidence.absent_stake) => {
+                UnknownReason::for_absent_id(self.get_genesis(), id)
+                    .map_or(LookupResult::Expired, LookupResult::Unknown)
             }
             None if is_pruned && is_exhaustive => LookupResult::Unknown(UnknownReason::HistoryPruned),
             None if evidence.is_reported_absent
-                && self.is_confirmed(evidence.absent_stake + evidence.pending_stake) =>
+                && self.is_confirmed(committee, evidence.absent_stake + evidence.pending_stake) =>
             {
                 LookupResult::Pending
             }
@@ -195,32 +196,49 @@ impl Reader {
     }
 
     async fn collect_evidence(&self, ids: impl Iterator<Item = TransferId>) -> Result<Survey, ReadError> {
+        let ids = Vec::from_iter(ids);
+        loop {
+            if let Some(survey) = self.survey_committee(self.get_committee(), &ids).await? {
+                return Ok(survey);
+            }
+        }
+    }
+
+    /// Returns `None` if a later epoch has become known.
+    async fn survey_committee(
+        &self,
+        committee: Arc<Committee>,
+        ids: &[TransferId],
+    ) -> Result<Option<Survey>, ReadError> {
         let (mut answered_nodes, mut statements) = (HashSet::new(), Vec::new());
-        let mut evidence: HashMap<_, _> = ids.map(|id| (id, Evidence::default())).collect();
+        let mut evidence: HashMap<_, _> = ids.iter().map(|id| (*id, Evidence::default())).collect();
         let query = Query::Lookup { ids: evidence.keys().copied().collect() };
-        let genesis = self.get_genesis();
         let judge = |node, reply: QueryReply| {
             let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
             let statement = answer.absence.clone();
-            self.add_evidence(node, answer, &mut evidence)?;
+            self.add_evidence(&committee, node, answer, &mut evidence)?;
             statements.extend(statement);
             answered_nodes.insert(node);
             // Even `pending` needs a blocking set, or one node could hide an outcome.
             let is_complete = evidence.values().all(|evidence| {
                 evidence.receipt.is_some()
-                    || genesis.is_blocking(evidence.absent_stake.max(evidence.pending_stake))
+                    || committee.is_blocking(evidence.absent_stake.max(evidence.pending_stake))
             });
             Ok(if is_complete { Verdict::Accept(()) } else { Verdict::AskVerifiers })
         };
-        match self.query_nodes(self.get_min_height(), query, None, judge).await {
+        match self.query_committee(&committee, self.get_min_height(), query, Candidates::All, judge).await {
+            Ok(None) => Ok(None),
             // One unconfirmed id does not fail the others.
-            Ok(()) | Err(ReadError::Unconfirmed) => Ok(Survey { evidence, answered_nodes, statements }),
+            Ok(Some(())) | Err(ReadError::Unconfirmed) => {
+                Ok(Some(Survey { committee, evidence, answered_nodes, statements }))
+            }
             Err(error) => Err(error),
         }
     }
 
     fn add_evidence(
         &self,
+        committee: &Committee,
         node: NodeIndex,
         mut answer: LookupAnswer,
         evidence: &mut HashMap<TransferId, Evidence>,
@@ -235,12 +253,12 @@ impl Reader {
         if let Some(statement) = answer.absence {
             // A node may speak only for itself, so that no stake is counted twice.
             check_match(statement.verifier == node)?;
-            statement.verify(self.get_genesis())?;
+            statement.verify(committee)?;
             absent_ids.extend(statement.ids);
         }
         let unavailable_ids: HashSet<_> = answer.unavailable.into_iter().collect();
         let pruned_ids: HashSet<_> = answer.pruned.into_iter().collect();
-        let stake = self.get_genesis().get_stake(node);
+        let stake = committee.get_stake(node);
         for (id, evidence) in evidence {
             evidence.is_reported_absent |= !unavailable_ids.contains(id);
             if absent_ids.contains(id) {

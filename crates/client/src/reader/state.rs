@@ -4,7 +4,7 @@ use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::{Answer, Query, QueryReply};
 use attestlog_types::{FinalityProof, NodeIndex, PublicKey, Signer, SignerIndex};
 
-use super::failover::Verdict;
+use super::failover::{Candidates, Verdict};
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
@@ -24,14 +24,17 @@ impl Reader {
         public_key: PublicKey,
     ) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
         self.ensure_fresh().await?;
-        let mut claims = Vec::new();
-        let judge = |node, reply: QueryReply| {
-            let Answer::Signer(signer) = reply.answer else { return Err(make_mismatch_error()) };
-            claims.push((signer, self.get_genesis().get_stake(node)));
-            let stake = claims.iter().filter(|(claim, _)| *claim == signer).map(|(_, stake)| stake).sum();
-            Ok(if self.is_confirmed(stake) { Verdict::Accept(signer) } else { Verdict::AskVerifiers })
+        let parse_signer = |reply: QueryReply| match reply.answer {
+            Answer::Signer(signer) => Ok(signer),
+            _ => Err(make_mismatch_error()),
         };
-        self.query_nodes(self.get_min_height(), Query::Signer { public_key }, None, judge).await
+        self.query_blocking_set(
+            self.get_min_height(),
+            Query::Signer { public_key },
+            Candidates::All,
+            parse_signer,
+        )
+        .await
     }
 
     /// Returns the manifest of the state at a recent `height`, or at a node's head.

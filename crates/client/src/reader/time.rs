@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_clock::{MachineTime, OffsetRange, Samples, Tie, get_tolerance_us};
+use attestlog_types::Committee;
 use attestlog_types::wire::{Answer, Query};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,35 +53,36 @@ async fn follow_time(shared: Weak<Shared>, mut last_measurement: Option<Measurem
 impl Shared {
     /// A step of the wall clock or a block from the future can mean that this machine was paused.
     fn is_outdated(&self, measurement: &Measurement) -> bool {
-        let genesis = &self.cluster.genesis;
+        let committee = self.cluster.get_committee();
         let wall_step_us = MachineTime::read().get_wall_offset_us() - measurement.wall_offset_us;
-        let max_timestamp_us = self.clock.get_time_us() + 2_000 * u64::from(genesis.max_clock_skew_ms);
+        let max_timestamp_us = self.clock.get_time_us() + 2_000 * u64::from(committee.max_clock_skew_ms);
         measurement.time.elapsed() >= ROUND_INTERVAL
-            || wall_step_us.abs() > get_tolerance_us(genesis)
+            || wall_step_us.abs() > get_tolerance_us(&committee)
             || self.cluster.get_latest_finality().is_some_and(|it| it.header.timestamp_us > max_timestamp_us)
     }
 
     /// Keeps the previous estimate, and returns `None`, if no quorum answers.
     async fn measure_time(&self) -> Option<Measurement> {
-        let samples = timeout(ROUND_TIMEOUT, self.collect_time_samples()).await.ok()??;
-        let median = samples.find_median(&self.cluster.genesis, Tie::Later)?;
+        let committee = self.cluster.get_committee();
+        let samples = timeout(ROUND_TIMEOUT, self.collect_time_samples(&committee)).await.ok()??;
+        let median = samples.find_median(&committee, Tie::Later)?;
         let wall_offset_us = MachineTime::read().get_wall_offset_us();
         self.clock.set_offset(median.clamp_offset(wall_offset_us));
         Some(Measurement { time: Instant::now(), wall_offset_us })
     }
 
-    async fn collect_time_samples(&self) -> Option<Samples> {
-        let (genesis, sent_us) = (&self.cluster.genesis, MachineTime::read_boot_us());
+    async fn collect_time_samples(&self, committee: &Committee) -> Option<Samples> {
+        let sent_us = MachineTime::read_boot_us();
         let query_verifier = |verifier| async move {
-            (verifier, self.connections[usize::from(verifier)].send_query(0, Query::Status).await)
+            (verifier, self.connections.send_query(verifier, 0, Query::Status).await)
         };
-        let mut queries: FuturesUnordered<_> = genesis.get_verifiers().map(query_verifier).collect();
+        let mut queries: FuturesUnordered<_> = committee.get_verifiers().map(query_verifier).collect();
         let mut samples = Samples::default();
-        while !genesis.is_quorum(samples.sum_stake()) {
+        while !committee.is_quorum(samples.sum_stake()) {
             let (verifier, reply) = queries.next().await?;
             if let Ok(Answer::Status(status)) = reply.map(|reply| reply.answer) {
                 let range = OffsetRange::from_reply(status.clock_us, sent_us, MachineTime::read_boot_us());
-                samples.add_sample(range, genesis.get_stake(verifier));
+                samples.add_sample(range, committee.get_stake(verifier));
             }
         }
         Some(samples)

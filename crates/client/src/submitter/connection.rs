@@ -15,10 +15,13 @@ use tokio::time::{Instant, sleep};
 use super::event::{Event, EventDecoder};
 use crate::NodeError;
 use crate::cluster::{Cluster, create_header_query, read_message};
+use crate::reader::Connections;
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// Short, because a restarted sequencer can lead soon after it listens.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// How long a removed sequencer may still send the receipts of its last blocks.
+const REMOVAL_GRACE: Duration = Duration::from_secs(2);
 
 pub(super) enum ConnectionEvent {
     Connected(FrameSender),
@@ -36,6 +39,7 @@ struct Announcements {
 
 pub(super) struct SequencerConnection {
     pub cluster: Arc<Cluster>,
+    pub query_connections: Arc<Connections>,
     pub node: NodeIndex,
     /// The index among the sequencers, which tags each event.
     pub index: usize,
@@ -43,8 +47,24 @@ pub(super) struct SequencerConnection {
 }
 
 impl SequencerConnection {
-    /// Runs until the task is aborted.
+    /// Runs until the task is aborted, or shortly after the sequencer has left.
     pub async fn run(self) {
+        let wait_for_removal = async {
+            let mut epochs = self.cluster.subscribe_to_epochs();
+            drop(epochs.wait_for(|epochs| !epochs.get_latest().is_sequencer(self.node)).await);
+            sleep(REMOVAL_GRACE).await;
+        };
+        tokio::select! {
+            () = self.maintain_connection() => {}
+            () = wait_for_removal => {}
+        }
+        self.send_event(ConnectionEvent::Disconnected(NodeError::Unreachable(
+            "it has left the cluster".into(),
+        )))
+        .await;
+    }
+
+    async fn maintain_connection(&self) {
         let mut delay = MIN_RECONNECT_DELAY;
         loop {
             let start_time = Instant::now();
@@ -84,14 +104,16 @@ impl SequencerConnection {
     ) -> Result<(), NodeError> {
         let Some(known) = self.cluster.get_latest_finality().map(|proof| proof.header) else { return Ok(()) };
         loop {
-            let reply = run_query(connection, known.height, create_header_query(&known), announcements).await;
+            let reply =
+                self.run_query(connection, known.height, create_header_query(&known), announcements).await;
             match self.cluster.check_header_reply(&known, reply) {
                 // The head of a restored log is lower than `known`, and newer.
                 Err(NodeError::Query(QueryError::HeightNotReached { .. })) => {
                     let query = Query::Finality(BlockSelector::Latest);
-                    let reply = run_query(connection, 0, query, announcements).await?;
+                    let reply = self.run_query(connection, 0, query, announcements).await?;
                     if let Answer::Finality(mut proof) = reply.answer
                         && proof.header.height < known.height
+                        && proof.header.epoch == self.cluster.get_epoch()
                     {
                         self.cluster.verify_finality(&mut proof)?;
                     }
@@ -107,7 +129,16 @@ impl SequencerConnection {
     async fn forward_messages(&self, reader: &mut FrameReader) -> Result<Infallible, NodeError> {
         let mut decoder = EventDecoder::default();
         loop {
-            let message = read_message(reader).await?;
+            let mut message = read_message(reader).await?;
+            match &mut message {
+                ServerMessage::Epoch(proof) => {
+                    self.cluster.handle_epoch_notice(self.node, proof.clone()).await?
+                }
+                ServerMessage::Finality(proof) => {
+                    self.query_connections.anchor_finality(self.node, proof).await?
+                }
+                _ => {}
+            }
             if let Some(event) =
                 decoder.decode_message(message, |proof| self.cluster.verify_finality(proof))?
             {
@@ -120,30 +151,32 @@ impl SequencerConnection {
         // The receiver is dropped only together with this task.
         let _ = self.events.send((self.index, event)).await;
     }
-}
 
-/// Runs `query` on a connection that carries no envelopes yet.
-async fn run_query(
-    connection: &mut ClientConnection,
-    min_height: u64,
-    query: Query,
-    announcements: &mut Announcements,
-) -> Result<QueryReply, NodeError> {
-    let frame = encode_frame(&ClientRequest::Query { request_id: 0, min_height, query });
-    connection.sender.send(frame).map_err(|error| NodeError::Unreachable(error.to_string()))?;
-    loop {
-        match read_message(&mut connection.reader).await? {
-            ServerMessage::Reply { reply, .. } => return Ok(*reply?),
-            ServerMessage::Accepting(is_accepting) => {
-                announcements.accepting = Some(Event::Accepting(is_accepting))
-            }
-            ServerMessage::Forwarding(is_offered) => {
-                announcements.forwarding = Some(Event::Forwarding(is_offered))
-            }
-            _ => {
-                return Err(NodeError::InvalidReply(
-                    "the sequencer answered an envelope that was not sent".into(),
-                ));
+    /// Runs `query` on a connection that carries no envelopes yet.
+    async fn run_query(
+        &self,
+        connection: &mut ClientConnection,
+        min_height: u64,
+        query: Query,
+        announcements: &mut Announcements,
+    ) -> Result<QueryReply, NodeError> {
+        let frame = encode_frame(&ClientRequest::Query { request_id: 0, min_height, query });
+        connection.sender.send(frame).map_err(|error| NodeError::Unreachable(error.to_string()))?;
+        loop {
+            match read_message(&mut connection.reader).await? {
+                ServerMessage::Reply { reply, .. } => return Ok(*reply?),
+                ServerMessage::Epoch(proof) => self.cluster.handle_epoch_notice(self.node, proof).await?,
+                ServerMessage::Accepting(is_accepting) => {
+                    announcements.accepting = Some(Event::Accepting(is_accepting))
+                }
+                ServerMessage::Forwarding(is_offered) => {
+                    announcements.forwarding = Some(Event::Forwarding(is_offered))
+                }
+                _ => {
+                    return Err(NodeError::InvalidReply(
+                        "the sequencer answered an envelope that was not sent".into(),
+                    ));
+                }
             }
         }
     }

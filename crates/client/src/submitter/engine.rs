@@ -7,9 +7,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{ClientRequest, Refusal, encode_frame};
 use attestlog_types::{
-    BlockReceipt, Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, Operation, SignerIndex, SigningKey,
+    BlockReceipt, Committee, Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, NodeIndex, Operation, SignerIndex,
+    SigningKey,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -81,9 +83,11 @@ impl RoutedEnvelope {
 }
 
 /// The caller passes the time with `set_time` before each batch of calls, and ends the batch with `run_due_work`
-/// and `pop_lookup_request`. Sequencers are named by their index among the sequencers.
+/// and `pop_lookup_request`. Sequencers are named by their index in `iter_sequencers`.
 pub struct Engine {
     genesis: Arc<Genesis>,
+    /// The id and name of every sequencer so far, including those that have left.
+    sequencers: Vec<(NodeIndex, String)>,
     signer: SignerIndex,
     key: SigningKey,
     config: SubmitterConfig,
@@ -103,16 +107,21 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// `forwarder_order` lists every sequencer index, the preferred forwarder first.
+    /// `forwarder_order` lists every sequencer index of the latest epoch, the preferred forwarder first.
     pub fn new(
-        genesis: Arc<Genesis>,
+        epochs: &EpochChain,
         (signer, key): (SignerIndex, SigningKey),
         config: SubmitterConfig,
         forwarder_order: Vec<usize>,
         now: Now,
     ) -> Self {
-        let block_interval = Duration::from_millis(genesis.block_interval_ms.unwrap_or(0).into());
+        let (genesis, committee) = (epochs.get_genesis().clone(), epochs.get_latest());
+        let block_interval = Duration::from_millis(committee.block_interval_ms.unwrap_or(0).into());
         Self {
+            sequencers: committee
+                .get_sequencers()
+                .map(|node| (node, committee.get_node(node).name.clone()))
+                .collect(),
             recovery: Recovery::new(genesis.clone()),
             router: Router::new(forwarder_order, block_interval),
             genesis,
@@ -129,6 +138,20 @@ impl Engine {
             next_request_id: 0,
             statistics: Arc::default(),
         }
+    }
+
+    /// Gives the next indexes to the sequencers of `committee` that are new.
+    pub fn add_sequencers(&mut self, committee: &Committee) {
+        for node in committee.get_sequencers() {
+            if !self.iter_sequencers().any(|known| known == node) {
+                self.sequencers.push((node, committee.get_node(node).name.clone()));
+                self.router.add_sequencer();
+            }
+        }
+    }
+
+    pub fn iter_sequencers(&self) -> impl Iterator<Item = NodeIndex> {
+        self.sequencers.iter().map(|(node, _)| *node)
     }
 
     pub fn set_time(&mut self, now: Now) {
@@ -361,7 +384,7 @@ impl Engine {
     }
 
     pub fn handle_disconnect(&mut self, index: usize, error: &NodeError) {
-        let name = &self.genesis.get_node(self.genesis.get_sequencers().as_slice()[index]).name;
+        let name = &self.sequencers[index].1;
         if matches!(error, NodeError::InvalidReply(_)) {
             tracing::warn!("disconnecting from {name}: {error}");
         }

@@ -61,7 +61,7 @@ impl EventDecoder {
                 }))
             }
             ServerMessage::Refused { request_id, refusal } => Some(Event::Refused(request_id, refusal)),
-            ServerMessage::Reply { .. } => None,
+            ServerMessage::Reply { .. } | ServerMessage::Epoch(_) => None,
         })
     }
 }

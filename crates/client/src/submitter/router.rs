@@ -125,6 +125,12 @@ impl Router {
         }
     }
 
+    /// Adds a disconnected sequencer with the next index.
+    pub fn add_sequencer(&mut self) {
+        self.selector.add_standby(self.sequencers.len());
+        self.sequencers.push(Sequencer::default());
+    }
+
     pub fn add_envelope(&mut self, request_id: RequestId, operation_count: usize, now: Instant) {
         self.now = Some(now);
         let timer = now + self.latency.get_hedge_delay();

@@ -38,11 +38,8 @@ impl EngineTask {
     pub async fn run(mut self, mut submissions: mpsc::UnboundedReceiver<Submission>) {
         let (event_sender, mut events) = mpsc::channel(INPUT_BATCH_SIZE);
         let (mut connections, mut lookups) = (JoinSet::new(), JoinSet::new());
-        for (index, node) in self.reader.get_genesis().get_sequencers().enumerate() {
-            let cluster = self.reader.get_cluster().clone();
-            connections
-                .spawn(SequencerConnection { cluster, node, index, events: event_sender.clone() }.run());
-        }
+        let mut epochs = self.reader.get_cluster().subscribe_to_epochs();
+        epochs.mark_changed();
         let (mut new_submissions, mut new_events) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
@@ -64,6 +61,7 @@ impl EngineTask {
                     self.engine.set_time(read_clocks(&self.reader));
                     self.engine.handle_lookup_report(report);
                 }
+                _ = epochs.changed() => self.connect_sequencers(&mut connections, &event_sender),
                 () = &mut timer => {}
             }
             self.engine.set_time(read_clocks(&self.reader));
@@ -79,6 +77,23 @@ impl EngineTask {
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
+        }
+    }
+
+    /// Starts a connection task for each sequencer that the latest epoch has added.
+    fn connect_sequencers(
+        &mut self,
+        tasks: &mut JoinSet<()>,
+        events: &mpsc::Sender<(usize, ConnectionEvent)>,
+    ) {
+        self.engine.add_sequencers(&self.reader.get_committee());
+        for (index, node) in self.engine.iter_sequencers().enumerate().skip(self.senders.len()) {
+            let query_connections = self.reader.get_connections().clone();
+            let cluster = query_connections.cluster.clone();
+            tasks.spawn(
+                SequencerConnection { cluster, query_connections, node, index, events: events.clone() }.run(),
+            );
+            self.senders.push(None);
         }
     }
 

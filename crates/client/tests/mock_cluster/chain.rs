@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use attestlog_client::get_unix_time_us;
+use attestlog_client::{generate_id, get_unix_time_us};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_types::epoch::testing::TestKeys;
+use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof};
 use attestlog_types::state::generate_accounts;
 use attestlog_types::statement::{Claim, Fact, Subject};
 use attestlog_types::testing::TestCluster;
@@ -21,6 +23,7 @@ const FIRST_BLOCK_AGE_US: u64 = 600_000_000;
 
 pub struct Chain {
     pub keys: Arc<TestCluster>,
+    pub epochs: EpochChain,
     ledger: Ledger,
     /// `blocks[i]` has height `i + 1`.
     pub blocks: Vec<Block>,
@@ -30,7 +33,8 @@ impl Chain {
     pub fn new(keys: Arc<TestCluster>) -> Self {
         let accounts = generate_accounts(keys.genesis.account_count);
         let ledger = Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), accounts).unwrap();
-        let mut chain = Self { keys, ledger, blocks: Vec::new() };
+        let mut chain =
+            Self { epochs: EpochChain::new(keys.genesis.clone()), keys, ledger, blocks: Vec::new() };
         chain.append_block_at(get_unix_time_us() - FIRST_BLOCK_AGE_US, &[]);
         chain
     }
@@ -53,6 +57,24 @@ impl Chain {
         );
         self.blocks.push(block.unwrap());
         self.ledger.finalize(self.get_height());
+    }
+
+    /// Appends a boundary. `change` must add no key.
+    pub fn end_epoch(&mut self, change: impl FnOnce(&mut EpochConfig)) {
+        let (keys, state) =
+            (TestKeys::new(&self.keys), self.ledger.get_epoch_state(self.get_height()).unwrap());
+        let mut config = state.current.create_successor();
+        change(&mut config);
+        let signed =
+            keys.sign_proposal(&state.current, state.create_proposal(&self.keys.genesis, config.clone()));
+        self.append_block(&[
+            self.keys.sign_schedule_envelope(generate_id(), &signed),
+            self.keys
+                .sign_activation_envelope(generate_id(), &keys.sign_readiness(&config, get_unix_time_us())),
+        ]);
+        let FinalityProof { header: boundary, certificate, .. } = *self.prove_finality(self.get_height());
+        let proof = EpochProof { boundary, certificate: certificate.unwrap(), next_config: config.into() };
+        self.epochs.append_proof(proof).unwrap();
     }
 
     /// Finalizes `envelope` in a block of its own and returns its `Finality` and `Receipt` messages.
@@ -81,7 +103,10 @@ impl Chain {
 
     pub fn prove_finality(&self, height: u64) -> Box<FinalityProof> {
         let header = *self.blocks[height as usize - 1].get_header();
-        let certificate = Some(self.keys.certify_header(&header));
+        let certificate = Some(match self.epochs.get_committee(header.epoch).filter(|it| it.epoch > 0) {
+            Some(committee) => TestKeys::new(&self.keys).certify_header(committee, &header),
+            None => self.keys.certify_header(&header),
+        });
         Box::new(FinalityProof { header, descendants: Vec::new(), certificate })
     }
 
@@ -122,7 +147,7 @@ impl Chain {
     }
 
     pub fn sign_absence(&self, node: NodeIndex, ids: Vec<TransferId>) -> AbsenceStatement {
-        AbsenceStatement::sign(&self.keys.genesis, node, &self.keys.node_keys[usize::from(node)], ids)
+        AbsenceStatement::sign(self.epochs.get_latest(), node, &self.keys.node_keys[usize::from(node)], ids)
     }
 
     pub fn answer_query(&self, node: NodeIndex, query: &Query) -> Result<QueryReply, QueryError> {
@@ -198,7 +223,14 @@ impl Chain {
                 });
                 Answer::AccountHistory { entries, next_position: None }
             }
-            Query::Account { .. } | Query::Status | Query::Reports | Query::Holdings => {
+            Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_proof_page(from_epoch)),
+            Query::BoundaryLink { height } => {
+                let read_header = |height: u64| Ok(*self.blocks[height as usize - 1].get_header());
+                let link =
+                    self.epochs.link_to_boundary(height, read_header).map_err(QueryError::Unavailable)?;
+                Answer::Finality(link.into())
+            }
+            Query::Readiness | Query::Account { .. } | Query::Status | Query::Reports | Query::Holdings => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }
         };
@@ -229,7 +261,7 @@ impl Chain {
                 && self.ledger.get_tip().timestamp_us > *genesis.get_id_window_us(id).end()
         };
         let expired_ids: Vec<_> = ids.iter().copied().filter(is_expired).collect();
-        let absence = (genesis.is_verifier(node) && !expired_ids.is_empty())
+        let absence = (self.epochs.get_latest().is_verifier(node) && !expired_ids.is_empty())
             .then(|| self.sign_absence(node, expired_ids));
         LookupAnswer { receipts, absence, ..LookupAnswer::default() }
     }

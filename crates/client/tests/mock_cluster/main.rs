@@ -3,6 +3,7 @@
 mod account_batches;
 mod chain;
 mod cluster;
+mod epochs;
 mod exactly_once;
 mod failover;
 mod fresh_reads;

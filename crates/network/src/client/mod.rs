@@ -13,7 +13,7 @@ use attestlog_types::{Hash, PublicKey};
 
 pub use connection::{ClientConnection, FrameReader, FrameSender};
 pub use listener::{Authorizer, ClientLimits, ClientListener};
-pub use sources::{ClientAddresses, ClientFiles};
+pub use sources::{ClientAddresses, ClientFiles, EpochStore};
 
 use crate::error::ConnectError;
 use crate::handshake::Dialer;

@@ -3,32 +3,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use attestlog_types::Genesis;
+use anyhow::Result;
+use attestlog_types::epoch::EpochChain;
 
 /// The client-port addresses of a cluster's nodes.
 pub trait ClientAddresses {
-    /// Returns the `host:port` of the node named `name`.
-    fn find_client_address(&self, name: &str) -> Option<&str>;
-
-    /// Returns the addresses by node index.
-    fn list_client_addresses(&self, genesis: &Genesis) -> Result<Vec<String>> {
-        let find_address = |name: &String| {
-            let address = self.find_client_address(name).map(String::from);
-            address.with_context(|| format!("the addresses have no node named {name:?}"))
-        };
-        genesis.nodes.iter().map(|node| find_address(&node.name)).collect()
-    }
+    /// Returns each `host:port` by node name.
+    fn list_client_addresses(&self) -> BTreeMap<String, String>;
 }
 
 /// By node name.
 impl ClientAddresses for BTreeMap<String, String> {
-    fn find_client_address(&self, name: &str) -> Option<&str> {
-        self.get(name).map(String::as_str)
+    fn list_client_addresses(&self) -> BTreeMap<String, String> {
+        self.clone()
     }
 }
 
-/// A store of the genesis, the addresses and a token, such as a cluster directory.
+/// Keeps the epoch proofs that a client has verified, for its next start. It may block.
+pub type EpochStore = Arc<dyn Fn(&EpochChain) + Send + Sync>;
+
+/// A store of the genesis, the epoch proofs, the addresses and a token, such as a cluster directory.
 pub trait ClientFiles {
-    fn load_client_files(&self) -> Result<(Arc<Genesis>, impl ClientAddresses, String)>;
+    fn load_client_files(&self) -> Result<(EpochChain, impl ClientAddresses, String)>;
+
+    fn create_epoch_store(&self) -> EpochStore;
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use attestlog_api::{QueryService, async_trait};
 use attestlog_replica::Replica;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{
     Answer, LookupAnswer, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
@@ -66,6 +67,10 @@ impl QueryService for LyingService {
             tracing::warn!(?lie, "lied to a client");
         }
         Ok(reply)
+    }
+
+    fn get_epochs(&self) -> EpochChain {
+        self.service.get_epochs()
     }
 
     fn encode_metrics(&self) -> String {

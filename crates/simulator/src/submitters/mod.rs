@@ -72,7 +72,13 @@ impl Submitters {
             order.shuffle(&mut world.rng);
             let links = order.iter().map(|_| None).collect();
             let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world));
-            let engine = Engine::new(cluster.genesis.clone(), signer, SubmitterConfig::default(), order, now);
+            let engine = Engine::new(
+                &attestlog_types::epoch::EpochChain::new(cluster.genesis.clone()),
+                signer,
+                SubmitterConfig::default(),
+                order,
+                now,
+            );
             schedule_payment(world, index);
             Submitter { engine, links, lookups: Vec::new(), timer_us: u64::MAX }
         };

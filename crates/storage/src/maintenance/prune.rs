@@ -9,6 +9,7 @@ use attestlog_types::TransferId;
 use super::{Context, compute_delay};
 use crate::catalog::{SEGMENT_DIRECTORY, Segment, list_segments, list_uncovered_heights};
 use crate::config::RetentionConfig;
+use crate::epochs::{read_epochs, write_proof};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
@@ -168,6 +169,13 @@ fn extend_archive(context: &Context, archive: &Directory, segment: Segment) -> R
     let height = segment.range.last_height;
     let Some(certificate) = context.reader.read_certificate(height)? else { return Ok(()) };
     let cluster_id = context.log.genesis.get_cluster_id();
+    let archived_epoch = read_epochs(archive, context.log.genesis.clone()).get_latest().epoch;
+    context
+        .reader
+        .get_epochs()
+        .get_proofs(archived_epoch)
+        .iter()
+        .try_for_each(|proof| write_proof(archive, proof))?;
     let archived = Manifest::read(archive, cluster_id).ok().flatten().and_then(|manifest| manifest.sealed);
     if archived.is_some_and(|archived| archived.header.height >= height) {
         return Ok(());

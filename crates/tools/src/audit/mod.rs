@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
+use attestlog_types::epoch::Checkpoint;
 use attestlog_types::{Block, Currency, Hash, Header};
 use clap::Args;
 use serde::Serialize;
@@ -47,6 +48,9 @@ pub struct AuditReport {
     valid: bool,
     source: String,
     cluster_id: Hash,
+    epoch: u64,
+    /// Of `epoch`, to compare with the published one.
+    checkpoint: Checkpoint,
     #[serde(flatten)]
     pub head: ChainPoint,
     pub certificate_count: u64,
@@ -111,6 +115,8 @@ fn audit_blocks(source: &Source, options: AuditOptions) -> Result<AuditReport> {
         valid: true,
         source: source.name.clone(),
         cluster_id: head.cluster_id,
+        epoch: head.epoch,
+        checkpoint: Checkpoint::from_committee(source.get_epochs().find_committee(head.epoch)?),
         head: (&head).into(),
         certificate_count,
         envelope_count,

@@ -53,17 +53,19 @@ pub fn describe_balance(state: &AccountState, header: &Header) -> Value {
 }
 
 pub async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
-    let state = IdState::from(arguments.cluster.create_reader()?.lookup_id(id).await?);
+    let reader = arguments.cluster.create_reader()?;
+    let state = IdState::from(reader.lookup_id(id).await?);
     ensure!(
         !matches!(state, IdState::Unavailable),
         "too few verifiers that hold the log at the time of id {id} answered"
     );
     let result = ResultBuilder::default().describe_state(id, &state, true);
-    arguments.output.print_report(&prepare_report(result, arguments.output))
+    arguments.output.print_proof(&prepare_report(result, arguments.output), &reader.get_epochs())
 }
 
 pub async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
-    let (read, terms_proof) = arguments.cluster.create_reader()?.read_account_with_terms_proof(id).await?;
+    let reader = arguments.cluster.create_reader()?;
+    let (read, terms_proof) = reader.read_account_with_terms_proof(id).await?;
     let (state, proof) = (read.get_state().zip(read.build_proof()))
         .with_context(|| format!("account {id} does not exist at height {}", read.height))?;
     let mut report = describe_balance(state, &proof.finality.header);
@@ -73,7 +75,7 @@ pub async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
             report["terms_proof"] = json!(Hex::encode_value(&terms_proof));
         }
     }
-    arguments.output.print_report(&report)
+    arguments.output.print_proof(&report, &reader.get_epochs())
 }
 
 pub async fn print_hold(id: TransferId, arguments: &ReadArguments) -> Result<()> {
@@ -84,8 +86,9 @@ pub async fn print_hold(id: TransferId, arguments: &ReadArguments) -> Result<()>
 
 /// A statement is meant to be saved and passed on, so it is always JSON.
 pub async fn print_statement(subject: Subject, arguments: &ReadArguments) -> Result<()> {
-    let statement = arguments.cluster.create_reader()?.read_statement(subject).await?;
-    OutputArguments::JSON.print_report(&StatementDocument::new(&statement))
+    let reader = arguments.cluster.create_reader()?;
+    let statement = reader.read_statement(subject).await?;
+    OutputArguments::JSON.print_proof(&StatementDocument::new(&statement), &reader.get_epochs())
 }
 
 pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
@@ -93,8 +96,12 @@ pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
     let mut reader = arguments.common.cluster.create_reader()?;
     if let Some(name) = &arguments.node {
-        let node =
-            reader.get_genesis().find_node(name).with_context(|| format!("there is no node {name:?}"))?;
+        let node = reader
+            .search_epochs()
+            .await
+            .get_latest()
+            .find_node(name)
+            .with_context(|| format!("there is no node {name:?}"))?;
         reader = reader.with_pinned_node(node);
     }
     let page =

@@ -99,7 +99,7 @@ impl OperationArguments {
                 reader.find_signer(operation.get_signer_settings().0).await.with_context(describe_failure)?;
             report["signer_index"] = signer.map(|(index, _)| index).into();
         }
-        self.output.print_report(&report).with_context(describe_failure)?;
+        self.output.print_proof(&report, &reader.get_epochs()).with_context(describe_failure)?;
         match outcome {
             Outcome::Committed(_) => Ok(()),
             Outcome::Rejected { reason, .. } => bail!("rejected: {}", reason.get_name()),

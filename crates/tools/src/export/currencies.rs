@@ -65,7 +65,7 @@ impl<'a> CurrencyResolver<'a> {
                 table.inspect_err(|error| tracing::debug!("reading accounts one by one: {error:#}")).ok();
         }
         if self.table.is_none() {
-            match self.source.access.read_currencies(&self.source.genesis, self.end, &missing)? {
+            match self.source.access.read_currencies(self.source, self.end, &missing)? {
                 Some(currencies) => self.proven.extend(missing.into_iter().zip(currencies)),
                 None => self.table = Some(AccountTable::build(self.source, self.end)?),
             }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{FinalityProof, Genesis, Header};
 use rayon::ThreadPoolBuilder;
@@ -105,6 +106,17 @@ impl LogAccess for ArchiveAccess {
         self.reader
             .read_finality_proof(self.find_height(selector)?)
             .map_err(|error| self.convert_read_error(error))
+    }
+
+    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
+        Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
+    }
+
+    /// A backup may end before its epoch's boundary, so only a checkpoint makes the link a requirement.
+    fn read_boundary_link(&self, epochs: &EpochChain, height: u64) -> Result<Option<FinalityProof>> {
+        let read_header = |height| self.reader.read_header(height).map_err(|error| error.to_string());
+        let link = epochs.get_required_checkpoint().map(|_| epochs.link_to_boundary(height, read_header));
+        link.transpose().map_err(anyhow::Error::msg)
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {

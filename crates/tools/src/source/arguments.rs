@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::Reader;
+use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
-use attestlog_config::{ClusterDirectory, load_genesis_file};
 use clap::{ArgGroup, Args};
 
 use super::archive::ArchiveAccess;
@@ -13,6 +13,7 @@ use super::cluster::ClusterAccess;
 use super::http::HttpAccess;
 use super::local::LocalLogs;
 use super::{LogAccess, Source};
+use crate::connection::CheckpointArguments;
 
 const TOKEN_VARIABLE: &str = "ATTESTLOG_TOKEN";
 
@@ -37,6 +38,8 @@ pub struct SourceArguments {
     /// The genesis file to verify against [default: the one in --dir].
     #[arg(long, value_name = "FILE")]
     pub genesis: Option<PathBuf>,
+    #[command(flatten)]
+    pub checkpoint: CheckpointArguments,
     /// The API token for --url [default: $ATTESTLOG_TOKEN, or the one in --dir].
     #[arg(long, value_name = "FILE", requires = "url")]
     pub token_file: Option<PathBuf>,
@@ -65,7 +68,8 @@ impl SourceArguments {
         let genesis_path = (self.genesis.clone())
             .or_else(|| directory.as_ref().map(ClusterDirectory::get_genesis_path))
             .context("--dir or --genesis is required")?;
-        let genesis = load_genesis_file(&genesis_path)?;
+        let epochs = self.checkpoint.load_epochs(&genesis_path)?;
+        let genesis = epochs.get_genesis().clone();
         let (name, access) = match (&self.url, &self.archive, &directory, &self.node) {
             (Some(url), ..) => {
                 let token = self.load_token(directory.as_ref())?;
@@ -76,14 +80,21 @@ impl SourceArguments {
             }
             (_, Some(path), ..) => name_archive(path, ArchiveAccess::open(path, genesis.clone())?),
             (_, _, Some(directory), Some(name)) => {
-                open_node(&LocalLogs { directory, genesis: &genesis }, name, min_height)?
+                open_node(&LocalLogs { directory, epochs: &epochs }, name, min_height)?
             }
             (_, _, Some(directory), None) => {
-                open_cluster(&LocalLogs { directory, genesis: &genesis }, min_height)?
+                open_cluster(&LocalLogs { directory, epochs: &epochs }, min_height)?
             }
             _ => bail!("--genesis needs one of --dir, --url and --archive"),
         };
-        Ok(Source { name, genesis, genesis_path, access, min_height: min_height.unwrap_or(0) })
+        Ok(Source {
+            name,
+            genesis,
+            genesis_path,
+            epochs: epochs.into(),
+            access,
+            min_height: min_height.unwrap_or(0),
+        })
     }
 
     fn load_token(&self, directory: Option<&ClusterDirectory>) -> Result<String> {
@@ -100,20 +111,20 @@ fn name_archive(path: &Path, archive: ArchiveAccess) -> NamedAccess {
     (path.display().to_string(), Box::new(archive))
 }
 
-fn create_reader(LocalLogs { directory, genesis }: &LocalLogs) -> Result<Reader> {
-    Reader::new((*genesis).clone(), &directory.load_addresses()?, &directory.load_token()?)
+fn create_reader(LocalLogs { directory, epochs }: &LocalLogs) -> Result<Reader> {
+    Reader::from_epochs((*epochs).clone(), None, &directory.load_addresses()?, &directory.load_token()?)
 }
 
 fn open_node(logs: &LocalLogs, name: &str, min_height: Option<u64>) -> Result<NamedAccess> {
-    let node =
-        logs.genesis.find_node(name).with_context(|| format!("the genesis has no node named {name:?}"))?;
+    let member = logs.epochs.find_member_by_name(name);
+    let node = member.with_context(|| format!("the cluster has no node named {name:?}"))?.id;
     let path = logs.directory.get_data_directory(name)?;
     if !path.exists() {
         let access = ClusterAccess::new(create_reader(logs)?.with_pinned_node(node), min_height)?;
         return Ok((name.into(), Box::new(access)));
     }
     if min_height.is_some() {
-        return Ok(name_archive(&path, ArchiveAccess::open(&path, logs.genesis.clone())?));
+        return Ok(name_archive(&path, ArchiveAccess::open(&path, logs.epochs.get_genesis().clone())?));
     }
     let cluster = ClusterAccess::new(create_reader(logs)?, None)?;
     Ok(name_archive(&path, logs.open_fresh_log(&path, cluster.has_ready_node()?.then_some(&cluster))?))
@@ -127,7 +138,7 @@ fn open_cluster(logs: &LocalLogs, min_height: Option<u64>) -> Result<NamedAccess
     let path = logs.find_longest_log()?;
     tracing::warn!("no node is ready; reading {}, the longest log on this machine", path.display());
     let archive = match min_height {
-        Some(_) => ArchiveAccess::open(&path, logs.genesis.clone())?,
+        Some(_) => ArchiveAccess::open(&path, logs.epochs.get_genesis().clone())?,
         None => logs.open_fresh_log(&path, None)?,
     };
     Ok(name_archive(&path, archive))

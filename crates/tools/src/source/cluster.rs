@@ -1,15 +1,17 @@
 //! Reads a running cluster through the client, which fails over between nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
+use attestlog_types::epoch::EpochProof;
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
-use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::runtime::Runtime;
 
-use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
+use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES, Source};
 use crate::connection::create_runtime;
 
 pub struct ClusterAccess {
@@ -27,7 +29,14 @@ impl ClusterAccess {
 
     /// Returns whether any node answers reads. Fails if none does and one refused the connection.
     pub fn has_ready_node(&self) -> Result<bool> {
-        let nodes = self.reader.get_genesis().get_nodes();
+        let (epoch, result) = (self.reader.get_committee().epoch, self.ask_members());
+        let has_later_epoch =
+            || self.runtime.block_on(self.reader.search_epochs()).get_latest().epoch > epoch;
+        if !matches!(result, Ok(true)) && has_later_epoch() { self.has_ready_node() } else { result }
+    }
+
+    fn ask_members(&self) -> Result<bool> {
+        let nodes = self.reader.get_committee().get_nodes();
         let mut statuses: FuturesUnordered<_> = nodes.map(|node| self.reader.read_status(node)).collect();
         self.runtime.block_on(async {
             let mut result = Ok(false);
@@ -56,7 +65,7 @@ impl ClusterAccess {
     async fn read_manifest(&self) -> Result<VerifiedManifest, ReadError> {
         // Any state at or above the floor height will do, which includes the caller's cut-off.
         let reader = self.reader.with_min_height(0);
-        for observer in self.reader.get_genesis().get_observers() {
+        for observer in self.reader.get_committee().get_observers() {
             let reader = reader.with_pinned_node(observer).with_timeout(Duration::from_secs(1));
             if let Ok(manifest) = reader.read_manifest(None).await {
                 return Ok(manifest);
@@ -74,6 +83,10 @@ impl LogAccess for ClusterAccess {
         }?)
     }
 
+    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
+        Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
+    }
+
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
         let height = parent.height + 1;
         let describe_error = || format!("no node served a valid block at height {height}");
@@ -85,7 +98,7 @@ impl LogAccess for ClusterAccess {
 
     fn read_currencies(
         &self,
-        _: &Genesis,
+        _: &Source,
         _: &Header,
         sources: &[CurrencySource],
     ) -> Result<Option<Vec<Option<Currency>>>> {

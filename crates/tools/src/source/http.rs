@@ -2,19 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::StateChunk;
 use attestlog_types::wire::{
     Answer, BlockSelector, MAX_ACCOUNT_IDS, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply,
     encode_frame,
 };
-use attestlog_types::{Currency, CurrencySource, FinalityProof, Genesis, Header};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
 use foldhash::HashMap;
 use ureq::Agent;
 
 use super::http_agent::create_agent;
-use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
+use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES, Source};
 
 pub struct HttpAccess {
     agent: Agent,
@@ -94,6 +96,20 @@ impl LogAccess for HttpAccess {
         }
     }
 
+    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
+        match self.send_query(Query::EpochProofs { from_epoch })? {
+            Answer::EpochProofs(proofs) => Ok(proofs),
+            _ => bail!("{} did not answer with epoch proofs", self.query_url),
+        }
+    }
+
+    fn read_boundary_link(&self, _: &EpochChain, height: u64) -> Result<Option<FinalityProof>> {
+        match self.send_query(Query::BoundaryLink { height })? {
+            Answer::Finality(link) => Ok(Some(*link)),
+            _ => bail!("{} did not answer with a link from height {height}", self.query_url),
+        }
+    }
+
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
         let from_height = parent.height + 1;
         let describe_error = || format!("cannot read the block at height {from_height}");
@@ -109,7 +125,7 @@ impl LogAccess for HttpAccess {
     /// An account's absence has no proof, so the server is believed about a `GenesisAccount` that it omits.
     fn read_currencies(
         &self,
-        genesis: &Genesis,
+        log: &Source,
         end: &Header,
         sources: &[CurrencySource],
     ) -> Result<Option<Vec<Option<Currency>>>> {
@@ -122,7 +138,7 @@ impl LogAccess for HttpAccess {
             else {
                 bail!("{} did not answer with a proof of accounts", self.query_url);
             };
-            finality.verify(genesis)?;
+            log.verify_finality(&finality)?;
             let mut accounts = HashMap::default();
             if let Some(proof) = proof {
                 let (slots, proven) = (proof.slots.clone(), proof.check_inclusion(&finality.header)?);
@@ -135,7 +151,7 @@ impl LogAccess for HttpAccess {
             }
             for source in sources {
                 let (currency, slot) = source.get_account().and_then(|id| accounts.get(&id).copied()).unzip();
-                currencies.push(source.resolve(currency, || slot < Some(genesis.account_count))?);
+                currencies.push(source.resolve(currency, || slot < Some(log.genesis.account_count))?);
             }
         }
         Ok(Some(currencies))

@@ -1,15 +1,14 @@
 //! Reads the data directories of a cluster directory, and decides whether they hold every receipt.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::Core;
 use attestlog_storage::read_recovered_state;
+use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
-use attestlog_types::{Genesis, NodeIndex};
 
 use super::LogAccess;
 use super::archive::ArchiveAccess;
@@ -20,22 +19,22 @@ const OPT_OUT_HINT: &str = "--min-height 0 reads it as it is";
 
 pub struct LocalLogs<'a> {
     pub directory: &'a ClusterDirectory,
-    pub genesis: &'a Arc<Genesis>,
+    pub epochs: &'a EpochChain,
 }
 
 impl LocalLogs<'_> {
     /// Fails if any local log is damaged, because that one may be the longest.
     pub fn find_longest_log(&self) -> Result<PathBuf> {
         let mut candidates = Vec::new();
-        for node in &self.genesis.nodes {
+        for (_, node) in self.epochs.get_latest().iter_members() {
             let path = self.directory.get_data_directory(&node.name)?;
             if path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-                let access = ArchiveAccess::open(&path, self.genesis.clone())
+                let access = ArchiveAccess::open(&path, self.epochs.get_genesis().clone())
                     .with_context(|| format!("cannot read {}; --node selects another node", node.name))?;
                 candidates.push((access.is_complete(), access.get_final_height(), path));
             }
         }
-        // Of equal logs, `max_by_key` returns the last, which is the first in the genesis after reversal.
+        // Of equal logs, `max_by_key` returns the last, which is the first member after reversal.
         let best =
             candidates.into_iter().rev().max_by_key(|(is_complete, height, _)| (*is_complete, *height));
         best.map(|(.., path)| path).context("no node is ready, and this machine holds no data directory")
@@ -54,7 +53,7 @@ impl LocalLogs<'_> {
         };
         let deadline = Instant::now() + Duration::from_millis(MAX_WAIT_MS.into());
         loop {
-            let archive = ArchiveAccess::open(path, self.genesis.clone())?;
+            let archive = ArchiveAccess::open(path, self.epochs.get_genesis().clone())?;
             let position = archive.read_finality(BlockSelector::Latest)?.header.get_end_position();
             let cause = match &required_position {
                 Ok(required) if position >= *required => return Ok(archive),
@@ -75,26 +74,29 @@ impl LocalLogs<'_> {
     /// A freshness round over the disks. It compares log positions, because the last blocks of a stopped cluster
     /// are usually empty, and their finality certificates may be lost.
     fn find_quorum_position(&self) -> Option<u64> {
+        let committee = self.epochs.get_latest();
         let read_report =
-            |verifier| Some((self.read_commit_position(verifier)?, self.genesis.get_stake(verifier)));
-        let mut reports: Vec<_> = self.genesis.get_verifiers().filter_map(read_report).collect();
+            |verifier: &Member| Some((self.read_commit_position(&verifier.name)?, verifier.stake));
+        let verifiers = committee.get_verifiers().map(|verifier| committee.get_node(verifier));
+        let mut reports: Vec<_> = verifiers.filter_map(read_report).collect();
         reports.sort_unstable();
-        attestlog_client::find_quorum_bound(self.genesis, &reports)
+        attestlog_client::find_quorum_bound(committee, &reports)
     }
 
-    /// Returns at least the end position of every final block that `verifier` has sent a `Commit` for.
-    fn read_commit_position(&self, verifier: NodeIndex) -> Option<u64> {
-        let name = &self.genesis.get_node(verifier).name;
+    /// Returns at least the end position of every final block that the verifier `name` has sent a `Commit` for.
+    fn read_commit_position(&self, name: &str) -> Option<u64> {
         // The directory of a node on another host is a leftover or a copy.
         self.directory
             .load_listen_addresses(name)
             .ok()
             .filter(|addresses| addresses.peer.ip().is_loopback())?;
         let path = self.directory.get_data_directory(name).ok()?;
-        let state = read_recovered_state(&path, self.genesis.clone()).ok()?;
+        let state = read_recovered_state(&path, self.epochs.get_genesis().clone()).ok()?;
         let commit_height = Core::read_stored_commit_height(&state)?;
         let headers = state.unfinalized_blocks.iter().map(|block| block.get_header());
         let locked_headers = headers.filter(|header| header.height <= commit_height);
-        locked_headers.chain([&state.final_header]).map(|header| header.get_end_position()).max()
+        let last = locked_headers.chain([&state.final_header]).max_by_key(|header| header.height)?;
+        // A quorum of an epoch that may have ended says nothing about the next one.
+        (last.get_child_epoch() <= self.epochs.get_latest().epoch).then(|| last.get_end_position())
     }
 }

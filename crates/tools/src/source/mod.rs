@@ -9,16 +9,17 @@ mod local;
 
 use std::ops::Deref;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
 use attestlog_types::chunk::ChunkId;
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::tables::TableId;
 use attestlog_types::wire::BlockSelector;
-use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header};
+use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header, VerifyError};
 use bytes::Bytes;
 
 pub use arguments::SourceArguments;
@@ -57,13 +58,22 @@ pub struct OfferedState<'a> {
     pub read_chunk: Box<dyn Fn(u32) -> Result<StateChunk> + 'a>,
 }
 
-/// Access to a log. Only `read_currencies` verifies what it returns.
+/// Access to a log. It need verify nothing.
 pub trait LogAccess: Send + Sync {
     /// `BlockSelector::Latest` covers every earlier receipt, unless the user has chosen a height or an archive.
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
+
+    /// Returns the proof that ends `from_epoch` and some later ones, as far as the source has them.
+    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>>;
+
+    /// Returns the header at `height` linked to its epoch's boundary, or `None` if the source is trusted not to hold
+    /// a second history of retired keys.
+    fn read_boundary_link(&self, _epochs: &EpochChain, _height: u64) -> Result<Option<FinalityProof>> {
+        Ok(None)
+    }
 
     /// Returns a recent state, or `None` if the source serves no state.
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
@@ -79,7 +89,7 @@ pub trait LogAccess: Send + Sync {
     /// source serves no such proofs.
     fn read_currencies(
         &self,
-        _genesis: &Genesis,
+        _source: &Source,
         _end: &Header,
         _sources: &[CurrencySource],
     ) -> Result<Option<Vec<Option<Currency>>>> {
@@ -99,6 +109,8 @@ pub struct Source {
     pub name: String,
     pub genesis: Arc<Genesis>,
     pub genesis_path: PathBuf,
+    /// The epochs verified so far.
+    pub epochs: Mutex<EpochChain>,
     pub access: Box<dyn LogAccess>,
     /// The lowest head that `read_head` accepts.
     pub min_height: u64,
@@ -184,10 +196,43 @@ impl Source {
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<Header> {
         // The certificate's height is the better guess when a header is the damaged part.
         let height = proof.certificate.as_ref().map_or(0, |certificate| certificate.vote.height);
-        proof
-            .verify(&self.genesis)
-            .map_err(|error| InvalidLog::new(height, error))
-            .with_context(|| format!("{} has no valid proof of finality", self.name))?;
+        let epochs = self.fetch_epochs(proof.get_certified_header().epoch)?;
+        let describe_error = || format!("{} has no valid proof of finality", self.name);
+        let create_error = |error| InvalidLog::new(height, error);
+        epochs.verify_linked_finality(proof).map_err(create_error).with_context(describe_error)?;
+        let certified = proof.get_certified_header();
+        if let Err(error) = epochs.check_anchor(certified)
+            && let Some(link) = self.read_boundary_link(&epochs, certified.height).context(error.clone())?
+        {
+            let verdict =
+                if link.header == *certified { epochs.verify_anchored_finality(&link) } else { Err(error) };
+            verdict.map_err(create_error).with_context(describe_error)?;
+        }
         Ok(proof.header)
+    }
+
+    pub fn get_epochs(&self) -> EpochChain {
+        self.epochs.lock().expect("a panic aborts the process").clone()
+    }
+
+    /// Returns the known epochs, extended by the source's proofs if they end below `epoch` or the checkpoint.
+    fn fetch_epochs(&self, epoch: u64) -> Result<EpochChain> {
+        let mut epochs = self.get_epochs();
+        while let Err(VerifyError::UnknownEpoch { latest_epoch, .. }) =
+            epochs.check_checkpoint_reached().and(epochs.find_committee(epoch).map(drop))
+        {
+            for proof in self.read_epoch_proofs(latest_epoch)? {
+                let height = proof.certificate.vote.height;
+                epochs.append_proof(proof).map_err(|error| InvalidLog::new(height, error))?;
+            }
+            if epochs.get_latest().epoch == latest_epoch {
+                break;
+            }
+            self.epochs
+                .lock()
+                .expect("a panic aborts the process")
+                .append_proofs(epochs.get_proofs(0).iter().cloned())?;
+        }
+        Ok(epochs)
     }
 }

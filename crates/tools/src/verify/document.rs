@@ -28,6 +28,10 @@ impl Fields {
         serde_json::from_str(text.get()).with_context(|| format!("the field {name} is not a string"))
     }
 
+    pub fn take_optional_string(&mut self, name: &str) -> Result<Option<String>> {
+        self.0.iter().any(|(field_name, _)| field_name == name).then(|| self.take_string(name)).transpose()
+    }
+
     /// Fails unless each field is in `facts`, with the same spelling of its value.
     pub fn check_against(&self, facts: &Map<String, Value>) -> Result<()> {
         for (name, claim) in &self.0 {

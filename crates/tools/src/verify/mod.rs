@@ -1,4 +1,4 @@
-//! `attestlog verify`: checks one proof offline, with the genesis file alone.
+//! `attestlog verify`: checks one proof offline, with the genesis file and the epoch proofs that the document holds.
 
 mod document;
 
@@ -6,22 +6,25 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_api::json::{Hex, LogEntry, StatementDocument};
-use attestlog_config::load_genesis_file;
 use attestlog_consensus::Evidence;
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::statement::Statement;
 use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{LoggedEntry, MAX_REPLY_BYTES};
-use attestlog_types::{AccountState, Genesis, Hash, Header, RangeReceipt};
+use attestlog_types::{AccountState, FinalityProof, Hash, Header, RangeReceipt, VerifyError, get_view_epoch};
 use borsh::BorshDeserialize;
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
 
 use crate::backend::{KeyArguments, describe_balance};
+use crate::connection::CheckpointArguments;
 use crate::output::OutputArguments;
 use document::Fields;
+
+const EPOCH_PROOFS_FIELD: &str = "epoch_proofs";
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -55,16 +58,18 @@ pub struct VerifyArguments {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     #[command(flatten)]
+    checkpoint: CheckpointArguments,
+    #[command(flatten)]
     idempotency: KeyArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
 pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
-    let genesis = load_genesis_file(&arguments.genesis)?;
+    let epochs = arguments.checkpoint.load_epochs(&arguments.genesis)?;
     let path = &arguments.file;
     let text = read_input(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let facts = verify_document(&genesis, arguments.kind, &text)
+    let facts = verify_document(epochs, arguments.kind, &text)
         .with_context(|| format!("{} is not valid", path.display()))?;
     if let Some(key_hash) = arguments.idempotency.compute_hash()? {
         ensure!(
@@ -84,27 +89,36 @@ fn read_input(path: &Path) -> Result<String> {
 }
 
 /// Returns what the proof in `text` proves.
-fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Value> {
+fn verify_document(mut epochs: EpochChain, kind: ProofKind, text: &str) -> Result<Value> {
     let text = text.trim_start_matches('\u{feff}').trim();
     let field = kind.get_proof_field();
     let mut document = text.starts_with('{').then(|| Fields::parse(text)).transpose()?;
     let digits = document.as_mut().map(|document| document.take_string(field)).transpose()?;
     let bytes = const_hex::decode(digits.as_deref().unwrap_or(text))
         .with_context(|| format!("the {field} is not hexadecimal"))?;
+    if let Some(digits) =
+        document.as_mut().map(|it| it.take_optional_string(EPOCH_PROOFS_FIELD)).transpose()?.flatten()
+    {
+        let bytes = const_hex::decode(digits).context("the epoch proofs are not hexadecimal")?;
+        epochs.append_proofs(decode_proof::<Vec<EpochProof>>(&bytes, EPOCH_PROOFS_FIELD)?)?;
+    }
     let mut facts = match kind {
-        ProofKind::Receipt => verify_receipt(genesis, &decode_proof(&bytes, field)?)?,
+        ProofKind::Receipt => verify_receipt(&epochs, &decode_proof(&bytes, field)?)?,
         ProofKind::Balance => {
             let proof: BalanceProof = decode_proof(&bytes, field)?;
+            verify_finality(&epochs, &proof.finality)?;
             let terms_digits = document.as_mut().and_then(|document| document.take_field("terms_proof"));
-            verify_balance(
-                genesis,
-                &proof,
-                terms_digits.map(|text| serde_json::from_str(text.get())).transpose()?,
-            )?
+            verify_balance(&proof, terms_digits.map(|text| serde_json::from_str(text.get())).transpose()?)?
         }
         ProofKind::Statement => {
             let statement: Statement = decode_proof(&bytes, field)?;
-            statement.verify(genesis.get_first_committee())?;
+            let epoch = statement.claim.epoch;
+            ensure!(
+                epochs.get_required_checkpoint().is_none_or(|checkpoint| checkpoint.epoch <= epoch),
+                "the keys of its epoch {epoch} had retired by the checkpoint; request a new statement"
+            );
+            epochs.check_checkpoint_reached()?;
+            statement.verify(epochs.find_committee(epoch)?)?;
             let document =
                 StatementDocument::new(&statement).context("it is about neither an account nor a hold")?;
             let mut facts = serde_json::to_value(document)?;
@@ -113,8 +127,9 @@ fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Val
         }
         ProofKind::Evidence => {
             let evidence: Evidence = decode_proof(&bytes, field)?;
-            let offender = evidence.verify(genesis)?;
-            let name = &genesis.get_node(offender).name;
+            let committee = epochs.find_committee(get_view_epoch(evidence.get_view()))?;
+            let offender = evidence.verify(committee)?;
+            let name = &committee.get_node(offender).name;
             json!({"kind": "equivocation", "offender": offender, "name": name, "view": evidence.get_view()})
         }
     };
@@ -127,13 +142,29 @@ fn verify_document(genesis: &Genesis, kind: ProofKind, text: &str) -> Result<Val
     Ok(facts)
 }
 
+/// A proof that was exported during its own epoch has no link to the boundary, and stays valid unless the caller
+/// has a later checkpoint.
+fn verify_finality(epochs: &EpochChain, proof: &FinalityProof) -> Result<()> {
+    let result = match epochs.get_required_checkpoint().is_some() {
+        true => epochs.verify_anchored_finality(proof),
+        false => epochs.verify_linked_finality(proof),
+    };
+    result.map_err(|error| match error {
+        VerifyError::RetiredEpoch { .. } => anyhow!("{error}; export it again, which adds that link"),
+        VerifyError::UnknownEpoch { .. } => {
+            anyhow!("{error}; export it again, or put the cluster's epochs.bin beside the genesis")
+        }
+        _ => error.into(),
+    })
+}
+
 fn decode_proof<T: BorshDeserialize>(bytes: &[u8], field: &str) -> Result<T> {
     borsh::from_slice(bytes).with_context(|| format!("the {field} is malformed"))
 }
 
 /// Without `terms_proof`, the facts leave out the holds and limits, unless the state has none at all.
-fn verify_balance(genesis: &Genesis, proof: &BalanceProof, terms_proof: Option<Hex>) -> Result<Value> {
-    let mut state = AccountState::from(*proof.verify(genesis)?);
+fn verify_balance(proof: &BalanceProof, terms_proof: Option<Hex>) -> Result<Value> {
+    let mut state = AccountState::from(*proof.check_inclusion()?);
     if let Some(Hex(bytes)) = &terms_proof {
         let terms_proof: TermsProof = decode_proof(bytes, "terms_proof")?;
         let terms = terms_proof.verify_terms(&[proof.account.slot]);
@@ -151,8 +182,9 @@ fn verify_balance(genesis: &Genesis, proof: &BalanceProof, terms_proof: Option<H
     Ok(facts)
 }
 
-fn verify_receipt(genesis: &Genesis, receipt: &RangeReceipt) -> Result<Value> {
-    receipt.verify(genesis)?;
+fn verify_receipt(epochs: &EpochChain, receipt: &RangeReceipt) -> Result<Value> {
+    receipt.check_inclusion()?;
+    verify_finality(epochs, &receipt.finality)?;
     let [entry] = receipt.entries[..] else {
         bail!("the receipt holds {} entries, expected 1", receipt.entries.len())
     };
@@ -194,7 +226,7 @@ fn check_claims(kind: ProofKind, mut document: Fields, facts: &Value) -> Result<
 mod tests {
     use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
     use attestlog_types::wire::encode_frame;
-    use attestlog_types::{FinalityProof, Operation, Phase, TransferId, Vote};
+    use attestlog_types::{Operation, Phase, TransferId, Vote};
 
     use super::*;
 
@@ -212,7 +244,11 @@ mod tests {
         let verify_receipt = |receipt: &RangeReceipt, amount: &str| {
             let document =
                 json!({"entry": {"amount": amount}, "receipt": const_hex::encode(encode_frame(receipt))});
-            verify_document(&cluster.genesis, ProofKind::Receipt, &document.to_string())
+            verify_document(
+                EpochChain::new(cluster.genesis.clone()),
+                ProofKind::Receipt,
+                &document.to_string(),
+            )
         };
         let mut receipt = create_receipt(&cluster);
         assert_eq!(verify_receipt(&receipt, "250").unwrap()["status"], "committed");
@@ -229,7 +265,7 @@ mod tests {
         let digits = const_hex::encode(encode_frame(&create_receipt(&cluster)));
         let verify_fields = |fields: &str| {
             verify_document(
-                &cluster.genesis,
+                EpochChain::new(cluster.genesis.clone()),
                 ProofKind::Receipt,
                 &format!(r#"{{{fields}, "receipt": "{digits}"}}"#),
             )
@@ -265,7 +301,7 @@ mod tests {
         };
         let verify_evidence = |verifier, votes| {
             let text = const_hex::encode(Evidence::Votes { verifier, votes }.encode());
-            verify_document(&cluster.genesis, ProofKind::Evidence, &text)
+            verify_document(EpochChain::new(cluster.genesis.clone()), ProofKind::Evidence, &text)
         };
         assert_eq!(verify_evidence(2, [sign_vote(1), sign_vote(2)]).unwrap()["name"], "verifier-2");
         assert!(verify_evidence(1, [sign_vote(1), sign_vote(2)]).is_err());

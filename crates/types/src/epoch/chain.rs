@@ -8,6 +8,8 @@ use super::state::compute_next_epoch_hash;
 use super::{Checkpoint, EpochConfig, Member};
 use crate::{Certificate, Committee, FinalityProof, Genesis, Hash, Header, NodeIndex, VerifyError};
 
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
 /// Proves that the committee of `boundary.epoch` handed over to `next_config`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EpochProof {
@@ -25,14 +27,14 @@ pub struct EpochChain {
     committees: Arc<Vec<Arc<Committee>>>,
     /// By the epoch that each ends.
     proofs: Arc<Vec<Arc<EpochProof>>>,
-    /// A checkpoint above the latest epoch. Nothing is final until the chain reaches it.
-    pending_checkpoint: Option<Checkpoint>,
+    /// The highest required one. Nothing is final until the chain reaches it.
+    checkpoint: Option<Checkpoint>,
 }
 
 impl EpochChain {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let committees = Arc::new(vec![genesis.get_first_committee().clone()]);
-        Self { genesis, committees, proofs: Arc::default(), pending_checkpoint: None }
+        Self { genesis, committees, proofs: Arc::default(), checkpoint: None }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -66,6 +68,17 @@ impl EpochChain {
         &self.proofs[from_epoch.min(self.proofs.len() as u64) as usize..]
     }
 
+    /// Like `get_proofs`, as many as fit into one reply and at least one.
+    pub fn get_proof_page(&self, from_epoch: u64) -> Vec<Arc<EpochProof>> {
+        let mut byte_count = 0;
+        let has_room = |proof: &&Arc<EpochProof>| {
+            let is_full = byte_count >= MAX_PAGE_BYTES;
+            byte_count += borsh::object_length(proof).unwrap_or(MAX_PAGE_BYTES);
+            !is_full
+        };
+        self.get_proofs(from_epoch).iter().take_while(has_room).cloned().collect()
+    }
+
     /// Returns the proof that ends `epoch`.
     pub fn get_proof(&self, epoch: u64) -> Option<&Arc<EpochProof>> {
         self.get_proofs(epoch).first()
@@ -84,17 +97,21 @@ impl EpochChain {
     /// Makes this chain refuse every history that does not contain `checkpoint`.
     pub fn require_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), VerifyError> {
         if let Some(committee) = self.get_committee(checkpoint.epoch) {
-            return check_checkpoint(checkpoint, committee.get_base_header());
+            check_checkpoint(checkpoint, committee.get_base_header())?;
         }
-        if self.pending_checkpoint.is_none_or(|pending| pending.epoch < checkpoint.epoch) {
-            self.pending_checkpoint = Some(checkpoint);
+        if self.checkpoint.is_none_or(|previous| previous.epoch < checkpoint.epoch) {
+            self.checkpoint = Some(checkpoint);
         }
         Ok(())
     }
 
+    pub fn get_required_checkpoint(&self) -> Option<Checkpoint> {
+        self.checkpoint
+    }
+
     /// Fails while the latest epoch is below that of a required checkpoint.
     pub fn check_checkpoint_reached(&self) -> Result<(), VerifyError> {
-        self.pending_checkpoint.map_or(Ok(()), |it| Err(self.create_unknown_epoch_error(it.epoch)))
+        self.checkpoint.map_or(Ok(()), |checkpoint| self.find_committee(checkpoint.epoch).map(drop))
     }
 
     /// Verifies `proof`. Returns false if the chain holds it already.
@@ -121,9 +138,8 @@ impl EpochChain {
         if known_proof.is_some() {
             return Err(VerifyError::ConflictingBoundaries { epoch });
         }
-        if let Some(checkpoint) = self.pending_checkpoint.filter(|it| it.epoch == epoch + 1) {
+        if let Some(checkpoint) = self.checkpoint.filter(|it| it.epoch == epoch + 1) {
             check_checkpoint(checkpoint, boundary)?;
-            self.pending_checkpoint = None;
         }
         Arc::make_mut(&mut self.committees).push(Arc::new(Committee::new(next_config.clone(), *boundary)));
         Arc::make_mut(&mut self.proofs).push(proof);
@@ -149,10 +165,17 @@ impl EpochChain {
         proof.verify(self.select_committee(proof.get_certified_header())?)
     }
 
-    /// Like `verify_finality`, and trusts no retired key.
+    /// Like `verify_finality`, and also accepts skip links, which nodes never send to each other.
+    pub fn verify_linked_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
+        let committee = self.select_committee(proof.get_certified_header())?;
+        proof.check_skip_links(committee)?;
+        proof.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(committee))
+    }
+
+    /// Like `verify_linked_finality`, and trusts no retired key.
     pub fn verify_anchored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
         self.check_anchor(proof.get_certified_header())?;
-        self.verify_finality(proof)
+        self.verify_linked_finality(proof)
     }
 
     /// Checks that a certificate for `header` depends on no retired key: `header` is of the latest epoch, is a
@@ -183,12 +206,10 @@ impl EpochChain {
         Err(VerifyError::OutsideEpoch { epoch, height })
     }
 
-    fn find_committee(&self, epoch: u64) -> Result<&Arc<Committee>, VerifyError> {
-        self.get_committee(epoch).ok_or_else(|| self.create_unknown_epoch_error(epoch))
-    }
-
-    fn create_unknown_epoch_error(&self, epoch: u64) -> VerifyError {
-        VerifyError::UnknownEpoch { epoch, latest_epoch: self.get_latest().epoch }
+    /// Like `get_committee`, with an error that asks for the missing proofs.
+    pub fn find_committee(&self, epoch: u64) -> Result<&Arc<Committee>, VerifyError> {
+        self.get_committee(epoch)
+            .ok_or(VerifyError::UnknownEpoch { epoch, latest_epoch: self.get_latest().epoch })
     }
 }
 

@@ -1,5 +1,5 @@
 //! Epochs: the configuration of each, the rules that change it, and the proofs that lead from the genesis to the
-//! latest one. `docs/epochs.md` describes them.
+//! latest one. `docs/membership.md` describes them.
 
 mod chain;
 mod checkpoint;
@@ -19,5 +19,4 @@ pub use error::EpochError;
 pub use limits::EpochLimits;
 pub use proposal::{EpochProposal, KeySignature, SignedProposal};
 pub use readiness::{MAX_READINESS_AGE_US, Readiness, check_readiness};
-pub use skip_links::get_skip_height;
 pub use state::EpochState;

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use super::{HistoryPage, PageRequest};
-use crate::reader::failover::Verdict;
+use crate::reader::failover::{Candidates, Verdict};
 use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError};
 
@@ -39,18 +39,22 @@ impl Reader {
         };
         let judge = |node, reply| Ok(Verdict::Accept((node, parse_page(reply)?)));
         let (first_node, first_page) =
-            self.query_role(Role::Observer, min_height, query.clone(), judge).await?;
+            self.query_nodes(min_height, query.clone(), Candidates::WithRole(Role::Observer), judge).await?;
 
         let read_other_page = async |node| {
             let connection = self.get_connection(node);
-            let reply = timeout(COMPARISON_TIMEOUT, connection.send_query(min_height, query.clone())).await;
+            let reply = timeout(
+                COMPARISON_TIMEOUT,
+                self.get_connections().send_query(node, min_height, query.clone()),
+            )
+            .await;
             let page = parse_page(reply.inspect_err(|_| connection.demote_node()).ok()?.ok()?).ok()?;
             if page.entries != first_page.entries {
                 self.check_history(node, &page.entries).await.ok()?;
             }
             Some(page)
         };
-        let other_nodes = self.get_genesis().get_observers().filter(|node| {
+        let other_nodes = self.get_committee().get_observers().filter(|node| {
             self.pinned_node.is_none()
                 && *node != first_node
                 && !self.get_connection(*node).is_demoted(Instant::now())

@@ -30,6 +30,18 @@ struct Candidate {
     trial_interval: Duration,
 }
 
+impl Candidate {
+    fn new(forwarder: Option<usize>) -> Self {
+        Self {
+            forwarder,
+            offers_forwarding: false,
+            latency: Duration::ZERO,
+            next_trial_time: None,
+            trial_interval: MIN_TRIAL_INTERVAL,
+        }
+    }
+}
+
 pub(super) struct PathSelector {
     /// In order of preference. The standbys' order is random for each client, which spreads the clients over
     /// them. The direct path is last, because it costs the leader packets.
@@ -44,15 +56,13 @@ pub(super) struct PathSelector {
 impl PathSelector {
     /// `order` lists every sequencer index, the preferred forwarder first.
     pub fn new(order: impl IntoIterator<Item = usize>) -> Self {
-        let create_candidate = |forwarder| Candidate {
-            forwarder,
-            offers_forwarding: false,
-            latency: Duration::ZERO,
-            next_trial_time: None,
-            trial_interval: MIN_TRIAL_INTERVAL,
-        };
-        let candidates = order.into_iter().map(Some).chain([None]).map(create_candidate).collect();
+        let candidates = order.into_iter().map(Some).chain([None]).map(Candidate::new).collect();
         Self { candidates, envelopes_since_trial: 0, direct_result_time: None, preference_end_time: None }
+    }
+
+    /// Makes the sequencer `index` the last choice among the standbys.
+    pub fn add_standby(&mut self, index: usize) {
+        self.candidates.insert(self.candidates.len() - 1, Candidate::new(Some(index)));
     }
 
     pub fn set_offer(&mut self, index: usize, offers_forwarding: bool) {

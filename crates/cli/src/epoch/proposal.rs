@@ -1,0 +1,75 @@
+//! The proposal file, and the checks that an operator can make without the cluster.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use attestlog_config::ClusterDirectory;
+use attestlog_types::epoch::{EpochChain, EpochError, EpochProof, EpochProposal, EpochState};
+use attestlog_types::wire::encode_frame;
+use serde::{Deserialize, Serialize};
+
+use super::approval::{read_json_file, write_json_file};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    pub proposal: EpochProposal,
+    /// In hex. They prove the current epoch to an approver who has only the genesis.
+    epoch_proofs: String,
+}
+
+impl ProposalFile {
+    pub fn write(path: &Path, proposal: &EpochProposal, epochs: &EpochChain) -> Result<()> {
+        let epoch_proofs = const_hex::encode(encode_frame(&epochs.get_proofs(0)));
+        write_json_file(path, &Self { proposal: proposal.clone(), epoch_proofs })
+    }
+
+    /// Returns the proposal at `path`, with the epochs of `directory` and of the file. It needs no running node.
+    pub fn read_and_check(path: &Path, directory: &ClusterDirectory) -> Result<(EpochProposal, EpochChain)> {
+        let (Self { proposal, epoch_proofs }, mut epochs) =
+            (read_json_file(path)?, directory.load_epoch_chain()?);
+        let mut append_proofs = || {
+            epochs
+                .append_proofs(borsh::from_slice::<Vec<EpochProof>>(&const_hex::decode(&epoch_proofs)?)?)?;
+            anyhow::Ok(epochs.check_checkpoint_reached()?)
+        };
+        append_proofs().with_context(|| format!("the epoch proofs of {} are invalid", path.display()))?;
+        // Only the ledger knows what is scheduled or was cancelled, and it checks again.
+        let (current, cancel_count) = (epochs.get_latest().get_config().clone(), proposal.cancel_count);
+        let state = EpochState { current, cancel_count, ..EpochState::from_genesis(epochs.get_genesis()) };
+        check_proposal(directory, &epochs, &state, &proposal)?;
+        Ok((proposal, epochs))
+    }
+}
+
+/// Applies the ledger's checks, and those that need earlier epochs or the addresses of `directory`.
+pub fn check_proposal(
+    directory: &ClusterDirectory,
+    epochs: &EpochChain,
+    state: &EpochState,
+    proposal: &EpochProposal,
+) -> Result<()> {
+    state.check_proposal(epochs.get_genesis(), proposal)?;
+    let (config, current) = (&proposal.config, &state.current);
+    let create_error = |message| Err(EpochError::InvalidConfig(message).into());
+    for node in config.iter_new_keys(current) {
+        let mut earlier_nodes = epochs.get_committees().iter().flat_map(|it| &it.get_config().nodes);
+        if let Some(owner) = earlier_nodes.find(|earlier| earlier.public_key == node.public_key) {
+            return create_error(format!("duplicate key: {} has a retired key of {}", node.name, owner.name));
+        }
+        if epochs.find_member_by_name(&node.name).is_some_and(|earlier| earlier.id != node.id) {
+            return create_error(format!("{} is the name of a node that has left", node.name));
+        }
+    }
+    let (addresses, mut owners) = (directory.load_addresses()?, BTreeMap::new());
+    for node in &config.nodes {
+        let configured = addresses.nodes.get(&node.name).filter(|_| current.find_member(node.id).is_some());
+        for address in configured.or(node.addresses.as_ref()).iter().flat_map(|it| it.list_addresses()) {
+            if let Some(owner) = owners.insert(address.clone(), &node.name) {
+                return create_error(format!("{owner} and {} both use {address}", node.name));
+            }
+        }
+    }
+    Ok(())
+}

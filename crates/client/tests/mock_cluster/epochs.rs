@@ -1,0 +1,136 @@
+//! A client follows epochs, and believes nothing that only retired keys have signed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_client::{
+    LookupResult, Outcome, ReadError, Reader, Submitter, SubmitterConfig, get_unix_time_us,
+};
+use attestlog_types::wire::{BlockSelector, Query, QueryError};
+use attestlog_types::{NodeIndex, Operation};
+
+use crate::chain::Chain;
+use crate::cluster::*;
+
+/// Holds 1 of the 7 stake of epoch 1.
+const FAULTY_VERIFIER: NodeIndex = 0;
+const HONEST_VERIFIERS: [NodeIndex; 2] = [1, 2];
+
+/// Removes `MAJORITY`, which was a quorum, after `block_count` more blocks.
+fn retire_majority(cluster: &MockCluster, block_count: usize) {
+    let mut chain = cluster.lock_chain();
+    (0..block_count).for_each(|_| chain.append_block(&[]));
+    chain.end_epoch(|config| {
+        config.nodes.retain(|node| !MAJORITY.contains(&node.id));
+        HONEST_VERIFIERS.iter().for_each(|node| config.nodes[usize::from(*node)].stake = 3);
+    });
+    chain.append_block(&[]);
+}
+
+/// Makes every node but the honest verifiers answer lookups, or all queries, from `second_history`.
+fn serve_second_history(cluster: &MockCluster, second_history: Chain, is_for_all_queries: bool) {
+    let second_history = Arc::new(second_history);
+    let nodes =
+        cluster.keys.genesis.get_first_committee().get_nodes().filter(|it| !HONEST_VERIFIERS.contains(it));
+    cluster.set_query_handler(nodes, move |chain, node, query| {
+        let is_false = is_for_all_queries || matches!(query, Query::Lookup { .. });
+        Some(if is_false { &second_history } else { chain }.answer_query(node, query))
+    });
+}
+
+/// In the real log, `paid` has moved money and `unpaid` was never sent. The second history says the opposite.
+fn create_histories() -> (MockCluster, Chain, [Operation; 2]) {
+    let (cluster, [paid, unpaid]) = (MockCluster::start(), [-100_000, -100_000].map(create_dated_transfer));
+    let mut second_history = Chain::new(cluster.keys.clone());
+    let time_us = get_unix_time_us() - 100_000_000;
+    cluster.lock_chain().append_block_at(time_us, &[cluster.keys.sign_envelope(vec![paid])]);
+    second_history.append_block_at(time_us, &[cluster.keys.sign_envelope(vec![unpaid])]);
+    second_history.append_block(&[]);
+    retire_majority(&cluster, 100);
+    (cluster, second_history, [paid, unpaid])
+}
+
+async fn check_lookups(reader: &Reader, [paid, unpaid]: [Operation; 2]) {
+    for _ in 0..ROTATION_LENGTH {
+        assert!(matches!(reader.lookup_id(paid.id).await, Ok(LookupResult::Found(_))));
+        assert!(matches!(reader.lookup_id(unpaid.id).await, Ok(LookupResult::Expired)));
+    }
+}
+
+#[tokio::test]
+async fn retired_keys_give_a_client_of_a_later_epoch_no_false_receipt_or_expiry() {
+    let (cluster, second_history, transfers) = create_histories();
+    let reader = cluster.create_reader();
+    reader.confirm_fresh_height().await.unwrap();
+    assert_eq!(reader.get_committee().epoch, 1);
+    serve_second_history(&cluster, second_history, false);
+    check_lookups(&reader, transfers).await;
+    let pinned_result = reader.with_pinned_node(FAULTY_VERIFIER).lookup_id(transfers[1].id).await;
+    assert!(pinned_result.is_err(), "{pinned_result:?}");
+}
+
+#[tokio::test]
+async fn checkpoint_protects_a_client_that_has_only_the_genesis() {
+    let (cluster, second_history, transfers) = create_histories();
+    serve_second_history(&cluster, second_history, true);
+    let unprotected = cluster.create_reader().with_min_height(0).with_pinned_node(MAJORITY[0]);
+    assert!(matches!(unprotected.lookup_id(transfers[1].id).await, Ok(LookupResult::Found(_))));
+
+    let checkpoint = cluster.lock_chain().epochs.get_checkpoint();
+    let create_reader = || {
+        let reader = cluster.create_reader().with_min_height(0);
+        reader.require_checkpoint(checkpoint).map(|()| reader).unwrap()
+    };
+    check_lookups(&create_reader(), transfers).await;
+    cluster.set_query_handler(HONEST_VERIFIERS, |_, _, _| Some(Err(QueryError::NotReady)));
+    let result = create_reader().lookup_id(transfers[1].id).await;
+    assert!(matches!(result, Err(ReadError::CheckpointNotReached(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn old_block_counts_with_a_link_to_its_boundary_or_with_a_blocking_set() {
+    let (cluster, _, [paid, _]) = create_histories();
+    let Ok(LookupResult::Found(receipt)) = cluster.create_reader().lookup_id(paid.id).await else { panic!() };
+    let finality = receipt.to_portable().finality;
+    assert_eq!(cluster.lock_chain().epochs.verify_anchored_finality(&finality), Ok(()));
+
+    let nodes = cluster.keys.genesis.get_first_committee().get_nodes();
+    cluster.set_query_handler(nodes, |chain, node, query| match query {
+        Query::BoundaryLink { .. } => Some(Err(QueryError::Unavailable("no skip links".into()))),
+        _ => Some(chain.answer_query(node, query)),
+    });
+    assert!(matches!(cluster.create_reader().lookup_id(paid.id).await, Ok(LookupResult::Found(_))));
+}
+
+#[tokio::test]
+async fn quorum_of_an_ended_epoch_confirms_no_read() {
+    let cluster = MockCluster::start();
+    let reader = cluster.create_reader();
+    reader.confirm_fresh_height().await.unwrap();
+    retire_majority(&cluster, 0);
+    // These nodes have stopped at the boundary, and the current verifiers are silent.
+    let boundary_height = cluster.lock_chain().get_height() - 1;
+    let stopped_nodes = MAJORITY.into_iter().chain([FIRST_SEQUENCER, SECOND_SEQUENCER, OBSERVER]);
+    cluster.set_query_handler(stopped_nodes, move |chain, node, query| {
+        Some(chain.answer_query_at(node, boundary_height, query))
+    });
+    cluster.set_query_handler(MINORITY, |_, _, _| None);
+    let result = reader.with_timeout(Duration::from_secs(1)).read_finality(BlockSelector::Latest).await;
+    assert!(matches!(result, Err(ReadError::NotFresh(_))), "{result:?}");
+
+    cluster.set_query_handler(MINORITY, |chain, node, query| Some(chain.answer_query(node, query)));
+    assert_eq!(reader.read_finality(BlockSelector::Latest).await.unwrap().header.height, boundary_height + 1);
+}
+
+#[tokio::test]
+async fn submitter_learns_an_epoch_from_a_receipt() {
+    let cluster = MockCluster::start();
+    let (reader, config) =
+        (cluster.create_reader(), SubmitterConfig { timeout: LONG_TIMEOUT, ..Default::default() });
+    let submitter = Submitter::start(&reader, cluster.keys.signer_key.clone(), config).await.unwrap();
+    submitter.wait_until_accepting().await;
+    retire_majority(&cluster, 0);
+    let outcomes = submitter.submit(vec![create_transfer(5)]).await.unwrap();
+    assert!(matches!(outcomes[..], [Outcome::Committed(_)]));
+    assert_eq!(reader.get_committee().epoch, 1);
+}
