@@ -63,13 +63,16 @@ impl Core {
                 && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
             {
                 let peers = self.list_fetch_peers(holders);
+                // The leader has built on the block, and a faulty one gains nothing by withholding it.
+                let leader =
+                    Some(self.get_view_sequencer()).filter(|leader| is_urgent && *leader != self.node);
                 let next_peer =
                     fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
                 // Faulty peers can be first in the order, and a faulty supplier can send one block at a time.
                 let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
                 let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.committee));
                 let sampled_peer = sampled_peer.filter(|peer| *peer != self.node);
-                for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer)) {
+                for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer).chain(leader)) {
                     self.outbox.send(Recipients::Node(peer), fetch.create_request(id));
                 }
                 fetch.request_count += 1;
@@ -84,10 +87,9 @@ impl Core {
     /// Returns whether the whole cluster waits for this node to get the block at `height`: it is preparing its term, or
     /// its vote may be missing. A faulty leader can leave verifiers behind, so that its successor looks slow.
     pub(super) fn poll_urgency(&mut self, height: u64) -> bool {
-        let lacks_base = self.role == Role::Verifier
-            && self.rules.get_lock().view < self.rules.get_view()
-            && height <= self.rules.get_base().height;
-        let deadline_us = self.judge.pace.find_lateness_deadline_us().filter(|_| lacks_base);
+        let is_inherited = self.role == Role::Verifier && height <= self.view.opening_height;
+        let deadlines_us = [self.judge.pace.find_lateness_deadline_us(), self.find_finality_deadline_us()];
+        let deadline_us = deadlines_us.into_iter().flatten().min().filter(|_| is_inherited);
         self.get_carry_over_target().is_some() || deadline_us.is_some_and(|it| self.clock.poll_deadline(it))
     }
 

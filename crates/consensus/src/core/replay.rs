@@ -290,7 +290,10 @@ impl Core {
         let (heights, is_late) =
             (height..latest.heights.end, self.clock.get_now_us() >= latest.sent_us + delay_us);
         if is_late && (is_urgent || self.role == Role::Sequencer) && self.is_ready() {
-            let peer = self.sampler.draw_verifier(&self.committee);
+            let leader = Some(self.get_view_sequencer()).filter(|leader| {
+                is_urgent && *leader != self.node && !self.replay.requests.contains_key(leader)
+            });
+            let peer = leader.unwrap_or_else(|| self.sampler.draw_verifier(&self.committee));
             if peer != self.node && !self.replay.requests.contains_key(&peer) {
                 self.request_range(peer, heights);
             }

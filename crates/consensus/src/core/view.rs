@@ -12,6 +12,8 @@ use crate::{Message, Recipients};
 #[derive(Debug)]
 pub(super) struct ViewState {
     pub entered_us: u64,
+    /// The height of the base at that time.
+    pub opening_height: u64,
     /// A block has become final in this view.
     pub has_finality: bool,
     /// The time of view entry or of the last finality in the view.
@@ -35,6 +37,7 @@ impl ViewState {
     pub fn new(now_us: u64) -> Self {
         Self {
             entered_us: now_us,
+            opening_height: 0,
             has_finality: false,
             progress_us: now_us,
             activity_us: now_us,
@@ -68,6 +71,7 @@ impl Core {
         }
         self.view.entered_us = self.clock.get_now_us();
         self.view.progress_us = self.view.entered_us;
+        self.view.opening_height = self.rules.get_base().height;
         self.record_lock_progress();
         self.verifier.reset_view();
         self.overdue.reset_view();

@@ -155,11 +155,8 @@ impl PaceMonitor {
             .front()
             .filter(|it| it.available_us.is_none() || it.attested_us.is_some())?;
         let pace = block.measure_pace(now_us);
-        Some(
-            block.proposed_us
-                + pace.local_us
-                + MIN_STALL_US.max(4 * pace.get_threshold_us(self.typical_wait_us?)),
-        )
+        let stall_us = MIN_STALL_US.max(4 * pace.get_threshold_us(self.typical_wait_us?));
+        Some(block.proposed_us + pace.local_us + if block.is_initial { 2 * stall_us } else { stall_us })
     }
 
     /// Counts the stalled block as the leader's pace. If the cause lies elsewhere, the next leaders then get longer.

@@ -147,3 +147,14 @@ fn payments_are_reported_as_overdue_after_a_long_outage() {
         simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
     }
 }
+
+/// The faulty verifiers do not vote for honest leaders, so these need the verifiers that the liar left behind.
+#[test]
+fn liar_that_leaves_verifiers_behind_costs_its_successors_no_turn() {
+    let strategy = "proposal_targets=minority omits_bodies=yes reply_delay=never padding=honest \
+        verifier_behavior=FalseTimeouts vote_delay=never";
+    for has_sites in [false, true] {
+        let attack = Attack { has_sites, has_faulty_verifiers: true, ..create_attack(1, strategy) };
+        assert_eq!(require_max_delay(attack, SECOND).deposed_percent, 0);
+    }
+}

@@ -61,6 +61,11 @@ impl Core {
         timeout_us.max(self.config.min_overdue_timeout_us)
     }
 
+    /// Returns when a proposal of this view will have waited unusually long for finality.
+    pub(super) fn find_finality_deadline_us(&self) -> Option<u64> {
+        self.overdue.timed_proposal.map(|(_, arrival_us)| arrival_us + self.get_relay_timeout_us() / 2)
+    }
+
     fn get_block_interval_us(&self) -> u64 {
         u64::from(self.committee.block_interval_ms.unwrap_or(0)) * 1000
     }

@@ -117,8 +117,8 @@ impl Core {
         if check.view != self.rules.get_view() || self.judge.utilization.is_high() {
             return;
         }
-        let is_finality_late = (self.overdue.timed_proposal)
-            .is_some_and(|(_, arrival_us)| now_us >= arrival_us + self.get_relay_timeout_us() / 2);
+        let is_finality_late =
+            self.find_finality_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us);
         if check.sender == self.node {
             self.judge_omission(&envelope, is_admissible);
         } else if self.overdue.reports.view.relayed.contains_key(&check.sender) {
