@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_ledger::{Ledger, StateBuilder};
-use attestlog_storage::{Snapshot, SnapshotWriter};
+use attestlog_ledger::{Ledger, LedgerConfig, PreparedChunk, StateBuilder, map_in_pool};
+use attestlog_storage::{Snapshot, SnapshotWriter, StorageError};
 use attestlog_types::NodeIndex;
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::CatchUpProgress;
+use bytes::Bytes;
 
 use crate::catch_up::{CatchUpError, Resources};
 use crate::progress::ProgressMeter;
@@ -49,6 +50,10 @@ pub(crate) struct StateAssembly {
     missing_chunks: BTreeSet<u32>,
     /// The chunks that came from this node's memory or disk. `writer` gets them last.
     reused_chunks: Vec<u32>,
+    /// Each with its sender and index, not yet checked.
+    received_chunks: Vec<(NodeIndex, u32, Bytes)>,
+    /// In `builder`, and not yet in `writer`.
+    unwritten_chunks: Vec<(u32, Bytes)>,
     meter: ProgressMeter,
 }
 
@@ -65,7 +70,7 @@ impl StateAssembly {
         let mut builder = Box::new(memory.into_builder(resources, manifest)?);
         // The newest snapshot may be that of an interrupted state sync.
         if let Some(snapshot) = resources.snapshots.open_latest(u64::MAX)? {
-            copy_matching_chunks(&snapshot, &mut builder);
+            copy_matching_chunks(&snapshot, &mut builder, &resources.ledger_config);
         }
         let missing_chunks = BTreeSet::from_iter(builder.get_missing_chunks());
         let reused_chunks: Vec<_> =
@@ -78,7 +83,17 @@ impl StateAssembly {
             "downloading the state"
         );
         let meter = ProgressMeter::new("state", missing_chunks.len() as u64, now_us);
-        Ok(Self { target, builder, writer, missing_chunks, reused_chunks, meter })
+        let (received_chunks, unwritten_chunks) = Default::default();
+        Ok(Self {
+            target,
+            builder,
+            writer,
+            missing_chunks,
+            reused_chunks,
+            received_chunks,
+            unwritten_chunks,
+            meter,
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -89,38 +104,59 @@ impl StateAssembly {
         self.meter.compute_progress(self.missing_chunks.len() as u64, now_us)
     }
 
-    pub fn handle_reply(
+    /// A chunk is checked by the next `add_received_chunks`.
+    pub fn handle_reply(&mut self, peer: NodeIndex, index: u32, reply: SyncReply, requests: &mut Requests) {
+        match reply {
+            SyncReply::Chunk(bytes) if self.missing_chunks.contains(&index) => {
+                self.received_chunks.push((peer, index, bytes))
+            }
+            SyncReply::Chunk(_) => {}
+            // A correct peer releases a state when it restarts or is short of memory.
+            SyncReply::Unavailable => _ = self.target.sources.remove(&peer),
+            _ => self.reject_chunk(peer, index, requests),
+        }
+    }
+
+    fn reject_chunk(&mut self, peer: NodeIndex, index: u32, requests: &mut Requests) {
+        let height = self.target.header.height;
+        requests.record_invalid_reply(peer, format_args!("chunk {index} is not that of height {height}"));
+        self.target.sources.remove(&peer);
+    }
+
+    /// Decodes the received chunks on the pool and adds them to the state, while the previous ones go to the disk.
+    pub fn add_received_chunks(
         &mut self,
-        peer: NodeIndex,
-        index: u32,
-        reply: SyncReply,
+        config: &LedgerConfig,
         requests: &mut Requests,
     ) -> Result<(), CatchUpError> {
-        let chunk = match reply {
-            SyncReply::Chunk(bytes) if self.missing_chunks.contains(&index) => {
-                StateChunk::decode(&bytes).ok().filter(|chunk| chunk.index == index)
-            }
-            SyncReply::Chunk(_) => return Ok(()),
-            // A correct peer releases a state when it restarts or is short of memory.
-            SyncReply::Unavailable => {
-                self.target.sources.remove(&peer);
-                return Ok(());
-            }
-            _ => None,
+        let received = std::mem::take(&mut self.received_chunks);
+        if received.is_empty() {
+            return Ok(());
+        }
+        let (builder, writer, unwritten) =
+            (&mut self.builder, &mut self.writer, std::mem::take(&mut self.unwritten_chunks));
+        let mut add_chunks = || -> Vec<bool> {
+            let prepare = |(_, index, bytes): &(NodeIndex, u32, Bytes)| {
+                let chunk = StateChunk::decode(bytes).ok().filter(|chunk| chunk.index == *index)?;
+                Some(PreparedChunk::new(chunk, config))
+            };
+            let chunks =
+                map_in_pool(config.thread_pool.as_deref(), received.iter().collect(), prepare).into_iter();
+            chunks.map(|chunk| chunk.is_some_and(|chunk| builder.add_prepared_chunk(chunk).is_ok())).collect()
         };
-        match chunk.filter(|chunk| self.builder.add_chunk(chunk).is_ok()) {
-            Some(chunk) => {
-                self.writer.add_chunk(&chunk)?;
+        let (written, verdicts) = match &config.thread_pool {
+            Some(pool) => pool.join(|| write_chunks(writer, &unwritten), add_chunks),
+            None => (write_chunks(writer, &unwritten), add_chunks()),
+        };
+        for ((peer, index, bytes), is_valid) in received.into_iter().zip(verdicts) {
+            if is_valid {
                 self.missing_chunks.remove(&index);
-            }
-            None => {
-                let height = self.target.header.height;
-                requests
-                    .record_invalid_reply(peer, format_args!("chunk {index} is not that of height {height}"));
-                self.target.sources.remove(&peer);
+                self.unwritten_chunks.push((index, bytes));
+            } else {
+                self.reject_chunk(peer, index, requests);
             }
         }
-        Ok(())
+        Ok(written?)
     }
 
     /// Requests the chunks that nobody was asked for, and after those the overdue ones.
@@ -145,10 +181,15 @@ impl StateAssembly {
     }
 
     /// Commits the snapshot and returns the ledger, whose id window is empty.
-    pub fn finish_state(mut self) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
+    pub fn finish_state(mut self, config: &LedgerConfig) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
+        write_chunks(&mut self.writer, &self.unwritten_chunks)?;
         let ledger = Box::new(self.builder.finish(self.target.header)?);
-        for index in self.reused_chunks {
-            self.writer.add_chunk(&ledger.read_chunk(self.target.header.height, index)?)?;
+        for indexes in self.reused_chunks.chunks(CHUNKS_IN_FLIGHT) {
+            let encode_chunk = |index| {
+                ledger.read_chunk(self.target.header.height, index).map(|chunk| (index, chunk.encode()))
+            };
+            let chunks = map_in_pool(config.thread_pool.as_deref(), indexes.to_vec(), encode_chunk);
+            write_chunks(&mut self.writer, &chunks.into_iter().collect::<Result<Vec<_>, _>>()?)?;
         }
         self.writer.commit()?;
         Ok((self.target, ledger))
@@ -159,13 +200,22 @@ impl StateAssembly {
     }
 }
 
-fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder) {
-    for index in builder.get_missing_chunks() {
-        if snapshot.get_manifest().get_chunk(index) == builder.get_manifest().get_chunk(index)
-            && let Ok(chunk) = snapshot.read_chunk(index)
+fn write_chunks(writer: &mut SnapshotWriter, chunks: &[(u32, Bytes)]) -> Result<(), StorageError> {
+    chunks.iter().try_for_each(|(index, bytes)| writer.add_verified_chunk(*index, bytes))
+}
+
+fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder, config: &LedgerConfig) {
+    let mut indexes = builder.get_missing_chunks();
+    indexes.retain(|index| {
+        snapshot.get_manifest().get_chunk(*index) == builder.get_manifest().get_chunk(*index)
+    });
+    for batch in indexes.chunks(CHUNKS_IN_FLIGHT) {
+        let read_chunk = |index| snapshot.read_chunk(index).map(|chunk| PreparedChunk::new(chunk, config));
+        for chunk in
+            map_in_pool(config.thread_pool.as_deref(), batch.to_vec(), read_chunk).into_iter().flatten()
         {
             // A chunk that fails the check stays missing, and is downloaded.
-            let _ = builder.add_chunk(&chunk);
+            let _ = builder.add_prepared_chunk(chunk);
         }
     }
 }

@@ -95,9 +95,7 @@ impl StateSync {
                 }
             }
             (Phase::State { assembly, .. }, SyncRequest::Chunk { index, .. }) => {
-                if let Err(error) = assembly.handle_reply(peer, index, reply, requests) {
-                    self.schedule_retry(&error, requests);
-                }
+                assembly.handle_reply(peer, index, reply, requests);
             }
             (Phase::Window(WindowDownload { download: Some(download), .. }), _) => {
                 download.handle_reply(peer, request, reply, requests);
@@ -144,8 +142,11 @@ impl StateSync {
                     Ok(StepStatus::Runnable)
                 }
             },
-            Phase::State { assembly, .. } if assembly.is_complete() => Ok(StepStatus::Complete),
             Phase::State { assembly, start_us } => {
+                assembly.add_received_chunks(&resources.ledger_config, requests)?;
+                if assembly.is_complete() {
+                    return Ok(StepStatus::Complete);
+                }
                 let target = &assembly.target;
                 if target.sources.iter().all(|peer| requests.is_suspended(*peer)) {
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });
@@ -172,7 +173,7 @@ impl StateSync {
         requests.cancel_requests();
         self.phase = match std::mem::replace(&mut self.phase, Phase::INITIAL) {
             Phase::State { assembly, .. } => {
-                let (target, ledger) = assembly.finish_state()?;
+                let (target, ledger) = assembly.finish_state(&resources.ledger_config)?;
                 tracing::info!(height = target.header.height, "stored the state; downloading the id window");
                 Phase::Window(WindowDownload::new(target, ledger, requests.get_now_us()))
             }

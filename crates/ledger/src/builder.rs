@@ -11,7 +11,7 @@ use attestlog_types::{Account, Genesis, Header, Signer, VerifyError};
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
 use crate::keyed_hash::KeyedHasher;
-use crate::keys::{KeyQueueBuilder, reserve_filter};
+use crate::keys::{KeyQueueBuilder, PreparedRun, reserve_filter};
 use crate::registry::Registry;
 use crate::state::State;
 use crate::table::{Table, Tables};
@@ -65,6 +65,18 @@ fn check_manifest(manifest: &StateManifest) -> Result<(), StateError> {
         chunk_count,
         signer_count,
     })
+}
+
+/// A chunk after the work that needs no `StateBuilder`, and that threads can therefore share.
+pub struct PreparedChunk {
+    chunk: StateChunk,
+    key_run: Option<PreparedRun>,
+}
+
+impl PreparedChunk {
+    pub fn new(chunk: StateChunk, config: &LedgerConfig) -> Self {
+        Self { key_run: chunk.is_key_run().then(|| PreparedRun::new(&chunk.cells, config)), chunk }
+    }
 }
 
 /// Assembles the state of a manifest from its chunks, in the memory that the ledger will use.
@@ -155,7 +167,15 @@ impl StateBuilder {
 
     /// Checks `chunk` against the manifest and stores it. Chunks may arrive in any order and more than once.
     pub fn add_chunk(&mut self, chunk: &StateChunk) -> Result<(), StateError> {
-        let StateChunk { index, ref cells } = *chunk;
+        self.add_prepared_chunk(PreparedChunk::new(chunk.clone(), &self.config))
+    }
+
+    /// Like `add_chunk`.
+    pub fn add_prepared_chunk(
+        &mut self,
+        PreparedChunk { chunk, key_run }: PreparedChunk,
+    ) -> Result<(), StateError> {
+        let StateChunk { index, ref cells } = chunk;
         let declared = self.manifest.get_chunk(index).filter(|(_, cell_count)| *cell_count == cells.len());
         let is_valid = match declared.zip(ChunkId::from_index(index, &self.manifest.tables.keys)) {
             None => false,
@@ -168,7 +188,8 @@ impl StateBuilder {
                 is_valid
             }
             Some(((root, _), ChunkId::KeyRun(run))) => {
-                (chunk.compute_root() == root).then(|| self.keys.add_run(run, root, cells)).is_some()
+                let key_run = key_run.filter(|key_run| key_run.root == root);
+                key_run.map(|key_run| self.keys.add_run(run, cells, key_run)).is_some()
             }
         };
         if is_valid { Ok(()) } else { Err(StateError::InvalidChunk { index }) }

@@ -2,6 +2,7 @@
 
 use parking_lot::Mutex;
 use rayon::ThreadPool;
+use rayon::prelude::*;
 
 /// Executing fewer operations takes less time than waking a thread.
 const MIN_CONCURRENT_OPERATIONS: usize = 128;
@@ -22,6 +23,18 @@ pub fn run_concurrently<L, P: Send>(
         local()
     });
     (local_output, pooled_output.expect("the scope waits for its task"))
+}
+
+/// Returns the output of `map` for each of `items`, in order.
+pub fn map_in_pool<T: Send, U: Send>(
+    pool: Option<&ThreadPool>,
+    items: Vec<T>,
+    map: impl Fn(T) -> U + Sync,
+) -> Vec<U> {
+    match pool.filter(|_| items.len() > 1) {
+        Some(pool) => pool.install(|| items.into_par_iter().map(&map).collect()),
+        None => items.into_iter().map(map).collect(),
+    }
 }
 
 /// Runs every task, on this thread and on all but one thread of `pool`.

@@ -40,9 +40,9 @@ mod tree_update;
 mod undo;
 mod view;
 
-pub use builder::{StateBuilder, check_address_space, compute_manifest};
+pub use builder::{PreparedChunk, StateBuilder, check_address_space, compute_manifest};
 pub use capacity::{Capacity, CapacityUsage};
-pub use concurrency::run_concurrently;
+pub use concurrency::{map_in_pool, run_concurrently};
 pub use config::{ExecutionPath, LedgerConfig, Stage, StageObserver};
 pub use error::{ExecutionError, ReadError, StateError};
 #[cfg(feature = "fault-injection")]

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_ledger::{ExecutionError, Ledger, LedgerConfig, StateBuilder, StateError};
+use attestlog_ledger::{ExecutionError, Ledger, LedgerConfig, PreparedChunk, StateBuilder, StateError};
 use attestlog_storage::{LogReader, Snapshot, SnapshotStore, StorageError};
 use attestlog_types::{AccountState, Block, Genesis};
 use rayon::ThreadPool;
@@ -59,13 +59,10 @@ fn load_snapshot(
 ) -> Result<Ledger, RecoveryError> {
     let mut builder = StateBuilder::new(genesis.clone(), config.clone(), snapshot.get_manifest().clone())?;
     let indexes = snapshot.get_manifest().list_chunk_indexes().into_iter().map(u64::from);
-    let read_chunk = |index| snapshot.read_chunk(index as u32);
-    read_in_order(
-        indexes,
-        config.thread_pool.as_deref(),
-        read_chunk,
-        |chunk| Ok(builder.add_chunk(&chunk)?),
-    )?;
+    let read_chunk = |index| Ok(PreparedChunk::new(snapshot.read_chunk(index as u32)?, config));
+    read_in_order(indexes, config.thread_pool.as_deref(), read_chunk, |chunk| {
+        Ok(builder.add_prepared_chunk(chunk)?)
+    })?;
     Ok(builder.finish(*snapshot.get_header())?)
 }
 

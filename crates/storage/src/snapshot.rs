@@ -177,9 +177,14 @@ impl SnapshotWriter {
                 format!("chunk {} does not match the state of height {}", chunk.index, self.header.height);
             return Err(StorageError::InvalidArgument(message));
         }
-        if !self.chunks.contains_key(&chunk.index) {
+        self.add_verified_chunk(chunk.index, &chunk.encode())
+    }
+
+    /// Like `add_chunk`, for an encoding that the caller has decoded and checked against the manifest.
+    pub fn add_verified_chunk(&mut self, index: u32, bytes: &[u8]) -> Result<()> {
+        if !self.chunks.contains_key(&index) {
             let mut file = self.take_file()?;
-            self.chunks.insert(chunk.index, file.append_section(&chunk.encode())?);
+            self.chunks.insert(index, file.append_section(bytes)?);
             self.file = Some(file);
         }
         Ok(())

@@ -70,6 +70,10 @@ impl StateChunk {
         }
     }
 
+    pub fn is_key_run(&self) -> bool {
+        get_table(self.index).is_none()
+    }
+
     pub fn compute_root(&self) -> Hash {
         compute_chunk_root(&self.cells)
     }

@@ -10,11 +10,30 @@ use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyRecord};
 
 use super::{KeyFilter, KeyQueue, PAGE_KEYS, RUN_PAGES, Run, RunStore, Tail};
-use crate::LedgerConfig;
 use crate::keyed_hash::KeyedHasher;
+use crate::{LedgerConfig, map_in_pool};
 
 /// Insertions whose cache misses overlap.
 const PREFETCH_DISTANCE: usize = 16;
+/// Runs that are checked at once, in 1 MiB each.
+const CHECK_BATCH_SIZE: usize = 32;
+
+/// A run that has been hashed and, if it is full, stored.
+pub(crate) struct PreparedRun {
+    pub root: Hash,
+    full_run: Option<Run>,
+}
+
+impl PreparedRun {
+    pub fn new(cells: &[Cell], config: &LedgerConfig) -> Self {
+        let root = compute_chunk_root(cells);
+        Self {
+            root,
+            full_run: (cells.len() as u64 == RUN_KEYS)
+                .then(|| Run::new(cells, root, config.run_store.as_deref())),
+        }
+    }
+}
 
 pub(crate) struct KeyQueueBuilder {
     range: KeyRange,
@@ -43,17 +62,22 @@ impl KeyQueueBuilder {
         drop(filter);
         let mut builder = Self::new(config);
         builder.retarget(manifest);
-        for (number, run) in
-            (first_run..).zip(runs).filter(|(number, run)| has_run(manifest, *number, &run.root))
-        {
-            if let Some(cells) = run.read_cells().filter(|cells| compute_chunk_root(cells) == run.root) {
-                builder.insert_keys(number, &cells);
-                builder.full_runs.insert(number, run);
+        let mut runs =
+            (first_run..).zip(runs).filter(|(number, run)| has_run(manifest, *number, &run.root)).peekable();
+        while runs.peek().is_some() {
+            let read_intact_run = |(number, run): (u64, Run)| {
+                Some((number, run.read_cells().filter(|cells| compute_chunk_root(cells) == run.root)?, run))
+            };
+            let batch = runs.by_ref().take(CHECK_BATCH_SIZE).collect();
+            for (number, cells, run) in
+                map_in_pool(config.get_pool(), batch, read_intact_run).into_iter().flatten()
+            {
+                builder.add_run(number, &cells, PreparedRun { root: run.root, full_run: Some(run) });
             }
         }
-        let tail_root = compute_chunk_root(tail.get_cells());
-        if has_run(manifest, tail_run, &tail_root) {
-            builder.add_run(tail_run, tail_root, tail.get_cells());
+        let last_run = PreparedRun::new(tail.get_cells(), config);
+        if has_run(manifest, tail_run, &last_run.root) {
+            builder.add_run(tail_run, tail.get_cells(), last_run);
         }
         builder
     }
@@ -70,13 +94,12 @@ impl KeyQueueBuilder {
         self.full_runs.contains_key(&number) || self.partial_run.as_ref().is_some_and(|run| run.0 == number)
     }
 
-    /// Adds a run of the manifest. The caller has checked that `cells` has `root`.
-    pub fn add_run(&mut self, number: u64, root: Hash, cells: &[Cell]) {
+    /// Adds a run of the manifest. The caller has checked its root.
+    pub fn add_run(&mut self, number: u64, cells: &[Cell], run: PreparedRun) {
         self.insert_keys(number, cells);
-        if cells.len() as u64 == RUN_KEYS {
-            self.full_runs.insert(number, Run::new(cells, root, self.store.as_deref()));
-        } else {
-            self.partial_run = Some((number, root, cells.to_vec()));
+        match run.full_run {
+            Some(full_run) => drop(self.full_runs.insert(number, full_run)),
+            None => self.partial_run = Some((number, run.root, cells.to_vec())),
         }
     }
 

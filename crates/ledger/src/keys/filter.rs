@@ -203,19 +203,13 @@ impl KeyFilter {
         Self { hasher, shards: None }
     }
 
-    /// Makes room for the keys of `live_pages` at once, and drops the cells of other pages.
+    /// Sizes an empty filter for the keys of `live_pages`, so that inserting them needs no sweep.
     pub fn reserve_pages(&mut self, live_pages: &Range<u64>) {
-        let is_new = self.shards.is_none();
-        if is_new && live_pages.is_empty() {
-            return;
-        }
-        let shards = self.shards.get_or_insert_with(Shards::new);
-        (0..shards.first_swept).for_each(|_| shards.sweep_shard(live_pages));
-        shards.begin_sweep(live_pages);
-        if is_new {
+        if self.shards.is_none() && !live_pages.is_empty() {
+            let shards = self.shards.insert(Shards::new());
+            shards.begin_sweep(live_pages);
             shards.first_swept = 0;
         }
-        (0..shards.first_swept).for_each(|_| shards.sweep_shard(live_pages));
     }
 
     #[inline(always)]

@@ -19,7 +19,7 @@ use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord};
 use parking_lot::Mutex;
 
-pub(crate) use builder::KeyQueueBuilder;
+pub(crate) use builder::{KeyQueueBuilder, PreparedRun};
 use filter::KeyFilter;
 pub(crate) use filter::reserve_filter;
 use run::{PAGE_KEYS, RUN_PAGES, Run};
