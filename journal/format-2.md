@@ -52,3 +52,13 @@ nothing without. Hashing in one pass, and again only the entries with an effect,
 
 So the bytes are unchanged, and the time is not quite: a verifier spends about 14 ns more on a plain transfer, and 27 ns with
 an origin, beside 340 to 550 ns of execution. An origin costs a second BLAKE3 compression; the rest is the wider `Operation`.
+
+## Columns
+
+`amount` is what moved, not what was asked, because the released guide tells users to sum it. JSON omits the 16 new columns when
+they are null, so a plain entry keeps its line, and a feed file of 0.1.0 continues byte for byte.
+
+For 400,000 transfers, the best of three runs at a load average above 90, in seconds of the tool's user time: CSV 0.37 before and
+0.58 now, Parquet 0.59 and 0.83, the feed 0.31 and 0.58, the sink 0.28 and 0.59. The sink's wall time rose from 3.3 to 4.8 s. I
+guessed that PostgreSQL was parsing arrays of nulls, and left those out of the statement. That gave 4.6 s, within the noise, so I
+dropped it. The two releases also differ in how nodes schedule reads, so these figures bound the cost of the columns from above.
