@@ -57,10 +57,10 @@ class Driver:
             raise ClientError(f"{status}: {reply[0]}")
         return reply
 
-    def create_client(self, *gateways, nodes=(), genesis=GENESIS, tokens=("submit", "read"), signer=""):
-        """A server is a URL or has a `url`. `signer` is `INDEX:SEED`."""
+    def create_client(self, *gateways, nodes=(), genesis=GENESIS, tokens=("submit", "read"), signer="", trust=("", "")):
+        """A server is a URL or has a `url`. `signer` is `INDEX:SEED`, and `trust` as from `get_trust`."""
         urls = [" ".join(getattr(server, "url", server) for server in servers) for servers in (gateways, nodes)]
-        [index] = self.run_command("open", genesis.json_text, urls[0], tokens[0], urls[1], tokens[1], signer)
+        [index] = self.run_command("open", genesis.json_text, urls[0], tokens[0], urls[1], tokens[1], signer, *trust)
         return DriverClient(self, index)
 
     def kill_process(self):
@@ -85,6 +85,10 @@ class DriverClient(NamedTuple):
         """Returns None for an account that does not exist."""
         [balance] = self.run_command("read_balance", timeout, account_id)
         return int(balance) if balance else None
+
+    def get_trust(self):
+        """Returns the epoch proofs in hex, and the checkpoint."""
+        return self.run_command("get_trust", LONG_TIMEOUT, "")
 
     def verify_receipt(self, receipt):
         """Returns the entry's position."""

@@ -112,9 +112,9 @@ def build_block(parent, operations, **fields):
     return header, encode_header(header) + body + bytes(len(operations))
 
 
-def build_absence(node_index, *ids):
+def build_absence(node_index, *ids, cluster_id=GENESIS.cluster_id, sign=sign_digest):
     payload = encode_list([operation_id.bytes for operation_id in ids])
-    signature = sign_digest(node_index, compute_digest("absence", GENESIS.cluster_id, payload))
+    signature = sign(node_index, compute_digest("absence", cluster_id, payload))
     return struct.pack("<H", node_index) + payload + signature
 
 

@@ -17,8 +17,9 @@ ERROR_NAMES = {
 clients = []
 
 
-def open_client(genesis_text, gateway_urls, gateway_token, node_urls, node_token, signer):
+def open_client(genesis_text, gateway_urls, gateway_token, node_urls, node_token, signer, epoch_proofs, checkpoint):
     genesis, (index, _, seed) = Genesis.parse_document(json.loads(genesis_text)), signer.partition(":")
+    trust = {"epoch_proofs": bytes.fromhex(epoch_proofs) or None, "checkpoint": checkpoint or None}
     client = Client(
         genesis,
         gateway_urls=gateway_urls.split(),
@@ -26,8 +27,9 @@ def open_client(genesis_text, gateway_urls, gateway_token, node_urls, node_token
         node_urls=node_urls.split(),
         node_token=node_token,
         signer=Signer(genesis, bytes.fromhex(seed), int(index)) if seed else None,
+        **trust,
     )
-    clients.append((client, ProofVerifier(genesis)))
+    clients.append((client, ProofVerifier(genesis, **trust)))
     return [len(clients) - 1]
 
 
@@ -46,6 +48,8 @@ def run_command(command, index, timeout_ms, argument, option=""):
                 if error.status_code != 404:
                     raise
                 return [""]
+        case "get_trust":
+            return [client.epoch_proofs.hex(), client.checkpoint]
         case "verify_receipt":
             return [verifier.verify_receipt(bytes.fromhex(argument)).position]
         case "follow":

@@ -19,20 +19,6 @@ unused_accounts = itertools.count(1)
 unopened_accounts = itertools.count(1000)
 
 
-@pytest.fixture
-def connect(driver, cluster):
-    def connect(*gateways, nodes=(), driver=driver, is_signing=False):
-        seed = (cluster.directory / "client/operator.key").read_text().strip()
-        signer = f"{cluster.operator.index}:{seed}" if is_signing else ""
-        gateways = gateways if gateways or nodes else [cluster.urls["gateway"]]
-        tokens = (cluster.token, cluster.read_token)
-        return driver.create_client(
-            *gateways, nodes=nodes, genesis=cluster.client_genesis, tokens=tokens, signer=signer
-        )
-
-    return connect
-
-
 @pytest.mark.parametrize("is_signing", [False, True], ids=["gateway-signs", "client-signs"])
 def test_payment_is_proven_repeated_and_followed(connect, is_signing):
     client, (payer, payee) = connect(is_signing=is_signing), itertools.islice(unused_accounts, 2)

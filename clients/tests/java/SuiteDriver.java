@@ -32,6 +32,8 @@ public final class SuiteDriver {
     private List<String> runCommand(String[] fields) throws Exception {
         if (fields[0].equals("open")) {
             Genesis genesis = Genesis.parseJson(fields[1]);
+            genesis = fields[7].isEmpty() ? genesis : genesis.withEpochProofs(HexFormat.of().parseHex(fields[7]));
+            genesis = fields[8].isEmpty() ? genesis : genesis.withCheckpoint(fields[8]);
             ClientBuilder builder = Client.builder(genesis);
             builder.gateways(splitUrls(fields[2]), fields[3]).nodes(splitUrls(fields[4]), fields[5]);
             String[] signer = fields[6].split(":");
@@ -53,6 +55,7 @@ public final class SuiteDriver {
                     .map(account -> account.balance().toString()).orElse(""));
             case "verify_receipt" -> List.of(String.valueOf(
                     verifiers.get(index).verifyReceipt(HexFormat.of().parseHex(fields[3]), null).position()));
+            case "get_trust" -> List.of(HexFormat.of().formatHex(client.epochProofs()), client.checkpoint());
             case "follow" -> followLog(client.followLog(Cursor.deserialize(fields[3])), Integer.parseInt(fields[4]));
             default -> throw new IllegalStateException("unknown command " + fields[0]);
         };

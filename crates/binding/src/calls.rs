@@ -79,6 +79,8 @@ pub(crate) fn run_verification(verifier: &ProofVerifier, method: &str, arguments
         Ok(statement)
     };
     match method {
+        "get_epoch_proofs" => respond_with(encode_value(&verifier.get_epochs().get_proofs(0))),
+        "get_checkpoint" => respond_with(verifier.get_epochs().get_checkpoint().to_string()),
         "verify_finality" => {
             respond_with(HeaderRecord::new(&verifier.verify_header(&arguments.decode::<Bytes>()?)?))
         }

@@ -4,7 +4,8 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::{Arc, Mutex};
 
-use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier};
+use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier, decode_proof};
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::{Genesis, SignerIndex, SigningKey};
 use borsh::BorshDeserialize;
 
@@ -16,6 +17,29 @@ use crate::runtime::get_runtime;
 
 /// Further log records are dropped until a call ends.
 const MAX_LOG_RECORDS: usize = 1024;
+
+#[derive(BorshDeserialize)]
+struct TrustSettings {
+    /// In JSON.
+    genesis: String,
+    /// Each is a canonical list from epoch 0 on.
+    epoch_proofs: Vec<Vec<u8>>,
+    checkpoints: Vec<String>,
+}
+
+impl TrustSettings {
+    fn build_chain(self) -> Result<EpochChain, ClientError> {
+        let mut epochs =
+            EpochChain::new(Genesis::from_json(&self.genesis).map_err(create_invalid_error)?.into());
+        for checkpoint in self.checkpoints {
+            epochs.require_checkpoint(checkpoint.parse().map_err(create_invalid_error)?)?;
+        }
+        for proofs in self.epoch_proofs {
+            epochs.append_proofs(decode_proof::<Vec<EpochProof>>("epoch_proofs", &proofs)?)?;
+        }
+        Ok(epochs)
+    }
+}
 
 #[derive(BorshDeserialize)]
 struct ServerSettings {
@@ -41,16 +65,16 @@ struct Connection {
 }
 
 impl Session {
-    /// `settings` hold the genesis as JSON, and for a client its verified height and `ServerSettings`. The error is
+    /// `settings` hold `TrustSettings`, and for a client its verified height and `ServerSettings`. The error is
     /// a response.
     pub fn open(settings: &[u8]) -> Result<Self, Vec<u8>> {
         catch_errors(|| {
-            let (genesis, arguments) = split_request::<String>(settings)?;
-            let genesis = Arc::new(Genesis::from_json(&genesis).map_err(create_invalid_error)?);
+            let (trust, arguments) = split_request::<TrustSettings>(settings)?;
+            let epochs = trust.build_chain()?;
             let Some((verified_height, settings)) = arguments.decode()? else {
-                return Ok(Self { verifier: Arc::new(ProofVerifier::new(genesis)), connection: None });
+                return Ok(Self { verifier: Arc::new(ProofVerifier::new(epochs)), connection: None });
             };
-            let connection = Connection::open(genesis, verified_height, settings)?;
+            let connection = Connection::open(epochs, verified_height, settings)?;
             Ok(Self {
                 verifier: connection.intake.client.get_verifier().clone(),
                 connection: Some(connection),
@@ -100,11 +124,7 @@ impl Drop for Session {
 }
 
 impl Connection {
-    fn open(
-        genesis: Arc<Genesis>,
-        verified_height: u64,
-        settings: ServerSettings,
-    ) -> Result<Self, ClientError> {
+    fn open(epochs: EpochChain, verified_height: u64, settings: ServerSettings) -> Result<Self, ClientError> {
         let ServerSettings { gateway_urls, gateway_token, node_urls, node_token, .. } = settings;
         let authorities = match (settings.ca_file, settings.ca_certificates) {
             (Some(path), _) => Authorities::PemFile(OsString::from_vec(path).into()),
@@ -133,7 +153,7 @@ impl Connection {
         let runtime = get_runtime().map_err(|error| {
             ClientError::Unavailable(format!("cannot start the client's threads: {error}"))
         })?;
-        let intake = Intake::new(Client::new(genesis, config)?, runtime, log_records);
+        let intake = Intake::new(Client::from_epochs(epochs, config)?, runtime, log_records);
         Ok(Self { intake, process_id: std::process::id() })
     }
 }

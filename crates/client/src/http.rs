@@ -21,6 +21,7 @@ mod batcher;
 mod blocks;
 mod collector;
 mod connector;
+mod epochs;
 mod error;
 mod evidence;
 mod follower;
@@ -35,6 +36,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Genesis, SignerIndex, SigningKey, TransferId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -118,13 +120,18 @@ impl Client {
 
     /// Connections open on first use.
     pub fn new(genesis: Arc<Genesis>, config: ClientConfig) -> Result<Self, ClientError> {
+        Self::from_epochs(EpochChain::new(genesis), config)
+    }
+
+    /// Starts from the epochs of an earlier client's verifier, or from a chain that requires a checkpoint.
+    pub fn from_epochs(epochs: EpochChain, config: ClientConfig) -> Result<Self, ClientError> {
         if config.gateway_urls.is_empty() && config.node_urls.is_empty() {
             return Err(ClientError::Invalid("gateway_urls and node_urls need at least one URL".into()));
         }
         let urls = config.gateway_urls.iter().chain(&config.node_urls);
         let tls_config = connector::create_tls_config(&config.authorities, urls)?;
         let trust = Arc::new(Trust {
-            verifier: ProofVerifier::new(genesis).into(),
+            verifier: ProofVerifier::new(epochs).into(),
             verified_height: config.verified_height.into(),
             signer: config.signer,
             failure_logger: config.failure_logger,

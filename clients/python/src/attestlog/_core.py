@@ -21,7 +21,7 @@ from ._messages import (
 from ._native import Session
 from ._waiting import await_call, run_call
 from .errors import RequestError
-from .genesis import Genesis
+from .genesis import Genesis, encode_trust
 from .operations import Operation, encode_id, encode_operation
 from .proofs import Account, read_account
 from .signer import Signer
@@ -33,8 +33,8 @@ class ClientCore:
     """Trusts `genesis` and no server. It can be shared by threads, and used after `fork`.
 
     Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
-    `node_urls`. `timeout` is the duration of a call in seconds, retries included. `min_height` is the
-    `verified_height` of an earlier client. Of `ssl_context`, only the certificate authorities are used.
+    `node_urls`. `timeout` is the duration of a call in seconds, retries included. `min_height` and
+    `epoch_proofs` come from an earlier client. Of `ssl_context`, only the certificate authorities are used.
 
     `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.
     """
@@ -51,6 +51,8 @@ class ClientCore:
         key_namespace: str = "default",
         timeout: float = 30.0,
         min_height: int = 0,
+        epoch_proofs: bytes | None = None,
+        checkpoint: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
@@ -59,6 +61,7 @@ class ClientCore:
         if ca_file is not None and ssl_context is not None:
             raise ValueError("ca_file and ssl_context exclude each other")
         self._genesis = genesis
+        self._checkpoint = checkpoint
         self._timeout = _check_timeout(timeout)
         self._settings = b"".join(
             [
@@ -69,26 +72,36 @@ class ClientCore:
                 encode_option(ssl_context, _encode_authorities),
             ]
         )
-        self._open_session(min_height)
+        self._open_session(min_height, epoch_proofs)
 
     @property
     def verified_height(self) -> int:
         """The highest height that a proof has shown. No later `read_account` is below it."""
         return call_method(self._session, "get_verified_height").read_integer()
 
+    @property
+    def epoch_proofs(self) -> bytes:
+        """Leads from the genesis to the latest verified epoch. Pass it to the next client, and to a `ProofVerifier`."""
+        return call_method(self._session, "get_epoch_proofs").read_bytes()
+
+    @property
+    def checkpoint(self) -> str:
+        """Names the latest verified epoch as `EPOCH:HEIGHT:HASH`, like `attestlog epoch status`."""
+        return call_method(self._session, "get_checkpoint").read_text()
+
     def close(self) -> None:
         """Closes the connections once the calls in progress have ended. A later call opens new ones."""
-        self._open_session(self.verified_height)
+        self._open_session(self.verified_height, self.epoch_proofs)
 
-    def _open_session(self, min_height: int) -> None:
+    def _open_session(self, min_height: int, epoch_proofs: bytes | None) -> None:
         settings = encode_integer("min_height", min_height) + self._settings
-        self._session = open_session(encode_text(self._genesis.json_text) + b"\1" + settings)
+        self._session = open_session(encode_trust(self._genesis, epoch_proofs, self._checkpoint) + b"\1" + settings)
         self._process_id = os.getpid()
 
     def _get_session(self) -> Session:
         # A child of `fork` has neither the threads nor the right to use the connections of its parent.
         if self._process_id != os.getpid():
-            self._open_session(self.verified_height)
+            self._open_session(self.verified_height, self.epoch_proofs)
         return self._session
 
     def _run_request(self, request: bytes) -> Reader:

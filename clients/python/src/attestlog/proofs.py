@@ -12,11 +12,10 @@ from ._messages import (
     encode_integer,
     encode_list,
     encode_option,
-    encode_text,
     open_session,
 )
 from .blocks import Block, Entry, Header, read_block, read_entries, read_entry, read_header
-from .genesis import Genesis
+from .genesis import Genesis, encode_trust
 from .operations import Operation, decode_id, encode_id, encode_operation
 
 _ACCOUNT_LAYOUT = struct.Struct("<Q3s16s??QQ")
@@ -58,9 +57,10 @@ class AbsenceStatement:
 class ProofVerifier:
     """Thread-safe. Reuse one: it caches certificates, which the receipts of a block share."""
 
-    def __init__(self, genesis: Genesis) -> None:
+    def __init__(self, genesis: Genesis, *, epoch_proofs: bytes | None = None, checkpoint: str | None = None) -> None:
+        """A proof of a later epoch needs a client's `epoch_proofs`. With `checkpoint`, no retired key counts."""
         self.genesis = genesis
-        self._session = open_session(encode_text(genesis.json_text) + b"\0")
+        self._session = open_session(encode_trust(genesis, epoch_proofs, checkpoint) + b"\0")
 
     def verify_finality(self, finality_proof: bytes) -> Header:
         """Returns the header that `finality_proof` shows to be final."""

@@ -8,6 +8,7 @@ use attestlog_client::http::{
     Client, ClientConfig, ClientError, Cursor, FollowerState, LookupItem, OutcomeReport,
 };
 use attestlog_client::{Outcome, deserialize_operations};
+use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::{Genesis, SigningKey};
 
 #[tokio::main(worker_threads = 2)]
@@ -30,7 +31,9 @@ async fn main() -> Result<()> {
 }
 
 async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<String>> {
-    if let ["open", genesis, gateway_urls, gateway_token, node_urls, node_token, signer] = *fields {
+    if let ["open", genesis, gateway_urls, gateway_token, node_urls, node_token, signer, proofs, checkpoint] =
+        *fields
+    {
         let parse_signer = |(index, seed): (&str, &str)| -> Result<_> {
             Ok((index.parse()?, SigningKey::from_seed(const_hex::decode_to_array(seed)?)))
         };
@@ -42,7 +45,14 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
             signer: signer.split_once(':').map(parse_signer).transpose()?,
             ..ClientConfig::default()
         };
-        clients.push(Client::new(Arc::new(Genesis::from_json(genesis)?), config)?);
+        let mut epochs = EpochChain::new(Arc::new(Genesis::from_json(genesis)?));
+        if !checkpoint.is_empty() {
+            epochs.require_checkpoint(checkpoint.parse()?)?;
+        }
+        if !proofs.is_empty() {
+            epochs.append_proofs(borsh::from_slice::<Vec<EpochProof>>(&const_hex::decode(proofs)?)?)?;
+        }
+        clients.push(Client::from_epochs(epochs, config)?);
         return Ok(vec![(clients.len() - 1).to_string()]);
     }
     let client =
@@ -65,6 +75,10 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
         ("read_balance", [id]) => {
             let proven = client.read_account(id.parse()?).await?;
             vec![proven.map(|proven| proven.state.account.balance.to_string()).unwrap_or_default()]
+        }
+        ("get_trust", _) => {
+            let epochs = client.get_verifier().get_epochs();
+            vec![const_hex::encode(borsh::to_vec(epochs.get_proofs(0))?), epochs.get_checkpoint().to_string()]
         }
         ("verify_receipt", [receipt]) => {
             vec![

@@ -1,17 +1,18 @@
 //! Balance reads.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 
 use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query};
-use attestlog_types::{Account, AccountState, NodeIndex};
+use attestlog_types::{Account, AccountState, Committee, NodeIndex};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
+use super::epochs::check_statement_count;
 use super::error::{ServerError, check_min_height};
 use super::server::Server;
+use super::verifier::is_blocking_set;
 use super::{Client, ClientError, read_random_bytes};
 
 /// The state of an account after the block of `proof`.
@@ -75,7 +76,8 @@ impl SharedRequest for AccountRequest {
 struct Denials {
     request: DenialRequest,
     min_height: u64,
-    stakes: Mutex<BTreeMap<NodeIndex, u64>>,
+    /// Each with its epoch.
+    verifiers: Mutex<BTreeSet<(u64, NodeIndex)>>,
 }
 
 impl Denials {
@@ -86,16 +88,15 @@ impl Denials {
         else {
             return Err(ServerError::new_mismatch());
         };
-        let genesis = server.trust.verifier.get_genesis();
-        let mut stakes = self.stakes.lock().expect("no holder panics");
-        for denial in denials {
-            check_min_height(denial.height, self.min_height)?;
-            if let Entry::Vacant(vacancy) = stakes.entry(denial.verifier) {
-                denial.verify(genesis, &self.request)?;
-                vacancy.insert(genesis.get_stake(denial.verifier));
-            }
-        }
-        if genesis.is_blocking(stakes.values().sum()) {
+        check_statement_count(denials.len(), 1)?;
+        denials.iter().try_for_each(|denial| check_min_height(denial.height, self.min_height))?;
+        let verify_all =
+            |committee: &Committee| denials.iter().try_for_each(|it| it.verify(committee, &self.request));
+        let committee = server.verify_statements(verify_all).await?;
+        let mut verifiers = self.verifiers.lock().expect("no holder panics");
+        verifiers.extend(denials.iter().map(|denial| (committee.epoch, denial.verifier)));
+        verifiers.retain(|(epoch, _)| *epoch == committee.epoch);
+        if is_blocking_set(&committee, verifiers.iter().map(|(_, verifier)| *verifier)) {
             return Ok(());
         }
         let account = self.request.account;
@@ -111,7 +112,7 @@ impl Client {
         let denials = &Denials {
             request: DenialRequest { account: id, nonce: read_random_bytes() },
             min_height: self.get_floor_height(),
-            stakes: Mutex::default(),
+            verifiers: Mutex::default(),
         };
         let read = |server, _| async move {
             let accounts = match min_height {

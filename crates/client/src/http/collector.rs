@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::evidence::{Evidence, ProvenOutcome};
 use super::lookup::LookupItem;
 use super::server::Server;
+use super::verifier::is_blocking_set;
 use super::{ProofVerifier, Shared};
 use crate::submitter::reconcile_group;
 use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_cluster_time_us};
@@ -38,7 +39,8 @@ impl OutcomeReport {
 struct Member {
     item: LookupItem,
     proven: Option<ProvenOutcome>,
-    statements: Vec<Arc<AbsenceStatement>>,
+    /// Each with its epoch.
+    statements: Vec<(u64, Arc<AbsenceStatement>)>,
     /// The URLs of the servers that claim that the id's part of the log is pruned.
     pruned_urls: Vec<String>,
     is_pruned: bool,
@@ -54,23 +56,23 @@ impl Member {
             return;
         }
         for statement in evidence.statements.get(&id).into_iter().flatten() {
-            self.statements.retain(|known| known.verifier != statement.verifier);
-            self.statements.push(statement.clone());
+            self.statements.retain(|(_, known)| known.verifier != statement.verifier);
+            self.statements.push((evidence.epoch, statement.clone()));
         }
         if evidence.pruned_ids.contains(&id) && !self.pruned_urls.contains(&server.url) {
             self.pruned_urls.push(server.url.clone());
         }
     }
 
-    fn get_outcome(&self, verifier: &ProofVerifier) -> Outcome {
+    fn get_outcome(&mut self, verifier: &ProofVerifier) -> Outcome {
         let id = self.item.get_id();
         if let Some(ProvenOutcome { receipt, .. }) = &self.proven {
             let expected = self.item.get_operation().unwrap_or(&receipt.get_entry().operation);
             return Outcome::from_receipt(expected, receipt.clone());
         }
-        if !self.statements.is_empty()
-            && verifier.is_blocking_set(self.statements.iter().map(|statement| &**statement))
-        {
+        let committee = verifier.get_committee();
+        self.statements.retain(|(epoch, _)| *epoch == committee.epoch);
+        if is_blocking_set(&committee, self.statements.iter().map(|(_, statement)| statement.verifier)) {
             let reason = UnknownReason::for_absent_id(verifier.get_genesis(), &id);
             return reason.map_or(Outcome::Expired, Outcome::Unknown);
         }
@@ -175,7 +177,11 @@ impl<'a> Collector<'a> {
                     .get_receipt()
                     .and(member.proven)
                     .map(|proven| proven.portable_receipt),
-                absence: if matches!(outcome, Outcome::Expired) { member.statements } else { Vec::new() },
+                absence: if matches!(outcome, Outcome::Expired) {
+                    member.statements.into_iter().map(|(_, statement)| statement).collect()
+                } else {
+                    Vec::new()
+                },
                 group_differs: group_differs || matches!(outcome, Outcome::GroupConflict(_)),
                 detail: is_pending.then(|| {
                     detail.clone().unwrap_or_else(|| "no request was sent before the timeout".into())

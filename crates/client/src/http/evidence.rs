@@ -3,10 +3,11 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use attestlog_types::wire::{RelayedAnswer, encode_frame};
-use attestlog_types::{AbsenceStatement, BlockReceipt, TransferId};
+use attestlog_types::wire::{MAX_LOOKUP_IDS, RelayedAnswer, encode_frame};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, TransferId};
 use bytes::Bytes;
 
+use super::epochs::check_statement_count;
 use super::error::{ServerError, quote_text};
 use super::server::Server;
 use crate::Receipt;
@@ -26,6 +27,8 @@ pub(super) struct Evidence {
     keyed_ids: HashMap<u64, TransferId>,
     /// The verified statements that list each id.
     pub statements: HashMap<TransferId, Vec<Arc<AbsenceStatement>>>,
+    /// In which those statements were signed.
+    pub epoch: u64,
     /// The server's claim that retention has removed these ids' part of the log.
     pub pruned_ids: HashSet<TransferId>,
     /// The server's explanation of the ids without a proof.
@@ -51,13 +54,17 @@ impl Evidence {
             server.verify_finality(&mut receipt.finality).await?;
             evidence.add_receipt(Arc::new(receipt));
         }
-        for statement in answer.absence.into_iter().chain(expiry_proof).map(Arc::new) {
-            server.trust.verifier.verify_absence(&statement)?;
+        let statements = Vec::from_iter(answer.absence.into_iter().chain(expiry_proof).map(Arc::new));
+        if !statements.is_empty() {
+            check_statement_count(statements.len(), id_count.div_ceil(MAX_LOOKUP_IDS))?;
+            let verify_all =
+                |committee: &Committee| statements.iter().try_for_each(|it| it.verify(committee));
+            evidence.epoch = server.verify_statements(verify_all).await?.epoch;
+        }
+        for statement in statements {
             for id in &statement.ids {
                 evidence.statements.entry(*id).or_default().push(statement.clone());
             }
-            // Their number has no bound, so the caller's deadline must be able to end this loop.
-            tokio::task::coop::consume_budget().await;
         }
         Ok(evidence)
     }

@@ -4,7 +4,6 @@ use std::error::Error;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use attestlog_types::FinalityProof;
 use attestlog_types::wire::{Answer, MAX_REPLY_BYTES, Query, QueryError, QueryReply, encode_frame};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -141,13 +140,6 @@ impl Server {
             }
             reply => Ok(reply??.answer),
         }
-    }
-
-    /// Verifies `proof`, which this server sent, and raises the verified height to its header.
-    pub async fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), ServerError> {
-        self.trust.verifier.verify_finality(proof)?;
-        self.trust.raise_verified_height(proof.header.height);
-        Ok(())
     }
 
     pub fn get_health(&self) -> Health {

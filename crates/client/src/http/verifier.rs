@@ -1,13 +1,14 @@
 //! Verification of proofs, without I/O.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
-    AbsenceStatement, Block, FinalityProof, Genesis, Header, Operation, RangeReceipt, TransferId, VerifyError,
+    AbsenceStatement, Block, Committee, FinalityProof, Genesis, Header, NodeIndex, Operation, RangeReceipt,
+    TransferId, VerifyError,
 };
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -20,29 +21,70 @@ use crate::finality_verifier::FinalityVerifier;
 /// Reuse one: it caches certificates, which the receipts of a block share.
 pub struct ProofVerifier {
     genesis: Arc<Genesis>,
-    epochs: EpochChain,
-    certificates: FinalityVerifier,
+    /// Locked only to clone or replace it.
+    epochs: RwLock<EpochChain>,
+    /// Separate, because only a stored proof may rest on retired keys.
+    reply_certificates: FinalityVerifier,
+    stored_certificates: FinalityVerifier,
 }
 
 impl ProofVerifier {
-    pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { epochs: EpochChain::new(genesis.clone()), genesis, certificates: FinalityVerifier::default() }
+    /// `epochs` must reach the epoch of each proof. If it requires a checkpoint, no proof may rest on retired keys.
+    pub fn new(epochs: EpochChain) -> Self {
+        Self {
+            genesis: epochs.get_genesis().clone(),
+            epochs: RwLock::new(epochs),
+            reply_certificates: FinalityVerifier::default(),
+            stored_certificates: FinalityVerifier::default(),
+        }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
-    /// Afterwards `proof` holds a valid certificate, which may be another than it arrived with.
-    pub(super) fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
-        self.certificates.verify_proof(&self.epochs, proof, |header| self.epochs.check_anchor(header))
+    pub fn get_epochs(&self) -> EpochChain {
+        self.epochs.read().expect("no holder panics").clone()
     }
 
-    /// A stored proof must be valid by itself, so a cached certificate cannot stand in for its own.
+    pub(super) fn get_committee(&self) -> Arc<Committee> {
+        self.epochs.read().expect("no holder panics").get_latest().clone()
+    }
+
+    /// Ignores a `candidate` that a concurrent request has overtaken.
+    pub(super) fn adopt_epochs(&self, candidate: EpochChain) {
+        let mut epochs = self.epochs.write().expect("no holder panics");
+        let latest_epoch = epochs.get_latest().epoch;
+        let extends_known = candidate.get_proofs(0).get(..latest_epoch as usize).is_some_and(|proofs| {
+            proofs.last().map(|proof| proof.boundary)
+                == epochs.get_proofs(0).last().map(|proof| proof.boundary)
+        });
+        if extends_known {
+            *epochs = candidate;
+        }
+    }
+
+    /// Trusts no retired key, unless current verifiers have confirmed the certified header. Afterwards `proof` holds
+    /// a valid certificate, which may be another than it arrived with.
+    pub(super) fn verify_finality(
+        &self,
+        proof: &mut FinalityProof,
+        is_confirmed: bool,
+    ) -> Result<(), VerifyError> {
+        let epochs = self.get_epochs();
+        let check_anchor = |header: &Header| if is_confirmed { Ok(()) } else { epochs.check_anchor(header) };
+        self.reply_certificates.verify_proof(&epochs, proof, check_anchor)
+    }
+
+    /// A proof that was stored during its own epoch has no link to the boundary. It must be valid by itself, so a
+    /// cached certificate cannot stand in for its own.
     fn verify_stored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
-        let mut verified = proof.clone();
-        self.verify_finality(&mut verified)?;
-        if verified == *proof { Ok(()) } else { proof.verify(&self.genesis) }
+        let (epochs, mut verified) = (self.get_epochs(), proof.clone());
+        if epochs.get_required_checkpoint().is_some() {
+            epochs.check_anchor(proof.get_certified_header())?;
+        }
+        self.stored_certificates.verify_proof(&epochs, &mut verified, |_| Ok(()))?;
+        if verified == *proof { Ok(()) } else { epochs.verify_linked_finality(proof) }
     }
 
     /// Returns the header that the canonical `FinalityProof` shows to be final.
@@ -108,25 +150,39 @@ impl ProofVerifier {
         decode_blocks(blocks).map_err(|error| ClientError::Verification(error.0))
     }
 
-    /// One statement proves nothing by itself; see [`is_absent`](Self::is_absent).
-    pub fn verify_absence(&self, statement: &AbsenceStatement) -> Result<(), VerifyError> {
-        statement.verify(&self.genesis)
+    /// Returns the epoch in which `statement` was signed. One statement proves nothing; see [`is_absent`](Self::is_absent).
+    pub fn verify_absence(&self, statement: &AbsenceStatement) -> Result<u64, VerifyError> {
+        let epochs = self.get_epochs();
+        epochs.check_checkpoint_reached()?;
+        let first_epoch = epochs.get_required_checkpoint().map_or(0, |checkpoint| checkpoint.epoch);
+        let mut committees = epochs.get_committees()[first_epoch as usize..].iter().rev();
+        match committees.find(|committee| statement.verify(committee).is_ok()) {
+            Some(committee) => Ok(committee.epoch),
+            None => statement.verify(epochs.get_latest()).map(|()| epochs.get_latest().epoch),
+        }
     }
 
-    /// Returns whether distinct verifiers with a third of the stake list `id` in the verified `statements`.
+    /// Returns whether distinct verifiers with a third of one epoch's stake list `id` in valid `statements`.
     pub fn is_absent(&self, id: &TransferId, statements: &[AbsenceStatement]) -> bool {
-        self.is_blocking_set(statements.iter().filter(|statement| statement.ids.contains(id)))
+        let listing = statements.iter().filter(|statement| statement.ids.contains(id));
+        let signed =
+            Vec::from_iter(listing.filter_map(|it| Some((self.verify_absence(it).ok()?, it.verifier))));
+        self.get_epochs().get_committees().iter().any(|committee| {
+            let of_epoch = signed.iter().filter(|(epoch, _)| *epoch == committee.epoch);
+            is_blocking_set(committee, of_epoch.map(|(_, verifier)| *verifier))
+        })
     }
 
     /// Returns whether `id` is proven unpaid. One that is older than the genesis may have been paid before it.
     pub fn is_expired(&self, id: &TransferId, statements: &[AbsenceStatement]) -> bool {
         UnknownReason::for_absent_id(&self.genesis, id).is_none() && self.is_absent(id, statements)
     }
+}
 
-    pub(super) fn is_blocking_set<'a>(&self, statements: impl Iterator<Item = &'a AbsenceStatement>) -> bool {
-        let verifiers = BTreeSet::from_iter(statements.map(|statement| statement.verifier));
-        self.genesis.is_blocking(verifiers.into_iter().map(|verifier| self.genesis.get_stake(verifier)).sum())
-    }
+/// Counts each of `verifiers` once.
+pub(super) fn is_blocking_set(committee: &Committee, verifiers: impl Iterator<Item = NodeIndex>) -> bool {
+    committee
+        .is_blocking(BTreeSet::from_iter(verifiers).into_iter().map(|node| committee.get_stake(node)).sum())
 }
 
 /// A key belongs to a call, so a caller's operation need not have it.

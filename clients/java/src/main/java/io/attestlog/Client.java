@@ -46,6 +46,16 @@ public final class Client implements AutoCloseable {
         return dispatcher.session.callMethod(new RequestWriter("get_verified_height")).readLong();
     }
 
+    /** Returns the proofs that lead to the latest verified epoch, for {@link Genesis#withEpochProofs}. */
+    public byte[] epochProofs() {
+        return dispatcher.session.callMethod(new RequestWriter("get_epoch_proofs")).readBytes();
+    }
+
+    /** Names the latest verified epoch as {@code EPOCH:HEIGHT:HASH}, like {@code attestlog epoch status}. */
+    public String checkpoint() {
+        return dispatcher.session.callMethod(new RequestWriter("get_checkpoint")).readText();
+    }
+
     /**
      * Returns an outcome for each operation, {@code PENDING} if none is proven within the timeout. It is safe to repeat.
      *

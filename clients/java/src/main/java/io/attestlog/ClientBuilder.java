@@ -81,7 +81,7 @@ public final class ClientBuilder {
 
     /** Connections open on first use. */
     public Client build() {
-        RequestWriter settings = new RequestWriter(genesis.json).writeBoolean(true).writeLong(verifiedHeight);
+        RequestWriter settings = genesis.createSettings().writeBoolean(true).writeLong(verifiedHeight);
         settings.writeList(gatewayUrls, RequestWriter::writeText).writeText(gatewayToken);
         settings.writeList(nodeUrls, RequestWriter::writeText).writeText(nodeToken);
         settings.writeNullable(signer, Signer::writeSigner).writeText(keyNamespace);

@@ -11,7 +11,7 @@ public final class ProofVerifier {
     private final Session session;
 
     public ProofVerifier(Genesis genesis) {
-        session = new Session(new RequestWriter(genesis.json).writeBoolean(false));
+        session = new Session(genesis.createSettings().writeBoolean(false));
     }
 
     /** Returns the outcome that {@code receipt} proves. Its operation must equal {@code expected}, unless that is null. */
