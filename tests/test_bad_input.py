@@ -60,7 +60,7 @@ BAD_IDS = [str(uuid.UUID(int=0)), str(uuid.uuid4()), "", "payment-1", 7, None]
         ("id", [*BAD_IDS, generate_id()[:19] + "0" + generate_id()[20:], generate_id()[:-1], generate_id() + "0"]),
         ("linked", [True, "true", 1]),
         ("code", [-1, 65_536, 0.5]),
-        ("reference", ["00", "0" * 33, "g" * 32, 1]),
+        ("reference", ["0" * 17, "é", "0" * 33, "g" * 32, 1]),
         ("ammount", ["1"]),
     ],
 )

@@ -148,3 +148,19 @@ def test_key_survives_failover_wiped_nodes_and_a_restart(cluster):
     cluster.run_command("cluster", "up")
     assert pay(cluster, make_payment(payer), "faults") == results
     assert read_account(cluster, payer, "balance") == ("899",)
+
+
+def test_key_hold_and_statement_survive_an_epoch_change(cluster, tmp_path):
+    payer = open_wallet(cluster, ISSUER, 1000)
+    hold = {"kind": "hold", "debit": payer, "credit": 1, "amount": 100, "timeout_seconds": 3600}
+    results = submit_operations(cluster, hold, key="epoch")
+    cluster.run_command("cluster", "rekey", "verifier-2")
+    for server in (GATEWAY, SECOND_GATEWAY):
+        assert submit_operations(cluster, hold, key="epoch", server=server) == results
+    assert cluster.fetch_json(f"/v1/holds/{results[0]['id']}")["amount"] == "100"
+
+    path = tmp_path / "statement.json"
+    path.write_text(json.dumps(cluster.fetch_json(f"/v1/accounts/{payer}/statement")))
+    command = [cluster.binary, "verify", "statement", path, "--genesis", cluster.directory / "genesis.json", "--json"]
+    facts = json.loads(subprocess.check_output(command))
+    assert (facts["epoch"], facts["balance"], facts["held"]) == (1, "1000", "100")

@@ -20,7 +20,7 @@ from harness.workload import create_transfers, generate_id
 MEBIBYTE = 2**20
 MEMORY_ALLOWANCE_BYTES = 768 * MEBIBYTE
 SERVERS = ["gateway", "verifier-0", "sequencer-0", "observer-0"]
-SUBMIT_PATHS = ["/v1/transfers", "/v1/envelopes"]
+SUBMIT_PATHS = ["/v1/transfers", "/v1/operations", "/v1/envelopes", "/v1/submit/operations", "/v1/submit/envelope"]
 MONITOR_PATHS = ["/v1/status", "/metrics"]
 
 
@@ -75,7 +75,7 @@ def test_every_operation_needs_a_valid_token(cluster, server):
     with expect_no_entries(cluster):
         for token in ["", "wrong", cluster.token[:-1], cluster.token + "0", stored_hash]:
             for path, body in list_requests(cluster):
-                is_served = server == "gateway" or path not in SUBMIT_PATHS
+                is_served = server == "gateway" or not (path in SUBMIT_PATHS or path.endswith("/statement"))
                 status_code = cluster.send_raw_request(server, path, body, token)[0]
                 assert status_code in ([401] if is_served else [401, 404, 405]), (path, token)
 
@@ -169,7 +169,7 @@ def test_node_does_not_start_with_a_key_outside_the_genesis(cluster, tmp_path):
     shutil.copy(cluster.directory / "tokens.toml", tmp_path)
     subprocess.run([cluster.binary, "keygen", "--dir", tmp_path, "--name", "sequencer-0"], check=True)
     result = impostor.try_command("node", "--name", "sequencer-0")
-    assert result.returncode == 1 and "genesis" in result.stderr, result
+    assert result.returncode == 1 and "which it has in epoch 0" in result.stderr, result
 
 
 def test_secrets_are_private_and_stay_out_of_the_logs(cluster):

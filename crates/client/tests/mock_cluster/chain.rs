@@ -111,8 +111,7 @@ impl Chain {
     }
 
     pub fn prove_accounts(&self, ids: &[u64], height: u64) -> Option<AccountMultiproof> {
-        let proofs = ids.iter().filter_map(|id| self.ledger.prove_account(*id, height).unwrap());
-        AccountMultiproof::merge_proofs(proofs.collect())
+        self.ledger.prove_accounts(ids, height).unwrap()
     }
 
     pub fn list_entries(&self) -> Vec<LoggedEntry> {

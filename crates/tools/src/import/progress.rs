@@ -183,7 +183,7 @@ impl Progress {
         let (entry, row) = (receipt.get_entry(), &self.rows[index]);
         let id = entry.operation.id;
         ensure!(
-            entry.operation == Operation { id, ..row.operation },
+            entry.operation.is_same_request(&Operation { id, ..row.operation }),
             "line {}: id {id} belongs to an operation with other content",
             row.line
         );

@@ -1,0 +1,115 @@
+//! Groups with an idempotency key.
+
+use std::time::Duration;
+
+use attestlog_client::{Outcome, PendingCause, SubmitterConfig};
+use attestlog_types::wire::{Answer, Query, QueryError};
+use attestlog_types::{KeyHash, Operation, ResultCode};
+
+use crate::cluster::*;
+
+fn add_key(operation: Operation) -> Operation {
+    Operation { idempotency_key: Some(KeyHash::new("default", "order-17").unwrap()), ..operation }
+}
+
+/// Returns a payment and its fee with new ids.
+fn create_attempt() -> Vec<Operation> {
+    vec![add_key(link(create_transfer(5))), create_transfer(1)]
+}
+
+fn list_positions(outcomes: &[Outcome]) -> Vec<u64> {
+    outcomes.iter().map(|outcome| outcome.get_receipt().unwrap().get_position()).collect()
+}
+
+fn count_payments(cluster: &MockCluster) -> usize {
+    cluster.lock_chain().list_entries().iter().filter(|logged| logged.entry.get_movement().is_some()).count()
+}
+
+#[tokio::test]
+async fn retry_returns_the_first_outcomes_whatever_a_minority_serves() {
+    let cluster = MockCluster::start();
+    cluster.commit_operations(vec![create_transfer(7), create_transfer(8)]);
+    let submitter = cluster.start_submitter().await;
+    let first_positions = list_positions(&submitter.submit(create_attempt()).await.unwrap());
+    cluster.tamper_with_replies(|chain, node, reply| {
+        let Answer::Entries(receipt) = &mut reply.answer else { return };
+        let read_entries =
+            |position, count| chain.answer_query(node, &Query::Entries { position, count }).unwrap();
+        match node % 4 {
+            0 => *receipt = None,
+            1 => receipt
+                .iter_mut()
+                .for_each(|receipt| receipt.entries[0].result = ResultCode::InsufficientFunds),
+            // Valid receipts, of another group and of too few members.
+            2 => *reply = read_entries(0, 2),
+            _ => *reply = read_entries(2, 1),
+        }
+    });
+    for _ in 0..ROTATION_LENGTH {
+        // Each reader starts without demoted nodes.
+        let outcomes = cluster.start_submitter().await.submit(create_attempt()).await.unwrap();
+        assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+        assert_eq!(list_positions(&outcomes), first_positions);
+    }
+    assert_eq!(count_payments(&cluster), 4);
+}
+
+#[tokio::test]
+async fn retry_that_repeats_only_some_ids_returns_the_first_outcomes() {
+    let cluster = MockCluster::start();
+    let (submitter, first) = (cluster.start_submitter().await, create_attempt());
+    let first_positions = list_positions(&submitter.submit(first.clone()).await.unwrap());
+    for kept_index in 0..2 {
+        let mut retry = create_attempt();
+        retry[kept_index] = Operation { origin: 9, ..first[kept_index] };
+        let outcomes = submitter.submit(retry).await.unwrap();
+        assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+        assert_eq!(list_positions(&outcomes), first_positions);
+    }
+}
+
+#[tokio::test]
+async fn id_of_another_request_is_a_conflict_and_binds_no_key() {
+    let (cluster, transfer) = (MockCluster::start(), create_transfer(5));
+    let submitter = cluster.start_submitter().await;
+    submitter.submit(vec![transfer]).await.unwrap();
+    assert_eq!(describe_outcomes(&submitter.submit(vec![add_key(transfer)]).await.unwrap()), ["conflict"]);
+    assert_eq!(describe_outcomes(&submitter.submit(create_attempt()).await.unwrap()), ["committed"; 2]);
+}
+
+#[tokio::test]
+async fn unread_first_attempt_is_pending_and_a_pruned_one_is_unknown() {
+    let cluster = MockCluster::start();
+    cluster.commit_operations(create_attempt());
+    let set_answer = |answer: Result<Answer, QueryError>| {
+        cluster.set_query_handler(cluster.keys.genesis.get_nodes(), move |chain, node, query| {
+            let reply = chain.answer_query(node, query);
+            let Query::Entries { .. } = query else { return Some(reply) };
+            Some(answer.clone().map(|answer| attestlog_types::wire::QueryReply { answer, ..reply.unwrap() }))
+        })
+    };
+    set_answer(Err(QueryError::Unavailable("a gap".into())));
+    let config = SubmitterConfig { timeout: Duration::from_millis(500), ..Default::default() };
+    let outcomes = cluster.start_submitter_with(config).await.submit(create_attempt()).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["pending"; 2]);
+
+    set_answer(Ok(Answer::Entries(None)));
+    let outcomes = cluster.start_submitter().await.submit(create_attempt()).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["history_pruned"; 2]);
+    assert_eq!(count_payments(&cluster), 2);
+}
+
+#[tokio::test]
+async fn expired_ids_are_replaced_unless_the_envelope_is_signed() {
+    let (cluster, old_transfer) = (MockCluster::start(), add_key(create_dated_transfer(-1_800_000)));
+    let submitter = cluster.start_submitter().await;
+    let outcomes = submitter.submit_envelope(cluster.keys.sign_envelope(vec![old_transfer])).await.unwrap();
+    assert!(matches!(outcomes[..], [Outcome::Pending(PendingCause::UnusableIds)]), "{outcomes:?}");
+
+    let unkeyed = create_dated_transfer(-1_800_000);
+    for _ in 0..2 {
+        let outcomes = submitter.submit(vec![unkeyed, old_transfer]).await.unwrap();
+        assert_eq!(describe_outcomes(&outcomes), ["expired", "committed"]);
+    }
+    assert_eq!(count_payments(&cluster), 1);
+}
