@@ -8,6 +8,7 @@ pub(crate) mod keyed;
 mod old_operations;
 mod partition;
 mod recovery;
+mod round_trip;
 mod router;
 mod signers;
 mod submission;

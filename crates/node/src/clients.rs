@@ -121,7 +121,7 @@ fn estimate_cost(frame_bytes: usize, screening: Screening, refusal: Option<&Serv
         | Some(ServerMessage::Refused {
             refusal: Refusal::NotSequencer | Refusal::Overloaded { .. }, ..
         })
-        | Some(ServerMessage::Reply { reply: Err(QueryError::Overloaded), .. }) => cost,
+        | Some(ServerMessage::Reply { reply: Err(QueryError::Overloaded), .. } | ServerMessage::Pong) => cost,
         Some(_) => cost * INVALID_REQUEST_FACTOR,
     }
 }
@@ -168,7 +168,7 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the refusal, if there is one.
+    /// Returns the immediate answer, if there is one. It is charged as a refusal.
     fn handle_request(&self, frame: &[u8]) -> std::io::Result<(Screening, Option<ServerMessage>)> {
         Ok(match borsh::from_slice(frame)? {
             ClientRequest::Submit { request_id, may_forward, envelope } => {
@@ -182,6 +182,7 @@ impl Session {
                 self.shared.replica.verify_pooled_envelopes();
                 (screening, admission.err().map(|refusal| ServerMessage::Refused { request_id, refusal }))
             }
+            ClientRequest::Ping => (Screening::Unneeded, Some(ServerMessage::Pong)),
             ClientRequest::Query { request_id, min_height, query } => {
                 let error = self.start_query(request_id, min_height, query, frame.len()).err();
                 (

@@ -215,7 +215,7 @@ impl Client {
                 ServerMessage::Forwarding(offers_forwarding) => {
                     connection.offers_forwarding = offers_forwarding
                 }
-                ServerMessage::Epoch(_) => {}
+                ServerMessage::Epoch(_) | ServerMessage::Pong => {}
                 ServerMessage::Reply { .. } => unreachable!("queries do not use the connection"),
             }
         }

@@ -69,6 +69,8 @@ pub enum ClientRequest {
         min_height: u64,
         query: Query,
     },
+    /// Measures the round trip. The answer is `ServerMessage::Pong`.
+    Ping,
 }
 
 impl ClientRequest {
@@ -106,6 +108,7 @@ pub enum ServerMessage {
     Forwarding(bool),
     /// The proof that opened the node's latest epoch. Sent on connecting and at each change.
     Epoch(Arc<EpochProof>),
+    Pong,
 }
 
 /// Why one sequencer did not take an envelope. It proves nothing about other sequencers.

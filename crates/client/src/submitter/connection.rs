@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_network::{ClientConnection, FrameReader, FrameSender};
+use attestlog_network::{ClientConnection, FrameSender};
 use attestlog_types::NodeIndex;
 use attestlog_types::wire::{
     Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame,
@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::event::{Event, EventDecoder};
+use super::round_trip::RoundTripMeter;
 use crate::NodeError;
 use crate::cluster::{Cluster, create_header_query, read_message};
 use crate::reader::Connections;
@@ -92,7 +93,7 @@ impl SequencerConnection {
         for event in [announcements.accepting, announcements.forwarding].into_iter().flatten() {
             self.send_event(ConnectionEvent::Message(event)).await;
         }
-        self.forward_messages(&mut connection.reader).await
+        self.forward_messages(connection).await
     }
 
     /// Waits until the sequencer's log holds the latest verified header, so that no envelope goes to a log that
@@ -126,11 +127,17 @@ impl SequencerConnection {
     }
 
     /// Certificates are verified here, so that a flood of false ones delays no other connection.
-    async fn forward_messages(&self, reader: &mut FrameReader) -> Result<Infallible, NodeError> {
-        let mut decoder = EventDecoder::default();
+    async fn forward_messages(&self, connection: &mut ClientConnection) -> Result<Infallible, NodeError> {
+        let (mut decoder, mut meter) = (EventDecoder::default(), RoundTripMeter::new());
         loop {
-            let mut message = read_message(reader).await?;
+            meter.ping_if_due(&connection.sender);
+            let mut message = read_message(&mut connection.reader).await?;
             match &mut message {
+                ServerMessage::Pong => {
+                    if let Some(round_trip) = meter.record_pong() {
+                        self.send_event(ConnectionEvent::Message(Event::RoundTrip(round_trip))).await;
+                    }
+                }
                 ServerMessage::Epoch(proof) => {
                     self.cluster.handle_epoch_notice(self.node, proof.clone()).await?
                 }

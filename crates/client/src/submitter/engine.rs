@@ -375,6 +375,7 @@ impl Engine {
             Event::Receipt(claim) => self.handle_receipt(index, claim)?,
             Event::Refused(request_id, refusal) => self.handle_refusal(index, request_id, refusal),
             Event::Forwarding(offers_forwarding) => self.router.handle_offer(index, offers_forwarding),
+            Event::RoundTrip(round_trip) => self.router.handle_round_trip(index, Some(round_trip)),
             Event::Accepting(is_accepting) => {
                 self.router.handle_accepting(index, is_accepting, self.now.instant);
                 self.statistics.lock().has_accepting_sequencer = self.has_accepting_sequencer();

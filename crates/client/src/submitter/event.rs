@@ -1,6 +1,7 @@
 //! What a sequencer tells a submitter, with every finality proof verified.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_types::wire::{Refusal, ServerMessage};
 use attestlog_types::{Entry, Envelope, FinalityProof, Hash, IndexedEffect, RangeReceipt, ResultCode};
@@ -23,6 +24,7 @@ pub struct ReceiptClaim {
 pub enum Event {
     Accepting(bool),
     Forwarding(bool),
+    RoundTrip(Duration),
     Receipt(ReceiptClaim),
     Refused(RequestId, Refusal),
 }
@@ -61,7 +63,7 @@ impl EventDecoder {
                 }))
             }
             ServerMessage::Refused { request_id, refusal } => Some(Event::Refused(request_id, refusal)),
-            ServerMessage::Reply { .. } | ServerMessage::Epoch(_) => None,
+            ServerMessage::Reply { .. } | ServerMessage::Epoch(_) | ServerMessage::Pong => None,
         })
     }
 }

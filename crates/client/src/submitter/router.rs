@@ -254,6 +254,11 @@ impl Router {
         self.selector.set_offer(index, offers_forwarding);
     }
 
+    /// `None` forgets the earlier measurements.
+    pub fn handle_round_trip(&mut self, index: usize, round_trip: Option<Duration>) {
+        self.selector.record_round_trip(index, round_trip);
+    }
+
     /// The first call for a connection also says that it is open.
     pub fn handle_accepting(&mut self, index: usize, is_accepting: bool, now: Instant) {
         let sequencer = &mut self.sequencers[index];
@@ -299,6 +304,7 @@ impl Router {
     pub fn handle_disconnect(&mut self, index: usize) {
         let old = mem::take(&mut self.sequencers[index]);
         self.selector.set_offer(index, false);
+        self.handle_round_trip(index, None);
         self.route_envelopes(old.channels.iter().flat_map(Channel::list_envelopes));
     }
 

@@ -196,6 +196,7 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
                 node.submit_count += 1;
                 (node.handle_submit)(chain, request_id, envelope)
             }
+            ClientRequest::Ping => vec![ServerMessage::Pong],
             ClientRequest::Query { request_id, query, .. } => (node.handle_query)(chain, index, &query)
                 .map(|reply| ServerMessage::Reply { request_id, reply: reply.map(Box::new) })
                 .into_iter()

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use attestlog_client::engine::{Engine, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes};
+use attestlog_client::engine::{
+    Engine, Event as EngineEvent, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes,
+};
 use attestlog_client::{LookupResult, NodeError, SubmitterConfig};
 use attestlog_driver::DriverEvent;
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
@@ -151,7 +153,7 @@ impl Submitters {
     }
 
     /// Closes the links to sequencers that have stopped or are reachable again, and opens the missing ones.
-    fn update_links(&mut self, world: &World, processes: &[Process], index: usize) {
+    fn update_links(&mut self, world: &mut World, processes: &[Process], index: usize) {
         let Submitter { engine, links, .. } = &mut self.submitters[index];
         for (sequencer, slot) in links.iter_mut().enumerate() {
             let process = &processes[get_process_index(world, sequencer)];
@@ -164,6 +166,11 @@ impl Submitters {
                 (Some(link), _) => link.is_broken |= !is_reachable,
                 (None, Some((runtime, boot))) if is_reachable && process.paused_tasks.is_none() => {
                     self.link_count += 1;
+                    let delay_us =
+                        world.draw_link_delay(index as NodeIndex, process.machine.index as NodeIndex);
+                    // Stands in for the connection's pings.
+                    let round_trip = EngineEvent::RoundTrip(Duration::from_micros(2 * delay_us));
+                    engine.handle_event(sequencer, round_trip).expect("only a receipt can be invalid");
                     let id = LinkId { submitter: index, sequencer, serial: self.link_count };
                     let sink = Arc::new(LinkSink { id, outbox: self.outbox.clone() });
                     *slot = Some(Link {

@@ -13,6 +13,8 @@ const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(64);
 const MIN_ENVELOPES_PER_TRIAL: u32 = 16;
 /// Long enough that the receipts which a leader withholds each time stay below 1% of all.
 const STANDBY_PREFERENCE: Duration = Duration::from_secs(120);
+/// A sequencer whose round trip exceeds the shortest by this much is in another site.
+const MIN_SITE_DISTANCE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Selection {
@@ -26,6 +28,10 @@ struct Candidate {
     offers_forwarding: bool,
     /// Smoothed. Zero until the first sample, so that every candidate is tried.
     latency: Duration,
+    /// The shortest one of the standby's connection.
+    round_trip: Option<Duration>,
+    /// It is in the client's site, and at least half of the sequencers are not.
+    is_local: bool,
     next_trial_time: Option<Instant>,
     trial_interval: Duration,
 }
@@ -36,6 +42,8 @@ impl Candidate {
             forwarder,
             offers_forwarding: false,
             latency: Duration::ZERO,
+            round_trip: None,
+            is_local: false,
             next_trial_time: None,
             trial_interval: MIN_TRIAL_INTERVAL,
         }
@@ -69,6 +77,17 @@ impl PathSelector {
         self.get_candidate(Some(index)).offers_forwarding = offers_forwarding;
     }
 
+    pub fn record_round_trip(&mut self, index: usize, round_trip: Option<Duration>) {
+        let candidate = self.get_candidate(Some(index));
+        candidate.round_trip = round_trip.map(|new| candidate.round_trip.map_or(new, |old| old.min(new)));
+        let mut round_trips: Vec<_> = self.candidates.iter().filter_map(|it| it.round_trip).collect();
+        round_trips.sort_unstable();
+        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        for candidate in &mut self.candidates {
+            candidate.is_local = candidate.round_trip.is_some_and(|own| own + MIN_SITE_DISTANCE < median);
+        }
+    }
+
     /// A standby sends receipts from its own copy of the log, so a leader cannot withhold them.
     pub fn prefer_standbys(&mut self, now: Instant) {
         self.preference_end_time = Some(now + STANDBY_PREFERENCE);
@@ -77,7 +96,8 @@ impl PathSelector {
             (MAX_TRIAL_INTERVAL, Some(now + MAX_TRIAL_INTERVAL));
     }
 
-    /// Chooses among the standbys that offer forwarding and the direct path.
+    /// Chooses among the standbys that offer forwarding and the direct path. Across sites every sequencer collects
+    /// votes, so the one of the client's site has its receipts first, whether it leads or not.
     pub fn select_path(
         &mut self,
         now: Instant,
@@ -87,10 +107,22 @@ impl PathSelector {
         let needs_offer = self.preference_end_time.is_none_or(|time| time <= now);
         let is_eligible = |candidate: &Candidate| {
             candidate.forwarder.map_or(has_live_leader, |index| {
-                (candidate.offers_forwarding || !needs_offer) && is_standby(index)
+                (candidate.offers_forwarding || candidate.is_local || !needs_offer) && is_standby(index)
             })
         };
-        let best = self.find_best(is_eligible)?;
+        let is_leader_local =
+            self.candidates.iter().any(|it| it.is_local && !it.forwarder.is_some_and(&is_standby));
+        let is_local = |it: &Candidate| it.is_local || (it.forwarder.is_none() && is_leader_local);
+        // It should be the fastest, so it gets less tolerance than the others.
+        let max_latency = self.find_lowest_latency(is_eligible)? * 9 / 8;
+        let local =
+            self.candidates.iter().rfind(|it| is_local(it) && is_eligible(it) && it.latency <= max_latency);
+        if let Some(local) = local {
+            // A trial of another site would only add to the tail.
+            return Some(Selection { forwarder: local.forwarder, is_trial: false });
+        }
+        let best =
+            self.find_best(|it| is_eligible(it) && !it.is_local).or_else(|| self.find_best(is_eligible))?;
         self.envelopes_since_trial = self.envelopes_since_trial.saturating_add(1);
         let is_due = |candidate: &&mut Candidate| {
             is_eligible(candidate)
@@ -147,10 +179,11 @@ impl PathSelector {
         // A slow leader makes every standby look slow. If the direct path kept its old record, all clients would
         // then send their packets to that leader. So only a direct envelope can show that path to be faster.
         // An envelope that was sent before that result must not undo it, or standbys that all lie would stay in use.
-        let smoothed = candidate.latency;
+        // A local standby is exempt, because no trial runs beside it.
+        let (smoothed, is_exempt) = (candidate.latency, selection.is_trial || candidate.is_local);
         if selection.forwarder.is_none() {
             self.direct_result_time = Some(now);
-        } else if !selection.is_trial && self.direct_result_time.is_none_or(|time| time + latency <= now) {
+        } else if !is_exempt && self.direct_result_time.is_none_or(|time| time + latency <= now) {
             let direct = self.get_candidate(None);
             direct.latency = direct.latency.max(smoothed);
         }
