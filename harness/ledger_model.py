@@ -8,12 +8,12 @@ from functools import partial
 from typing import NamedTuple
 
 from harness.crypto import hash_tagged
-from harness.formats import BOUNDARY_FLAG, Account, Header, Json, Signer, get_genesis_signers
+from harness.formats import Account, Header, Json, Signer, get_genesis_signers
 from harness.model import Entry, get_id_result, get_result
 
 MAX_BALANCE = 2**64 - 1
 TRANSFER, DEBIT_ISSUER, FREEZE, ADMINISTER, LIMITS = 1, 2, 4, 8, 16
-EXPIRY_INTERVAL_US, MAX_EXPIRY_COUNT = 7, 32_768
+EXPIRY_INTERVAL_US, MAX_EXPIRY_COUNT = 9, 32_768
 KEY_PERIOD_MS = 86_400_000
 KEY_HEX_DIGITS = 24
 DIRECTIONS = frozenset({"debit", "credit"})
@@ -73,7 +73,7 @@ class LedgerModel:
         max_count = min(-((self.timestamp_us - header.timestamp_us) // EXPIRY_INTERVAL_US), MAX_EXPIRY_COUNT)
         self.timestamp_us, self.time_ms, self.effects = header.timestamp_us, header.timestamp_us // 1000, {}
         expiries: list[Json] = []
-        while not header.flags & BOUNDARY_FLAG and len(expiries) < max_count and self.has_due_hold():
+        while len(expiries) < max_count and self.has_due_hold():
             hold = heapq.heappop(self.expiry_queue)
             if self.holds.get(hold.id) == hold:
                 self.remove_hold(hold)

@@ -9,9 +9,9 @@ use crate::history::Version;
 use crate::store::StateStore;
 
 const EXPIRY_DOMAIN: Domain = Domain::new("attestlog/2/expiry");
-/// A block releases at most one hold for each such interval since its parent. That is a million in 7 s, whether
+/// A block releases at most one hold for each such interval since its parent. That is a million in 9 s, whether
 /// blocks are frequent or not, and the work of a block stays a small part of its interval.
-const EXPIRY_INTERVAL_US: u64 = 7;
+const EXPIRY_INTERVAL_US: u64 = 9;
 
 pub(crate) fn list_expiring_slots(store: &impl StateStore, parent: &Version, timestamp_us: u64) -> Vec<u32> {
     let max_count = timestamp_us.saturating_sub(parent.header.timestamp_us).div_ceil(EXPIRY_INTERVAL_US);

@@ -42,14 +42,14 @@ fn backlog_of_due_holds_is_released_at_a_bounded_rate_and_cannot_be_captured() {
     let actions = [first_id, last_id].map(|hold_id| Action::Capture { hold_id, amount: None });
     let captures = actions.map(|action| fixture.create_operation(action));
     let block = fixture.build_block(&captures);
-    assert_eq!(block.get_results()[143..], [ResultCode::UnknownHold, ResultCode::HoldExpired]);
+    assert_eq!(block.get_results()[112..], [ResultCode::UnknownHold, ResultCode::HoldExpired]);
     fixture.time_ms += 3_600_000;
     assert_eq!(
         fixture.ledger.count_free_entries(fixture.time_ms * 1000),
         MAX_BLOCK_ENTRIES - MAX_BLOCK_EXPIRIES
     );
     let mut blocks = vec![block, fixture.build_block(&[])];
-    fixture.time_ms += 200;
+    fixture.time_ms += 250;
     blocks.push(fixture.build_block(&[]));
 
     let expiries = blocks.iter().flat_map(|block| block.get_body().get_expiries());

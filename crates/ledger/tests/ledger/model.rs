@@ -136,7 +136,7 @@ impl Model {
         let mut due_holds: Vec<Hold> =
             self.iter_holds().filter(|hold| hold.deadline_ms <= time_ms).copied().collect();
         due_holds.sort_by_key(|hold| (hold.deadline_ms, hold.position));
-        due_holds.truncate((timestamp_us - parent.timestamp_us).div_ceil(7).min(32_768) as usize);
+        due_holds.truncate((timestamp_us - parent.timestamp_us).div_ceil(9).min(32_768) as usize);
         let expire_hold = |hold: Hold| {
             let hash = Domain::new("attestlog/2/expiry").hash_value(&(parent.compute_hash(), hold.id));
             let id = TransferId::new(time_ms, u128::from_be_bytes(hash.0[..16].try_into().unwrap()));
