@@ -95,3 +95,6 @@ function of the log alone, and pages are compared for equality, without receipts
 The price is the index on every verifier (the figures above: 5.3 bytes and about 0.2 µs a transfer, on threads of low priority), and a page
 read by a third of the stake instead of by one node. Observers still answer for periods that a blocking set has pruned. The client does not
 fall back to them when verifiers are merely slow or still indexing, since an observer could then omit entries again.
+
+On machines of 4 cores the indexer then showed in the profiles of high rates: 0.13 of a core at 600,000 transfers/s and 0.47 at 1,300,000, which
+is nearly twice the estimate, and invisible at 25,000. A verifier now postpones it while the log grows by more than 250,000 entries/s.

@@ -1,13 +1,14 @@
 //! Bounds the memory of large replies that clients have not read.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
@@ -18,6 +19,7 @@ const MAX_UNREAD_SUBMISSION_BYTES: usize = 512 << 20;
 const MAX_UNREAD_READ_BYTES: usize = 256 << 20;
 /// Smaller replies are bounded by `max_connections`, and are sent even when the budget is exhausted.
 const MIN_CHARGED_BYTES: usize = 16 << 10;
+const MAX_WRITE_BYTES: usize = 64 << 10;
 const EXHAUSTED_BUDGET: &str = "too many large replies are waiting to be read";
 
 /// Marks the reply to a request whose operations were sent.
@@ -82,19 +84,29 @@ impl ReplyQuotas {
         if byte_count < MIN_CHARGED_BYTES {
             return response;
         }
-        let (parts, body) = response.into_parts();
+        let (mut parts, body) = response.into_parts();
         let is_submitted = parts.extensions.get::<Submitted>().is_some();
         let quota = if is_submitted { &self.submissions } else { &self.reads };
         let party = parts.extensions.get::<ReadReply>().map(|reply| reply.0).unwrap_or_default();
         // Every handler returns a complete body.
         match (quota.try_acquire(party, byte_count), axum::body::to_bytes(body, usize::MAX).now_or_never()) {
             (Some(permit), Some(Ok(bytes))) => {
-                Response::from_parts(parts, Body::from(attach_permit(bytes, permit)))
+                parts.headers.insert(header::CONTENT_LENGTH, bytes.len().into());
+                Response::from_parts(parts, split_writes(attach_permit(bytes, permit)))
             }
             _ if is_submitted => report_lost_results(EXHAUSTED_BUDGET),
             _ => Problem::unavailable(EXHAUSTED_BUDGET).into_response(),
         }
     }
+}
+
+/// Yields the worker between the parts of `bytes`. One write of megabytes would block it for milliseconds.
+fn split_writes(bytes: Bytes) -> Body {
+    Body::from_stream(stream::unfold(bytes, async |mut bytes| {
+        tokio::task::yield_now().await;
+        let part = bytes.split_to(bytes.len().min(MAX_WRITE_BYTES));
+        (!part.is_empty()).then_some((Ok::<_, Infallible>(part), bytes))
+    }))
 }
 
 /// Returns `bytes` in a buffer that holds `permit` until its last clone is dropped.
@@ -121,10 +133,9 @@ mod tests {
     async fn large_reply_gets_503_until_an_earlier_one_is_written() {
         let quotas = ReplyQuotas { reads: Quota::new(200_000), ..ReplyQuotas::new() };
         let charge = |length| quotas.charge_response(vec![7_u8; length].into_response());
-        let unread = axum::body::to_bytes(charge(99_000).into_body(), usize::MAX).await.unwrap();
-        assert_eq!(unread, vec![7; 99_000]);
+        let unread = charge(99_000).into_body();
         assert_eq!([charge(20_000).status(), charge(2_000).status()], [503, 200]);
-        drop(unread);
+        assert_eq!(axum::body::to_bytes(unread, usize::MAX).await.unwrap(), vec![7; 99_000]);
         assert_eq!(charge(20_000).status(), 200);
     }
 

@@ -119,40 +119,36 @@ async fn relay_envelope(submitter: &Submitter, envelope: Envelope) -> Result<Vec
 
 impl SharedState {
     async fn sign_and_submit(
-        &self,
+        self: Arc<Self>,
         party: Party,
         operations: Vec<Operation>,
         parameters: SubmitParameters,
     ) -> Result<Response, Problem> {
-        let with_receipts = parameters.receipts.unwrap_or(false);
-        let submission = self.submit_or_look_up(&self.submitter, party, operations.clone());
-        self.run_submission(operations, with_receipts, submission).await
+        let (is_old, with_receipts) = (self.is_old_retry(&operations), parameters.receipts.unwrap_or(false));
+        run_request(party, is_old, async move {
+            let submission = self.submit_or_look_up(&self.submitter, is_old, operations.clone());
+            self.run_submission(operations, with_receipts, submission).await
+        })
+        .await
+    }
+
+    fn is_old_retry(&self, operations: &[Operation]) -> bool {
+        self.submitter.get_reader().are_operations_old(operations)
     }
 
     async fn submit_or_look_up(
         &self,
         submitter: &Submitter,
-        party: Party,
+        is_old_retry: bool,
         operations: Vec<Operation>,
     ) -> Result<Vec<Outcome>, Problem> {
-        if submitter.get_reader().are_operations_old(&operations) {
-            return Box::pin(self.answer_old_retry(party, operations)).await;
+        if is_old_retry {
+            let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
+            return Box::pin(self.background_reader.read_old_outcomes(&operations))
+                .await
+                .map_err(convert_submit_error);
         }
         submitter.submit(operations).await.map_err(convert_submit_error)
-    }
-
-    /// Such a retry is a read of the sealed log, and must not delay payments.
-    async fn answer_old_retry(
-        &self,
-        party: Party,
-        operations: Vec<Operation>,
-    ) -> Result<Vec<Outcome>, Problem> {
-        let reader = self.background_reader.clone();
-        let retry = async move {
-            let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
-            reader.read_old_outcomes(&operations).await.map_err(convert_submit_error)
-        };
-        run_in_background(party, retry).await?
     }
 
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
@@ -172,6 +168,15 @@ impl SharedState {
         })
         .await)
     }
+}
+
+/// The retry of old operations is a read of the sealed log, and must not delay payments.
+async fn run_request(
+    party: Party,
+    is_old_retry: bool,
+    request: impl Future<Output = Result<Response, Problem>> + Send + 'static,
+) -> Result<Response, Problem> {
+    if is_old_retry { run_in_background(party, request).await? } else { request.await }
 }
 
 fn convert_submit_error(error: SubmitError) -> Problem {

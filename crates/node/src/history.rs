@@ -1,5 +1,6 @@
 //! Runs the account history index over the published chain.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -10,18 +11,20 @@ use attestlog_history::{FinalLog, HistoryConfig, HistoryError, HistoryIndex, His
 use attestlog_replica::Replica;
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{Answer, QueryError, QueryReply};
-use attestlog_types::{Block, Header};
+use attestlog_types::{Block, Header, Role};
 
 use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";
 const IDLE_DELAY: Duration = Duration::from_millis(100);
+/// Ten times the customer's peak. At 1,300,000 entries/s, indexing took half of one of a verifier's four cores.
+const MAX_INDEXED_ENTRIES_PER_SECOND: u64 = 250_000;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns `None` on a sequencer, whose cores limit the rate of payments.
 pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
     let replica = &shared.replica;
-    if replica.role == attestlog_types::Role::Sequencer {
+    if replica.role == Role::Sequencer {
         return Ok(None);
     }
     let index = Arc::new(HistoryIndex::open(
@@ -32,8 +35,10 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     )?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
+        let last_head = Cell::new(shared.replica.chain.get_head());
         repeat_step(shared, "indexing the account history", || {
-            let result = indexer.index_blocks();
+            let result =
+                if is_log_busy(&shared.replica, &last_head) { Ok(false) } else { indexer.index_blocks() };
             shared.metrics.history_unindexed_blocks.set(indexer.count_unindexed_blocks() as i64);
             result
         })
@@ -42,6 +47,16 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
         repeat_step(shared, "merging the account history", || merger.maintain_runs())
     })?;
     Ok(Some(index))
+}
+
+/// Returns whether a verifier's log has grown so fast since `last_head` that indexing has to wait. Updates `last_head`.
+fn is_log_busy(replica: &Replica, last_head: &Cell<Header>) -> bool {
+    let head = replica.chain.get_head();
+    let previous = last_head.replace(head);
+    let entry_count = head.get_end_position() - previous.get_end_position();
+    let elapsed_us = (head.timestamp_us - previous.timestamp_us).max(IDLE_DELAY.as_micros() as u64);
+    replica.role == Role::Verifier
+        && entry_count.saturating_mul(1_000_000) / elapsed_us > MAX_INDEXED_ENTRIES_PER_SECOND
 }
 
 /// `run_step` returns whether more work is waiting. A failure delays history queries and nothing else.

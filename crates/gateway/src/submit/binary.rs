@@ -35,10 +35,13 @@ pub(super) async fn submit_binary_operations(
     let operations =
         items.iter().map(|(operation, key)| authorize_operation(&grant, *operation, key.as_deref()));
     let operations = operations.collect::<Result<Vec<_>, _>>()?;
-    let submitter = state.submitter.without_key_resolution();
-    state
-        .prove_submission(&operations, state.submit_or_look_up(&submitter, grant.origin, operations.clone()))
-        .await
+    let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
+    super::run_request(grant.origin, is_old, async move {
+        state
+            .prove_submission(&operations, state.submit_or_look_up(&submitter, is_old, operations.clone()))
+            .await
+    })
+    .await
 }
 
 /// Relays an envelope that the caller signed, which is the body. For the client packages.
