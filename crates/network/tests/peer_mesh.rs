@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use attestlog_network::{
     DisseminationConfig, DisseminationMethod, Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes,
-    StartError,
+    StartError, fetch_epoch_proofs,
 };
+use attestlog_types::epoch::EpochConfig;
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{NodeIndex, Roster};
+use attestlog_types::{Committee, NodeIndex, PublicKey, Role, Roster};
 use bytes::Bytes;
 use common::{wait_until, with_timeout};
 use parking_lot::Mutex;
@@ -30,6 +31,10 @@ struct Recorder {
 impl PeerHandler for Recorder {
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
         self.frames.lock().push((from, lane, frame));
+    }
+
+    fn encode_epoch_proofs(&self, key: &PublicKey, from_epoch: u64) -> Option<Vec<u8>> {
+        (*key == derive_test_key("retired").get_public_key()).then(|| vec![from_epoch as u8; 100_000])
     }
 
     fn handle_connected(&self, peer: NodeIndex) {
@@ -283,4 +288,79 @@ async fn payload_is_repaired_when_relays_cannot_reach_each_other() {
     for node in &nodes[..7] {
         assert_eq!(node.take_frames(1).await, [(7, Lane::Bulk, "block".into())]);
     }
+}
+
+fn create_roster(cluster: &TestCluster, change: impl FnOnce(&mut EpochConfig)) -> Roster {
+    let mut config = EpochConfig::clone(cluster.genesis.get_first_committee().get_config());
+    change(&mut config);
+    Roster {
+        nodes: Arc::new(Committee::new(config.into(), *cluster.genesis.get_header())),
+        other_keys: Vec::new(),
+    }
+}
+
+#[tokio::test]
+async fn node_connects_while_it_is_in_the_roster_and_not_before_or_after() {
+    let (cluster, key) = (create_cluster(1), derive_test_key("guest"));
+    let sequencer = Node::start(create_config(&cluster, 1)).unwrap();
+    let add_guest = |config: &mut EpochConfig| {
+        config.add_member("guest", Role::Observer, 0, key.get_public_key());
+    };
+    let roster = Arc::new(create_roster(&cluster, add_guest));
+    let guest =
+        Node::start(PeerConfig { roster: roster.clone(), node: 2, key, ..create_config(&cluster, 0) })
+            .unwrap();
+    guest.learn_address(&sequencer);
+    let wait_for_refusal = async || {
+        let dropped_count = guest.network.get_statistics(Lane::Control).dropped_frames;
+        guest.network.send(1, Lane::Control, "refused".into());
+        wait_until(async || guest.network.get_statistics(Lane::Control).dropped_frames > dropped_count).await;
+    };
+    wait_for_refusal().await;
+
+    sequencer.network.set_roster(roster, &cluster.node_keys[1]).unwrap();
+    guest.wait_until_connected(1).await;
+    guest.network.send(1, Lane::Control, "admitted".into());
+    assert_eq!(sequencer.take_frames(1).await, [(2, Lane::Control, "admitted".into())]);
+
+    sequencer.network.set_roster(create_roster(&cluster, |_| {}).into(), &cluster.node_keys[1]).unwrap();
+    wait_until(async || !guest.network.is_connected(1, Lane::Control)).await;
+    wait_for_refusal().await;
+    assert!(!sequencer.network.send(2, Lane::Control, "removed".into()));
+    assert!(sequencer.recorder.frames.lock().is_empty());
+}
+
+#[tokio::test]
+async fn node_replaces_its_connections_when_its_key_changes_and_the_old_key_is_refused() {
+    let (cluster, next_key) = (create_cluster(1), derive_test_key("next"));
+    let [verifier, sequencer] = [0, 1].map(|node| Node::start(create_config(&cluster, node)).unwrap());
+    verifier.learn_address(&sequencer);
+    verifier.wait_until_connected(1).await;
+    let next_roster =
+        create_roster(&cluster, |config| config.nodes[0].public_key = next_key.get_public_key());
+    let other_keys = vec![(0, cluster.node_keys[0].get_public_key())];
+    let transition_roster = Arc::new(Roster { other_keys, ..next_roster.clone() });
+    sequencer.network.set_roster(transition_roster.clone(), &cluster.node_keys[1]).unwrap();
+    verifier.network.set_roster(transition_roster, &next_key).unwrap();
+    wait_until(async || sequencer.recorder.connected.lock().len() == 2).await;
+
+    sequencer.network.set_roster(next_roster.into(), &cluster.node_keys[1]).unwrap();
+    let old_process = Node::start(create_config(&cluster, 0)).unwrap();
+    old_process.learn_address(&sequencer);
+    old_process.network.send(1, Lane::Control, "old key".into());
+    wait_until(async || old_process.network.get_statistics(Lane::Control).dropped_frames == 1).await;
+    sequencer.network.send(0, Lane::Control, "new key".into());
+    assert_eq!(verifier.take_frames(1).await, [(1, Lane::Control, "new key".into())]);
+    assert!(sequencer.recorder.disconnected.lock().is_empty() && sequencer.recorder.frames.lock().is_empty());
+}
+
+#[tokio::test]
+async fn epoch_proofs_go_to_the_keys_that_the_handler_knows() {
+    let cluster = create_cluster(1);
+    let node = Node::start(create_config(&cluster, 0)).unwrap();
+    let (address, cluster_id) =
+        (node.network.get_local_address().to_string(), cluster.genesis.get_cluster_id());
+    let fetch = async |label| fetch_epoch_proofs(&address, cluster_id, &derive_test_key(label), 7).await;
+    assert_eq!(fetch("retired").await.unwrap(), vec![7; 100_000]);
+    assert!(fetch("unknown").await.is_err_and(|error| error.to_string().contains("no other member")));
 }

@@ -139,7 +139,7 @@ impl Metrics {
                 "clock_offset_seconds",
                 "The wall clock minus the cluster's time",
             ),
-            view: register_metric(registry, "view", "Current view"),
+            view: register_metric(registry, "view", "Number of the current view within its epoch"),
             epoch: register_metric(registry, "epoch", "Latest epoch that the node knows"),
             protocol_version: register_metric(registry, "protocol_version", "Protocol version of that epoch"),
             latest_protocol_version: register_metric(

@@ -6,10 +6,10 @@ mod quorum;
 use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_network::{Lane, PeerNetwork};
-use attestlog_types::Committee;
 use attestlog_types::health::{HeadTracker, ProblemBoard};
 use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
+use attestlog_types::{Committee, VIEWS_PER_EPOCH};
 
 use crate::metrics::LivenessMetrics;
 use crate::shared::Shared;
@@ -96,7 +96,7 @@ impl Shared {
         metrics.clock_seconds.set(wall_seconds);
         metrics.clock_offset_seconds.set(wall_seconds - self.clock.get_time_us() as f64 / 1e6);
         metrics.certified_height.set(core.map_or(0, |core| core.certified_height) as i64);
-        metrics.view.set(status.view as i64);
+        metrics.view.set((status.view % VIEWS_PER_EPOCH) as i64);
         metrics.epoch.set(status.epoch as i64);
         metrics.protocol_version.set(status.protocol_version.into());
         metrics.latest_protocol_version.set(status.latest_protocol_version.into());

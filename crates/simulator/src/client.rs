@@ -7,7 +7,8 @@ use attestlog_driver::DriverEvent;
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Replica};
 use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, Refusal, ServerMessage};
 use attestlog_types::{
-    AccountKind, Currency, Entry, FinalityProof, NodeIndex, Operation, RangeReceipt, TransferId,
+    AbsenceStatement, AccountKind, Currency, Entry, Envelope, FinalityProof, NodeIndex, Operation,
+    RangeReceipt, TransferId,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -66,8 +67,8 @@ pub(crate) struct Submission {
     pub has_new_id: bool,
     /// When the client first held an outcome for every operation.
     pub receipt_us: Option<u64>,
-    /// The ids without a receipt, each with the verifiers that signed its absence.
-    open_ids: BTreeMap<TransferId, BTreeSet<NodeIndex>>,
+    /// The ids without a receipt, each with the verifiers that signed its absence, and in which epoch.
+    open_ids: BTreeMap<TransferId, BTreeSet<(u64, NodeIndex)>>,
     /// A sequencer answered in a way that only a lookup can follow up.
     needs_lookup: bool,
 }
@@ -113,9 +114,13 @@ impl Client {
 
     /// Returns the index of the submission.
     pub fn add_submission(&mut self, world: &World, operations: Vec<Operation>) -> usize {
+        self.add_envelope(world, world.cluster.sign_envelope(operations))
+    }
+
+    pub fn add_envelope(&mut self, world: &World, envelope: Envelope) -> usize {
+        let operations = envelope.get_operations();
         let open_ids = operations.iter().map(|operation| (operation.id, BTreeSet::new())).collect();
         let has_new_id = operations.iter().any(|it| it.id.get_time_ms() == world.get_wall_us() / 1000);
-        let envelope = world.cluster.sign_envelope(operations);
         let pooled = PooledEnvelope::new(envelope);
         let index = self.submissions.len();
         self.submissions.push(Submission {
@@ -251,7 +256,13 @@ impl Client {
     }
 
     fn resolve_ids(&mut self, world: &mut World, answer: &LookupAnswer) {
-        let genesis = world.cluster.genesis.clone();
+        let epochs = world.checker.epochs.clone();
+        let find_signer = |absence: &AbsenceStatement| {
+            let committee =
+                epochs.get_committees().iter().rfind(|committee| absence.verify(committee).is_ok());
+            Some((committee?.epoch, absence.verifier))
+        };
+        let (signer, committee) = (answer.absence.as_ref().and_then(find_signer), epochs.get_latest());
         self.unresolved.retain(|index| {
             let submission = &mut self.submissions[*index];
             for entry in answer.receipts.iter().flat_map(|it| &it.entries).filter(|it| it.result.is_outcome())
@@ -265,10 +276,11 @@ impl Client {
             }
             let mut is_expired = true;
             for (id, verifiers) in &mut submission.open_ids {
-                verifiers
-                    .extend(answer.absence.iter().filter(|it| it.ids.contains(id)).map(|it| it.verifier));
+                verifiers.extend(signer.filter(|_| answer.absence.iter().any(|it| it.ids.contains(id))));
+                verifiers.retain(|(epoch, _)| *epoch == committee.epoch);
                 is_expired &= self.pruned_ids.contains(id)
-                    || genesis.is_blocking(verifiers.iter().map(|node| genesis.get_stake(*node)).sum());
+                    || committee
+                        .is_blocking(verifiers.iter().map(|(_, node)| committee.get_stake(*node)).sum());
             }
             if is_expired {
                 world.record_coverage("envelope with an expired or pruned id");

@@ -37,12 +37,15 @@ impl Simulation {
 
     /// Returns whether less than a third of the stake could have a wrong time if `node` lost its own as well.
     pub(crate) fn can_disturb_time(&self, node: NodeIndex) -> bool {
-        let genesis = self.get_genesis();
         let is_suspect = |other: &NodeIndex| {
             *other == node
                 || self.world.checker.is_byzantine(*other)
                 || self.processes[usize::from(*other)].machine.clock.was_disturbed
         };
-        !genesis.is_blocking(genesis.get_verifiers().filter(is_suspect).map(|it| genesis.get_stake(it)).sum())
+        !self
+            .world
+            .checker
+            .iter_active_configs()
+            .any(|config| crate::checks::is_blocking(config, |it| is_suspect(&it)))
     }
 }

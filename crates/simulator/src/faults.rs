@@ -109,6 +109,11 @@ impl Simulation {
         }
     }
 
+    /// Crashes `node` after it has performed `action_count` more actions. It then restarts by itself.
+    pub fn plan_crash(&mut self, node: NodeIndex, action_count: u32) {
+        self.processes[usize::from(node)].machine.remaining_actions = Some(action_count);
+    }
+
     /// Lets `success_count` more disk operations of `node` succeed, and fails the rest until it crashes.
     pub fn fail_disk(&mut self, node: NodeIndex, success_count: u64) {
         let machine = &mut self.processes[usize::from(node)].machine;

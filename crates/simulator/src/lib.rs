@@ -13,6 +13,7 @@ mod clock_faults;
 mod faults;
 mod history;
 mod network;
+mod operators;
 mod process;
 mod random_run;
 mod sequencer_faults;

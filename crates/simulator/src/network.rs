@@ -105,13 +105,16 @@ impl Network {
         self.links[first][second].is_connected
     }
 
+    pub fn can_reach(&self, first: ProcessIndex, second: ProcessIndex) -> bool {
+        let is_open = |from: usize, to: usize| self.boots[from].is_some() && !self.links[from][to].is_blocked;
+        is_open(first, second) && is_open(second, first)
+    }
+
     /// Returns whether the connection is new.
     pub fn open_connection(&mut self, first: ProcessIndex, second: ProcessIndex) -> bool {
-        let is_open = |from: usize, to: usize| self.boots[from].is_some() && !self.links[from][to].is_blocked;
         let is_new = !self.links[first][second].is_connected
             && self.nodes[first] != self.nodes[second]
-            && is_open(first, second)
-            && is_open(second, first);
+            && self.can_reach(first, second);
         self.links[first][second].is_connected |= is_new;
         self.links[second][first].is_connected |= is_new;
         is_new

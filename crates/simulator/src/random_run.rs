@@ -1,5 +1,7 @@
 //! One seed: a random cluster, a period of random faults, and then the checks of progress.
 
+mod epochs;
+
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -8,11 +10,12 @@ use attestlog_consensus::rules::Rule;
 use attestlog_ledger::ExecutionFault;
 use attestlog_network::dissemination::DisseminationMethod;
 use attestlog_storage::{CrashMode, Fault, MemoryFileSystem};
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, Role};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use self::epochs::add_spare_nodes;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
@@ -48,6 +51,8 @@ pub struct RunOptions {
     pub disabled_rule: Option<Rule>,
     /// Lets a wiped node be ready whoever holds the blocks that it lacks, to show that blocks are then lost.
     pub disables_history_gate: bool,
+    /// Adds, removes and rekeys nodes and changes stakes during the faults.
+    pub changes_epochs: bool,
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
 }
@@ -199,6 +204,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
 struct RandomRun {
     simulation: Simulation,
     rng: SmallRng,
+    changes_epochs: bool,
     old_disks: BTreeMap<NodeIndex, MemoryFileSystem>,
 }
 
@@ -206,6 +212,9 @@ impl RandomRun {
     fn new(seed: u64, options: RunOptions) -> Self {
         let mut rng = SmallRng::seed_from_u64(!seed);
         let mut setup = generate_setup(seed, &mut rng);
+        if options.changes_epochs {
+            add_spare_nodes(&mut setup, &mut rng);
+        }
         setup.core.has_history_gate = !options.disables_history_gate;
         setup.core.faults.disabled_rule = options.disabled_rule;
         (setup.uses_real_signatures, setup.prints_trace) =
@@ -213,7 +222,7 @@ impl RandomRun {
         let mut simulation = Simulation::new(setup);
         simulation.client.hedges = true;
         simulation.world.print_trace(format_args!("{:?}", simulation.world.setup));
-        Self { simulation, rng, old_disks: BTreeMap::new() }
+        Self { simulation, rng, changes_epochs: options.changes_epochs, old_disks: BTreeMap::new() }
     }
 
     fn run_phases(&mut self) -> Result<RunSummary, Violation> {
@@ -237,16 +246,15 @@ impl RandomRun {
     fn inject_faults(&mut self) -> Result<(), Violation> {
         let kind_count = self.rng.random_range(1..=FAULTS.len());
         let kinds: Vec<_> = FAULTS.choose_multiple(&mut self.rng, kind_count).copied().collect();
-        let end_us = self.rng.random_range(SECOND..5 * SECOND);
+        let end_us = self.rng.random_range(SECOND..5 * SECOND) * if self.changes_epochs { 2 } else { 1 };
         let max_interval_us = choose(&mut self.rng, &[100, 400, 1_000]) * MILLISECOND;
         while self.simulation.get_now_us() < end_us {
             self.simulation.run_for(self.rng.random_range(0..max_interval_us))?;
+            if self.changes_epochs {
+                self.change_epoch()?;
+            }
             let (name, inject_fault) = choose(&mut self.rng, &kinds);
-            let node = self
-                .simulation
-                .get_genesis()
-                .get_nodes()
-                .choose_node(|indexes| self.rng.random_range(indexes));
+            let node = self.simulation.list_nodes().choose_node(|indexes| self.rng.random_range(indexes));
             self.simulation.world.print_trace(format_args!("{name}, node {node}"));
             self.simulation.world.record_coverage(name);
             inject_fault(self, node);
@@ -262,9 +270,12 @@ impl RandomRun {
         simulation.world.setup.replay_speedup = REPLAY_SPEEDUP;
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
-        let sequencers = simulation.get_genesis().get_sequencers();
-        if sequencers.clone().all(|node| simulation.world.checker.is_byzantine(node)) {
-            simulation.replace_with_honest_node(sequencers.as_slice()[0]);
+        for config in simulation.world.checker.iter_active_configs().cloned().collect::<Vec<_>>() {
+            let sequencers: Vec<_> =
+                config.nodes.iter().filter(|it| it.role == Role::Sequencer).map(|it| it.id).collect();
+            if sequencers.iter().all(|node| simulation.world.checker.is_byzantine(*node)) {
+                simulation.replace_with_honest_node(sequencers[0]);
+            }
         }
         for (index, process) in simulation.processes.iter_mut().enumerate() {
             if process.machine.has_disk_fault {
@@ -291,6 +302,7 @@ impl RandomRun {
             simulation.check_payment_delays(first_index, start_us + TIMED_PAYMENTS_US, RESUME_TIMEOUT_US)?;
             slowest_payment_us = simulation.list_payment_latencies_us(start_us).pop().unwrap_or(0);
         }
+        simulation.wait_for_epoch_change(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
@@ -317,8 +329,7 @@ impl RandomRun {
     }
 
     fn plan_crash(&mut self, node: NodeIndex) {
-        self.simulation.processes[usize::from(node)].machine.remaining_actions =
-            Some(self.rng.random_range(0..20));
+        self.simulation.plan_crash(node, self.rng.random_range(0..20));
     }
 
     /// On a node that is down, the fault hits the recovery.
@@ -365,7 +376,7 @@ impl RandomRun {
             return;
         }
         simulation.world.setup.backfill_delay_us = choose(&mut self.rng, &[0, 8 * SECOND, 8 * SECOND]);
-        let mut nodes: Vec<_> = simulation.get_genesis().get_nodes().collect();
+        let mut nodes: Vec<_> = simulation.world.checker.get_committee().get_nodes().collect();
         nodes.retain(|node| !simulation.world.checker.is_byzantine(*node));
         nodes.shuffle(&mut self.rng);
         let max_group_size = self.rng.random_range(1..=4);
@@ -396,11 +407,12 @@ impl RandomRun {
     /// Repair needs a certified state and the genesis has none, so one correct sequencer must remain until
     /// the first block is final.
     fn damage_memory(&mut self, node: NodeIndex) {
-        let (checker, genesis) = (&self.simulation.world.checker, self.simulation.get_genesis());
+        let checker = &self.simulation.world.checker;
+        let committee = checker.get_committee();
         let is_correct = |other| !checker.is_byzantine(other) && !checker.diverging_nodes.contains(&other);
         let can_repair = self.simulation.get_published_height() > 0
-            || !genesis.is_sequencer(node)
-            || genesis.get_sequencers().any(|other| other != node && is_correct(other));
+            || !committee.is_sequencer(node)
+            || committee.get_sequencers().any(|other| other != node && is_correct(other));
         if can_repair && checker.can_become_faulty(node) {
             let account_id = self.rng.random_range(1..=self.simulation.world.setup.account_count);
             self.simulation.corrupt_account(node, account_id);
@@ -422,11 +434,8 @@ impl RandomRun {
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
         let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
         let error_us = self.rng.random_range(-max_error_us..=max_error_us);
-        let nodes = if self.rng.random() {
-            self.simulation.get_genesis().get_nodes()
-        } else {
-            [node].into_iter().collect()
-        };
+        let nodes =
+            if self.rng.random() { self.simulation.list_nodes() } else { [node].into_iter().collect() };
         nodes.for_each(|node| self.simulation.set_wall_clock_error(node, error_us));
         let duration_us = self.draw_duration();
         match self.rng.random_range(0..3) {

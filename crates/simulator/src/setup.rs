@@ -19,6 +19,8 @@ pub struct Setup {
     pub stakes: Vec<u64>,
     pub sequencer_count: usize,
     pub observer_count: usize,
+    /// The nodes outside the genesis that an epoch can add. Their ids follow the observers'.
+    pub spare_roles: Vec<Role>,
     pub account_count: u64,
     /// A short window also shortens the part before an id's time, and the permitted clock skew.
     pub id_window_after_ms: u32,
@@ -71,6 +73,7 @@ impl Setup {
             stakes: stakes.to_vec(),
             sequencer_count,
             observer_count: 0,
+            spare_roles: Vec::new(),
             account_count: 12,
             id_window_after_ms: 60_000,
             block_interval_ms: None,

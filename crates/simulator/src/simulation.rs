@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Report};
 use attestlog_storage::LogReader;
-use attestlog_types::{Genesis, Hash, NodeIndex, Operation, Vote, mock_signature};
+use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, Vote, mock_signature};
 
 use crate::client::Client;
+use crate::operators::Operators;
 use crate::process::Process;
 use crate::submitters::Submitters;
 use crate::world::{Event, World};
@@ -19,6 +20,7 @@ pub struct Simulation {
     pub(crate) processes: Vec<Process>,
     pub(crate) client: Client,
     pub(crate) submitters: Submitters,
+    pub(crate) operators: Operators,
 }
 
 impl Simulation {
@@ -28,7 +30,13 @@ impl Simulation {
         world.network.get_processes().for_each(|index| world.schedule_event(0, Event::Start(index)));
         world.schedule_event(0, Event::RunClient);
         let submitters = Submitters::new(&mut world);
-        Self { world, processes, client: Client { is_submitting: true, ..Client::default() }, submitters }
+        Self {
+            world,
+            processes,
+            client: Client { is_submitting: true, ..Client::default() },
+            submitters,
+            operators: Operators::default(),
+        }
     }
 
     pub fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
@@ -59,7 +67,7 @@ impl Simulation {
 
     /// Returns false if no event precedes `deadline_us`.
     fn run_event(&mut self, deadline_us: u64) -> Result<bool, Violation> {
-        let Self { world, processes, client, submitters } = self;
+        let Self { world, processes, client, submitters, .. } = self;
         let Some(event) = world.pop_event(deadline_us) else {
             return world.checker.violation.clone().map_or(Ok(false), Err);
         };
@@ -81,14 +89,20 @@ impl Simulation {
             }
             Event::Submitter(event) => submitters.handle_event(world, processes, event),
             Event::RunClient => client.run_step(world, processes),
+            Event::RunOperators => self.run_operators(),
             Event::ResendEnvelopes => client.send_envelopes(world, processes),
         }
-        submitters.deliver_frames(world, processes);
-        world.checker.violation.clone().map_or(Ok(true), Err)
+        self.submitters.deliver_frames(&mut self.world, &self.processes);
+        self.world.checker.violation.clone().map_or(Ok(true), Err)
     }
 
     pub fn get_genesis(&self) -> Arc<Genesis> {
         self.world.cluster.genesis.clone()
+    }
+
+    /// Returns the nodes of the genesis and the spare ones.
+    pub fn list_nodes(&self) -> NodeList {
+        self.world.first_members.iter().map(|member| member.id).collect()
     }
 
     pub fn get_now_us(&self) -> u64 {
@@ -125,6 +139,11 @@ impl Simulation {
 
     pub(crate) fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
         self.processes.iter().filter(|process| !self.world.checker.is_byzantine(process.machine.node))
+    }
+
+    fn iter_honest_members(&self) -> impl Iterator<Item = &Process> {
+        self.iter_honest_processes()
+            .filter(|process| self.world.checker.get_committee().is_member(process.machine.node))
     }
 
     /// Starts or stops the client's random envelopes and the submitters' payments. Resending and reading continue.
@@ -207,16 +226,16 @@ impl Simulation {
         submissions.map(|it| it.receipt_us.unwrap_or(self.world.now_us) - it.created_us).max().unwrap_or(0)
     }
 
-    /// Runs until every honest node is ready above the current height, and every honest verifier votes.
+    /// Runs until every honest member is ready above the current height, and every honest verifier votes.
     pub fn wait_for_honest_nodes(&mut self, timeout_us: u64) -> Result<(), Violation> {
-        let (genesis, height) = (self.get_genesis(), self.get_certifiable_height());
-        let mut waiting: Vec<_> = self.iter_honest_processes().map(|process| process.machine.node).collect();
+        let (committee, height) = (self.world.checker.get_committee().clone(), self.get_certifiable_height());
+        let mut waiting: Vec<_> = self.iter_honest_members().map(|process| process.machine.node).collect();
         self.run_until(timeout_us, "every honest node to be ready and to vote", |simulation| {
             waiting.retain(|node| {
                 let has_voted = simulation.world.checker.has_committed_above(*node, height);
                 let is_ready =
                     simulation.get_status(*node).is_some_and(|it| it.ready && it.final_height > height);
-                !is_ready || (genesis.is_verifier(*node) && !has_voted)
+                !is_ready || (committee.is_verifier(*node) && !has_voted)
             });
             waiting.is_empty()
         })
@@ -231,7 +250,7 @@ impl Simulation {
                 return false;
             }
             check_us = simulation.get_now_us() + 100 * MILLISECOND;
-            let runtimes = simulation.iter_honest_processes().filter_map(|process| process.runtime.as_ref());
+            let runtimes = simulation.iter_honest_members().filter_map(|process| process.runtime.as_ref());
             let readers: Vec<_> = runtimes.map(|runtime| runtime.replica.chain.get_reader()).collect();
             let has_whole_log = |reader: &&LogReader| {
                 (1..=reader.get_final_height()).all(|height| reader.read_block_bytes(height).is_ok())
@@ -248,7 +267,7 @@ impl Simulation {
             it.client.unresolved.is_empty()
         })?;
         self.run_until(timeout_us, "an answer to every submission", |simulation| {
-            let runtimes = simulation.iter_honest_processes().filter_map(|process| process.runtime.as_ref());
+            let runtimes = simulation.iter_honest_members().filter_map(|process| process.runtime.as_ref());
             runtimes.filter_map(|runtime| runtime.connection.as_ref()).all(|it| it.unanswered.is_empty())
         })
     }

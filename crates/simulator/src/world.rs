@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use attestlog_catchup::SyncMessage;
 use attestlog_consensus::Message;
 use attestlog_driver::{CatchUpEvent, DriverEvent, PeerFrame};
 use attestlog_network::dissemination::SessionId;
-use attestlog_types::NodeIndex;
-use attestlog_types::epoch::testing::TestKeys;
+use attestlog_types::epoch::{EpochConfig, Member};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
+use attestlog_types::{Membership, NodeIndex, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -42,6 +43,7 @@ pub(crate) enum Event {
     Start(ProcessIndex),
     Resume(ProcessIndex),
     RunClient,
+    RunOperators,
     ResendEnvelopes,
     Submitter(SubmitterEvent),
 }
@@ -83,7 +85,10 @@ pub(crate) enum Task {
 pub(crate) struct World {
     pub setup: Setup,
     pub cluster: Rc<TestCluster>,
-    pub keys: TestKeys,
+    /// By node id: the nodes of the genesis, and then those that an epoch can add.
+    pub first_members: Vec<Member>,
+    /// By process index, as of the process's last start or change.
+    pub memberships: Vec<Option<Arc<Membership>>>,
     pub now_us: u64,
     pub rng: SmallRng,
     pub network: Network,
@@ -102,13 +107,22 @@ impl World {
     pub fn new(setup: Setup) -> Self {
         attestlog_types::mock_signature::set_enabled(!setup.uses_real_signatures);
         let cluster = Rc::new(setup.create_cluster());
-        let nodes = cluster.genesis.get_nodes().chain(setup.twins.iter().copied()).collect();
+        let mut checker = Checker::new(cluster.clone(), setup.list_byzantine_nodes());
+        let mut config = EpochConfig::clone(checker.get_committee().get_config());
+        for (index, role) in setup.spare_roles.iter().enumerate() {
+            let name = format!("spare-{index}");
+            config.add_member(&name, *role, (*role == Role::Verifier).into(), checker.keys.add_key(&name));
+        }
+        let first_members = config.nodes;
+        let nodes: Vec<_> =
+            first_members.iter().map(|member| member.id).chain(setup.twins.iter().copied()).collect();
         Self {
-            keys: TestKeys::new(&cluster),
+            memberships: vec![None; nodes.len()],
+            first_members,
             now_us: 0,
             rng: SmallRng::seed_from_u64(setup.seed),
             network: Network::new(nodes),
-            checker: Checker::new(cluster.clone(), setup.list_byzantine_nodes()),
+            checker,
             coalition: Coalition::default(),
             usage: UsageMeter::default(),
             events: BTreeMap::new(),
@@ -118,6 +132,38 @@ impl World {
             cluster,
             setup,
         }
+    }
+
+    pub fn get_role(&self, node: NodeIndex) -> Role {
+        self.first_members[usize::from(node)].role
+    }
+
+    /// Panics if the process has never started.
+    pub fn get_membership(&self, index: ProcessIndex) -> &Arc<Membership> {
+        self.memberships[index].as_ref().expect("the process has started")
+    }
+
+    /// Closes the connections that `membership` ends, and opens those that it permits.
+    pub fn set_membership(&mut self, index: ProcessIndex, membership: Arc<Membership>) {
+        self.memberships[index] = Some(membership);
+        for peer in self.network.get_processes() {
+            if !self.can_connect(index, peer) && self.network.close_connection(index, peer) {
+                self.notify_process(peer, Task::Disconnected(self.network.get_node(index)));
+                self.notify_process(index, Task::Disconnected(self.network.get_node(peer)));
+            }
+        }
+        self.connect_sequencers();
+    }
+
+    /// Whether each process admits the other's current key, as the mesh requires.
+    fn can_connect(&self, first: ProcessIndex, second: ProcessIndex) -> bool {
+        let (Some(first), Some(second)) = (&self.memberships[first], &self.memberships[second]) else {
+            return false;
+        };
+        let admits = |host: &Membership, guest: &Membership| {
+            host.roster.admits_key(guest.own.id, &guest.own.public_key)
+        };
+        admits(first, second) && admits(second, first)
     }
 
     pub fn get_wall_us(&self) -> u64 {
@@ -212,6 +258,9 @@ impl World {
     ) {
         let delay_us = delay_us + self.draw_uplink_delay(from, byte_count);
         for index in self.network.list_processes(to) {
+            if self.network.get_boot(index).is_some() && !self.can_connect(from, index) {
+                continue;
+            }
             self.connect_processes(from, index);
             let base_delay_us = delay_us + self.draw_link_delay(self.network.get_node(from), to);
             for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
@@ -223,7 +272,7 @@ impl World {
 
     /// Tells both ends if this establishes the connection.
     fn connect_processes(&mut self, first: ProcessIndex, second: ProcessIndex) {
-        if self.network.open_connection(first, second) {
+        if self.can_connect(first, second) && self.network.open_connection(first, second) {
             for (index, peer) in [(first, second), (second, first)] {
                 let session = self.get_session(peer, self.network.get_boot(peer).expect("the peer is up"));
                 self.notify_process(index, Task::Connected { peer: self.network.get_node(peer), session });
@@ -234,7 +283,7 @@ impl World {
     /// Establishes the links that the mesh keeps open: those of the sequencers. Others open on demand.
     pub fn connect_sequencers(&mut self) {
         for first in self.network.get_processes() {
-            if self.cluster.genesis.is_sequencer(self.network.get_node(first)) {
+            if self.get_role(self.network.get_node(first)) == Role::Sequencer {
                 self.network.get_processes().for_each(|second| self.connect_processes(first, second));
             }
         }

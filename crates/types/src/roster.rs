@@ -24,6 +24,11 @@ impl Roster {
         self.nodes.find_member(node).map(|member| member.public_key).into_iter().chain(other_keys).collect()
     }
 
+    pub fn admits_key(&self, node: NodeIndex, key: &PublicKey) -> bool {
+        self.nodes.find_member(node).is_some_and(|member| member.public_key == *key)
+            || self.other_keys.contains(&(node, *key))
+    }
+
     pub fn find_key_owner(&self, key: &PublicKey) -> Option<NodeIndex> {
         let keys = self.nodes.iter_members().map(|(node, member)| (node, member.public_key));
         keys.chain(self.other_keys.iter().copied()).find(|(_, other)| other == key).map(|(node, _)| node)

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use attestlog_types::epoch::EpochProof;
 use attestlog_types::membership::TRANSITION_US;
 use attestlog_types::record::Record;
-use attestlog_types::{Header, Membership, Role};
+use attestlog_types::{Header, Membership};
 
 use super::{Core, complaints, view};
+use crate::Recipients;
 use crate::block_tree::BlockId;
 use crate::handover::get_view_block;
 use crate::proposal_store::ProposalStore;
@@ -93,7 +94,10 @@ impl Core {
         self.start_judging_view();
         self.sequencer.term = None;
         self.votes.reset_view(self.rules.get_view());
-        if self.role == Role::Sequencer {
+        self.site_verifiers.retain(|verifier| self.committee.is_verifier(*verifier));
+        if self.get_view_sequencer() == self.node {
+            // The old leader sends no certificate if another collector's proof reached it first.
+            self.send_certificates(Recipients::Verifiers);
             self.replace_term();
         }
     }

@@ -51,13 +51,3 @@ fn disabling_any_boundary_rule_gives_a_counterexample() {
     );
     assert_violation(Bounds { disabled_rule: Some(Rule::BoundaryAmnesia), ..AMNESIA }, AGREEMENT);
 }
-
-#[test]
-#[ignore = "takes minutes"]
-fn boundary_is_safe_within_large_bounds() {
-    let next_epoch = Some(NextEpoch { view_count: 3, ..OTHER_STAKES });
-    assert_safe(Bounds { next_epoch, ..AMNESIA });
-    assert_safe(Bounds { parents: CONTESTED_BOUNDARY, ..AMNESIA });
-    assert_safe(Bounds { restarts: &[(0, Disk::Restored)], ..AMNESIA });
-    assert_safe(Bounds { restarts: &[(0, Disk::Empty), (0, Disk::Intact)], ..AMNESIA });
-}

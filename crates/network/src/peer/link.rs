@@ -143,7 +143,7 @@ impl LinkTask<'_> {
     }
 
     fn is_admitted(&self, connection: &Connection) -> bool {
-        connection.remote_key.is_some_and(|key| self.mesh.get_roster().list_keys(self.peer).contains(&key))
+        connection.remote_key.is_some_and(|key| self.mesh.get_roster().admits_key(self.peer, &key))
     }
 
     fn adopt_stream(&mut self, stream: SecureStream) {

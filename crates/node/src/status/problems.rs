@@ -32,6 +32,13 @@ impl Shared {
     fn find_core_problem(&self, board: &StatusBoard, core: &CoreStatus, now: Time) -> Option<HealthProblem> {
         let Some(reason) = core.stall_reason else { return self.find_rejoin_problem(core) };
         let kind = match reason {
+            StallReason::AwaitingHandshake { replied_stake: 0, .. }
+                if !self.replica.get_membership().is_member() =>
+            {
+                let message =
+                    "this node is no member, and none admits it before the change that adds it is scheduled";
+                return Some(HealthProblem::new(ProblemKind::Handshake, message));
+            }
             StallReason::AwaitingHandshake { .. } => ProblemKind::Handshake,
             // The core treats a state that could not be loaded like one that diverged.
             StallReason::StateSync(_) if let Some(error) = &board.state_load_error => {
@@ -63,16 +70,18 @@ impl Shared {
         if !core.ready && !core.amnesiac {
             return Some(HealthProblem::new(ProblemKind::Replay, format!("catching up, {progress}")));
         }
-        (self.replica.get_committee().is_verifier(self.replica.node) && !core.voting).then(|| {
-            let cause = match core.amnesiac {
-                true => "it has lost its vote record, and waits until its earlier votes cannot matter",
-                false => "it is catching up, or waits for the first view after its restart",
-            };
-            HealthProblem::new(
-                ProblemKind::NotVoting,
-                format!("this verifier does not vote, {progress}: {cause}"),
-            )
-        })
+        ((core.amnesiac || self.replica.get_committee().is_verifier(self.replica.node)) && !core.voting).then(
+            || {
+                let cause = match core.amnesiac {
+                    true => "it has lost its vote record, and waits until its earlier votes cannot matter",
+                    false => "it is catching up, or waits for the first view after its restart",
+                };
+                HealthProblem::new(
+                    ProblemKind::NotVoting,
+                    format!("this verifier does not vote, {progress}: {cause}"),
+                )
+            },
+        )
     }
 }
 

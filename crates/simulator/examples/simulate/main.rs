@@ -16,20 +16,32 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The bound is 5 s. Seeds that come close are far more frequent than those that exceed it, and have the same causes.
 const NEAR_MISS_MS: u64 = 4_000;
-const RULES: [Rule; 7] =
-    [Rule::A2, Rule::A3, Rule::A4, Rule::C1, Rule::C3, Rule::SyncBeforeVote, Rule::RestartFence];
+const RULES: [Rule; 9] = [
+    Rule::A2,
+    Rule::A3,
+    Rule::A4,
+    Rule::C1,
+    Rule::C3,
+    Rule::SyncBeforeVote,
+    Rule::RestartFence,
+    Rule::E1,
+    Rule::BoundaryAmnesia,
+];
 
 #[derive(Parser)]
 #[command(about = "Simulates attestlog clusters under random faults")]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// Remove a safety rule: A2, A3, A4, C1, C3, SyncBeforeVote or RestartFence
+    /// Remove a safety rule: A2, A3, A4, C1, C3, SyncBeforeVote, RestartFence, E1 or BoundaryAmnesia
     #[arg(long, global = true, value_parser = parse_rule)]
     disable_rule: Option<Rule>,
     /// Remove the check that a wiped node makes before it is ready
     #[arg(long, global = true)]
     disable_history_gate: bool,
+    /// Change the members, keys and stakes during the faults
+    #[arg(long, global = true)]
+    epochs: bool,
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
@@ -94,6 +106,7 @@ fn main() -> ExitCode {
     let options = RunOptions {
         disabled_rule: arguments.disable_rule,
         disables_history_gate: arguments.disable_history_gate,
+        changes_epochs: arguments.epochs,
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };

@@ -15,18 +15,20 @@ pub(super) struct Accomplice {
 }
 
 fn is_honest_view(context: &Context, view: u64) -> bool {
-    !context.world.checker.is_byzantine(context.get_genesis().get_view_sequencer(view))
+    !context.world.checker.is_byzantine(context.get_committee().get_view_sequencer(view))
 }
 
 fn sign_false_tip(context: &Context, below: &Proposal) -> Option<Proposal> {
     let view = (1..below.view).rev().take(8).find(|view| !is_honest_view(context, *view))?;
-    let key = &context.cluster.node_keys[usize::from(context.get_genesis().get_view_sequencer(view))];
-    Some(Proposal::sign(context.get_genesis(), key, view, below.height.saturating_add(1_000), Hash::ZERO))
+    let committee = context.get_committee();
+    let key = context.world.checker.get_key(committee, committee.get_view_sequencer(view));
+    Some(Proposal::sign(context.get_committee(), key, view, below.height.saturating_add(1_000), Hash::ZERO))
 }
 
 impl Adversary for Accomplice {
     fn send_message(&mut self, context: &mut Context, to: NodeIndex, message: Message) {
-        let is_to_honest = context.get_genesis().is_sequencer(to) && !context.world.checker.is_byzantine(to);
+        let is_to_honest =
+            context.get_committee().is_sequencer(to) && !context.world.checker.is_byzantine(to);
         match message {
             Message::Complaint(_) => {}
             Message::HandshakeReply(_) | Message::HandshakeRequest { .. } => {
@@ -47,13 +49,13 @@ impl Adversary for Accomplice {
         for view in [view, view + 1] {
             if is_honest_view(context, view) {
                 let complaint =
-                    Complaint::sign(context.get_genesis(), context.get_key(), view, ComplaintReason::Slow);
+                    Complaint::sign(context.get_committee(), context.get_key(), view, ComplaintReason::Slow);
                 context.broadcast_message(Recipients::Sequencers, &Message::Complaint(complaint));
             }
         }
         if is_honest_view(context, view) {
             let signature = TimeoutSignature::sign(
-                context.get_genesis(),
+                context.get_committee(),
                 context.node,
                 context.get_key(),
                 view,

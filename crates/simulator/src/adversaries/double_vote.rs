@@ -19,9 +19,9 @@ impl Adversary for DoubleVote {
             _ => return,
         };
         // The vote for a block that does not exist gives the sequencer evidence of equivocation.
-        for block_hash in [block_hash, context.get_genesis().get_cluster_id()] {
+        for block_hash in [block_hash, context.get_committee().get_cluster_id()] {
             let vote = Vote { phase, view, height, block_hash };
-            let signature = vote.sign(context.get_genesis(), context.get_key());
+            let signature = vote.sign(context.get_committee(), context.get_key());
             context.send_message(from, Message::Vote { vote, signature });
         }
     }

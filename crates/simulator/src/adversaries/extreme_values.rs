@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_catchup::{SyncMessage, SyncRequest};
 use attestlog_consensus::{Dissent, ExecutionTrace, Message, Proposal, Recipients};
-use attestlog_types::{Block, Hash, Header, NodeIndex, Phase, Vote};
+use attestlog_types::{Block, Certificate, Hash, Header, NodeIndex, Phase, Vote};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -48,16 +48,16 @@ impl ExtremeValues {
             self.proposals.iter().map(|proposal| proposal.block_hash).chain([Hash::ZERO, block.get_hash()]);
         let block_hash = hashes.choose(&mut context.world.rng).expect("the list is not empty");
         let choice = context.world.rng.random_range(0..14);
-        let (genesis, key) = (context.get_genesis(), context.get_key());
+        let (committee, key) = (context.get_committee(), context.get_key());
         let vote = Vote { phase: Phase::Attest, view, height, block_hash };
         let trace = ExecutionTrace { roots: block.get_header().into(), entry_digests: vec![0; choice] };
         match choice {
             0 => Message::Proposal {
-                proposal: Proposal::sign(genesis, key, view, height, block_hash),
+                proposal: Proposal::sign(committee, key, view, height, block_hash),
                 block: None,
             },
-            1 => Message::Vote { vote, signature: vote.sign(genesis, key) },
-            2 => Message::Certificate(context.cluster.sign_certificate(vote, [context.node; 8])),
+            1 => Message::Vote { vote, signature: vote.sign(committee, key) },
+            2 => Message::Certificate(Certificate::new(vote, [(context.node, vote.sign(committee, key)); 8])),
             3 => Message::TermEnding { view },
             4 => Message::EndTerm { view, lock: None },
             5 => Message::TipsRequest { view },
@@ -66,7 +66,7 @@ impl ExtremeValues {
             8 => Message::Block(block),
             9 => Message::FinalBlocksRequest { from_height: height, max_blocks: view as u32 },
             10 => Message::BlocksUnavailable { from_height: height, final_height: view },
-            11 => Message::Dissent(Box::new(Dissent::sign(genesis, key, height, block_hash, trace))),
+            11 => Message::Dissent(Box::new(Dissent::sign(committee, key, height, block_hash, trace))),
             _ => context.sign_proposal(view, Arc::unwrap_or_clone(block)),
         }
     }
@@ -100,8 +100,8 @@ impl Adversary for ExtremeValues {
         ];
         let request = *requests.choose(&mut context.world.rng).expect("the list is not empty");
         let peer = context
-            .cluster
-            .genesis
+            .membership
+            .committee
             .get_nodes()
             .choose_node(|indexes| context.world.rng.random_range(indexes));
         context.world.send_sync_message(context.index, peer, SyncMessage::Request(request), 0);

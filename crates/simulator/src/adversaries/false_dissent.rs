@@ -19,7 +19,7 @@ impl Adversary for FalseDissent {
         let roots = ExecutionRoots { state_root: Hash::ZERO, ..block.get_header().into() };
         let trace = ExecutionTrace { roots, entry_digests: vec![0; block.get_results().len()] };
         let dissent = Dissent::sign(
-            context.get_genesis(),
+            context.get_committee(),
             context.get_key(),
             block.get_height(),
             block.get_hash(),

@@ -21,9 +21,9 @@ fn create_timeout(context: &mut Context, view: u64) -> Message {
         1 => (u64::MAX, Rank::default()),
         _ => (view, Rank::default()),
     };
-    let (genesis, key) = (context.get_genesis(), context.get_key());
-    let signature = TimeoutSignature::sign(genesis, context.node, key, view, lock_rank);
-    let tips = vec![Proposal::sign(genesis, key, view, height, Hash::ZERO)];
+    let (committee, key) = (context.get_committee(), context.get_key());
+    let signature = TimeoutSignature::sign(committee, context.node, key, view, lock_rank);
+    let tips = vec![Proposal::sign(committee, key, view, height, Hash::ZERO)];
     Message::Timeout(Box::new(Timeout { view, signature, lock: None, handover: None, tips }))
 }
 
@@ -32,8 +32,8 @@ impl Adversary for FalseTimeouts {
         let message = match message {
             Message::Timeout(timeout) => create_timeout(context, timeout.view),
             Message::HandshakeReply(reply) => {
-                let (genesis, key) = (context.get_genesis(), context.get_key());
-                let reply = HandshakeReply::sign(genesis, key, reply.nonce, Certificates::default());
+                let (committee, key) = (context.get_committee(), context.get_key());
+                let reply = HandshakeReply::sign(committee, key, reply.nonce, Certificates::default());
                 Message::HandshakeReply(Box::new(reply))
             }
             message => message,

@@ -22,7 +22,7 @@ pub(super) struct Fork {
 /// Sends to everybody half of the time, and otherwise to a random subset.
 fn send_to_audience(context: &mut Context, message: &Message) {
     let probability = context.world.rng.random_range(0.0..2.0f64).min(1.0);
-    for node in context.get_genesis().get_nodes() {
+    for node in context.get_committee().get_nodes() {
         if context.world.rng.random_bool(probability) {
             context.send_message(node, message.clone());
         }
@@ -31,11 +31,19 @@ fn send_to_audience(context: &mut Context, message: &Message) {
 
 impl Fork {
     fn open_view(&mut self, context: &mut Context) {
+        let committee = context.get_committee();
+        if committee.epoch > 0 && self.view <= committee.get_base_view() {
+            // No certificate opens an epoch's first view.
+            *self = Self {
+                view: committee.get_base_view() + 1,
+                hashes: vec![committee.get_base_header().compute_hash()],
+            };
+        }
         let Some(handover) = context.world.checker.assemble_lowest_handover() else { return };
-        let (view, genesis) = (handover.get_next_view(), context.get_genesis());
-        if view > self.view && genesis.get_view_sequencer(view) == context.node {
+        let (view, committee) = (handover.get_next_view(), context.get_committee());
+        if view > self.view && committee.get_view_sequencer(view) == context.node {
             let base = handover.lock.as_ref().map(|lock| lock.vote.block_hash);
-            *self = Self { view, hashes: vec![base.unwrap_or(genesis.get_header().compute_hash())] };
+            *self = Self { view, hashes: vec![base.unwrap_or(committee.get_base_header().compute_hash())] };
         }
         send_to_audience(context, &Message::Handover(handover));
     }

@@ -23,7 +23,7 @@ impl Adversary for Frame {
     }
 
     fn run_step(&mut self, context: &mut Context) {
-        if !context.world.checker.is_byzantine(context.get_genesis().get_view_sequencer(self.view)) {
+        if !context.world.checker.is_byzantine(context.get_committee().get_view_sequencer(self.view)) {
             self.report_count += 1;
             let id = TransferId::new(
                 context.world.get_wall_us() / 1000 - 1_100,

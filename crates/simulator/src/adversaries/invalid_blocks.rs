@@ -27,7 +27,7 @@ impl Defect {
             Self::ForgedEnvelope => {
                 let transfer = Operation::new_transfer(TransferId::new(timestamp_us / 1000, 0), 1, 2, 1);
                 let envelope =
-                    Envelope::sign(context.get_genesis(), 0, context.get_key(), vec![transfer]).ok()?;
+                    Envelope::sign(&context.cluster.genesis, 0, context.get_key(), vec![transfer]).ok()?;
                 context.build_block(parent_hash, timestamp_us, &[envelope])
             }
             Self::ReplayedEnvelope => {

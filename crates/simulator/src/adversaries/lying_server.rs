@@ -78,7 +78,8 @@ impl Adversary for LyingServer {
     ) {
         if let (SyncRequest::Holdings { nonce }, SyncReply::Holdings(statement)) = (request, &reply) {
             let holdings = falsify_holdings(context, statement.holdings.clone());
-            let statement = HoldingStatement::sign(context.get_genesis(), context.get_key(), nonce, holdings);
+            let statement =
+                HoldingStatement::sign(&context.membership.roster.nodes, context.get_key(), nonce, holdings);
             return context.send_sync_reply(0, to, request, SyncReply::Holdings(Box::new(statement)));
         }
         // One lie ends the exchange, so honest replies are needed to reach the later requests.

@@ -9,6 +9,7 @@ mod coalition;
 mod crawl;
 mod double_vote;
 mod equivocate;
+mod extend_boundary;
 mod extreme_values;
 mod false_dissent;
 mod false_time;
@@ -30,7 +31,7 @@ use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::{CoreConfig, Message, Proposal, Recipients};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{Refusal, ServerMessage};
-use attestlog_types::{Block, Envelope, Genesis, Hash, NodeIndex, SigningKey};
+use attestlog_types::{Block, Committee, Envelope, Hash, Membership, NodeIndex, SigningKey};
 
 pub(crate) use self::coalition::Coalition;
 pub use self::coalition::{Parameter, Strategy};
@@ -66,6 +67,8 @@ pub enum Behavior {
     FalseTimeouts,
     FalseDissent,
     Accomplice,
+    /// Is not in `OF_SEQUENCERS`, because it is honest until an epoch ends.
+    ExtendBoundary,
 }
 
 impl Behavior {
@@ -122,6 +125,7 @@ impl Behavior {
             Self::Accomplice => Box::new(accomplice::Accomplice::default()),
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
+            Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),
             Self::StallingServer => Box::new(stalling_server::StallingServer),
@@ -211,6 +215,7 @@ pub(crate) trait Adversary {
 pub(crate) struct Context<'a> {
     world: &'a mut World,
     cluster: Rc<TestCluster>,
+    membership: Arc<Membership>,
     index: ProcessIndex,
     node: NodeIndex,
     /// Is added to the delay of each message.
@@ -221,6 +226,7 @@ impl<'a> Context<'a> {
     pub fn new(world: &'a mut World, index: ProcessIndex) -> Self {
         Self {
             cluster: world.cluster.clone(),
+            membership: world.get_membership(index).clone(),
             node: world.network.get_node(index),
             world,
             index,
@@ -228,12 +234,13 @@ impl<'a> Context<'a> {
         }
     }
 
-    fn get_genesis(&self) -> &Genesis {
-        &self.cluster.genesis
+    /// Returns the committee that the wrapped node knows.
+    fn get_committee(&self) -> &Committee {
+        &self.membership.committee
     }
 
     fn get_key(&self) -> &SigningKey {
-        &self.cluster.node_keys[usize::from(self.node)]
+        &self.membership.key
     }
 
     fn send_message(&mut self, to: NodeIndex, message: Message) {
@@ -250,7 +257,7 @@ impl<'a> Context<'a> {
     }
 
     fn broadcast_message(&mut self, to: Recipients, message: &Message) {
-        to.get_nodes(self.get_genesis()).for_each(|node| self.send_message(node, message.clone()));
+        to.get_nodes(self.get_committee()).for_each(|node| self.send_message(node, message.clone()));
     }
 
     /// Returns a child of `parent_hash` with correct results, or `None` if the parent is invalid.
@@ -263,7 +270,7 @@ impl<'a> Context<'a> {
 
     fn sign_proposal(&self, view: u64, block: Block) -> Message {
         let proposal =
-            Proposal::sign(self.get_genesis(), self.get_key(), view, block.get_height(), block.get_hash());
+            Proposal::sign(self.get_committee(), self.get_key(), view, block.get_height(), block.get_hash());
         Message::Proposal { proposal, block: Some(Arc::new(block)) }
     }
 

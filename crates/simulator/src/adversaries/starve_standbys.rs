@@ -17,7 +17,7 @@ impl Adversary for StarveStandbys {
     fn send_message(&mut self, context: &mut Context, to: NodeIndex, message: Message) {
         match message {
             Message::Heartbeat { .. } => context.send_message(to, message),
-            _ if !context.get_genesis().is_verifier(to) => {}
+            _ if !context.get_committee().is_verifier(to) => {}
             Message::EndTerm { lock: Some(ref lock), .. } => {
                 context.send_message(to, Message::Certificate(lock.clone()));
                 self.held_end = Some((lock.vote.height, message));

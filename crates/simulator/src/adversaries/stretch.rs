@@ -21,7 +21,7 @@ impl Adversary for Stretch {
         let now_us = context.world.now_us;
         if let Message::Handover(handover) = &message
             && handover.get_next_view() > self.view
-            && context.get_genesis().get_view_sequencer(handover.get_next_view()) == context.node
+            && context.get_committee().get_view_sequencer(handover.get_next_view()) == context.node
         {
             *self = Self { view: handover.get_next_view(), start_us: now_us, false_proposal_count: 0 };
         }
@@ -40,7 +40,7 @@ impl Adversary for Stretch {
             self.false_proposal_count += 1;
             let height = u64::MAX / 2 + self.false_proposal_count;
             let proposal =
-                Proposal::sign(context.get_genesis(), context.get_key(), self.view, height, Hash::ZERO);
+                Proposal::sign(context.get_committee(), context.get_key(), self.view, height, Hash::ZERO);
             context.broadcast_message(Recipients::Verifiers, &Message::Proposal { proposal, block: None });
         }
     }

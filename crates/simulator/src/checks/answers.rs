@@ -114,12 +114,10 @@ impl Checker {
                 format!("{id} is at position {position:?}, expected {expected:?}")
             })?;
         }
-        let genesis = &self.cluster.genesis;
-        answer
-            .absence
-            .iter()
-            .try_for_each(|absence| absence.verify(genesis))
-            .map_err(|error| error.to_string())
+        let committees = self.epochs.get_committees();
+        let is_valid =
+            answer.absence.iter().all(|absence| committees.iter().any(|it| absence.verify(it).is_ok()));
+        require(is_valid, || "no committee verifies the absence statement".into())
     }
 
     /// The final chain only grows, so a receipt that is on it can be neither lost nor moved.
@@ -129,7 +127,7 @@ impl Checker {
     }
 
     fn check_finality(&self, proof: &FinalityProof) -> Result<(), String> {
-        proof.verify(&self.cluster.genesis).map_err(|error| error.to_string())?;
+        self.epochs.verify_finality(proof).map_err(|error| error.to_string())?;
         require(self.chain.is_final(&proof.header), || format!("{:?} is not final", proof.header))
     }
 

@@ -22,7 +22,7 @@ impl Checker {
     }
 
     pub fn observe_max_block_age(&mut self, max_age_us: u64) {
-        if max_age_us > compute_max_block_age_us(&self.cluster.genesis, 0) {
+        if max_age_us > compute_max_block_age_us(self.get_committee(), 0) {
             self.block_times.widened_us = Some(self.now_us);
         }
     }
@@ -33,7 +33,7 @@ impl Checker {
         let (skew_us, final_height) =
             (self.get_max_clock_skew_us(), self.chain.get_head().get_header().height);
         let max_timestamp_us = GENESIS_TIMESTAMP_US + self.now_us + 2 * skew_us;
-        let max_age_us = compute_max_block_age_us(&self.cluster.genesis, 0) + skew_us;
+        let max_age_us = compute_max_block_age_us(self.get_committee(), 0) + skew_us;
         let is_pending = |height| height > final_height;
         for (hash, block) in
             self.chain.iter_ancestors(hash).take_while(|(_, it)| is_pending(it.get_header().height))

@@ -3,6 +3,7 @@
 mod answers;
 mod block_time;
 mod chain;
+mod epochs;
 // The ledger's tests compare the ledger with this model, which shares no code with it.
 #[path = "../../../ledger/tests/ledger/model.rs"]
 mod model;
@@ -10,13 +11,17 @@ mod signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use attestlog_consensus::TimeoutSignature;
+use attestlog_types::epoch::testing::TestKeys;
+use attestlog_types::epoch::{EpochChain, EpochConfig};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{Hash, NodeIndex, TransferId, Vote};
 
 pub(crate) use self::chain::ReferenceChain;
 
+pub(crate) use self::epochs::is_blocking;
 use crate::world::ProcessIndex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +68,12 @@ pub(crate) struct Checker {
     /// The first violation.
     pub violation: Option<Violation>,
     pub chain: ReferenceChain,
+    pub epochs: EpochChain,
+    /// The change that the operators are making.
+    pub planned_config: Option<Arc<EpochConfig>>,
+    /// The latest epoch of which a node has proposed a boundary.
+    pub last_boundary_epoch: Option<u64>,
+    pub keys: TestKeys,
     block_times: block_time::BlockTimes,
     /// Byzantine verifiers are assumed to sign every vote and timeout, whether or not they send it.
     byzantine_nodes: BTreeSet<NodeIndex>,
@@ -91,6 +102,10 @@ impl Checker {
             violation: None,
             block_times: Default::default(),
             chain: ReferenceChain::new(cluster.genesis.clone()),
+            epochs: EpochChain::new(cluster.genesis.clone()),
+            planned_config: None,
+            last_boundary_epoch: None,
+            keys: TestKeys::new(&cluster),
             byzantine_nodes,
             diverging_nodes: BTreeSet::new(),
             lost_records: BTreeMap::new(),
@@ -115,7 +130,7 @@ impl Checker {
     }
 
     pub fn get_max_clock_skew_us(&self) -> u64 {
-        u64::from(self.cluster.genesis.max_clock_skew_ms) * 1000
+        u64::from(self.get_committee().max_clock_skew_ms) * 1000
     }
 
     pub fn is_byzantine(&self, node: NodeIndex) -> bool {
@@ -138,15 +153,13 @@ impl Checker {
         let faulty_nodes = self.byzantine_nodes.iter().chain(&self.diverging_nodes).chain(nodes);
         let faulty_nodes: BTreeSet<_> =
             faulty_nodes.chain(lost_records.map(|(node, _)| node)).copied().collect();
-        !self.cluster.genesis.is_blocking(self.sum_stake(faulty_nodes))
+        !self.iter_active_configs().any(|config| is_blocking(config, |node| faulty_nodes.contains(&node)))
     }
 
     pub fn record_lost_disk(&mut self, node: NodeIndex, is_hidden: bool) {
-        if self.cluster.genesis.is_verifier(node) {
-            let last_signed_view = self.last_signed_views.get(&node).copied().unwrap_or(0);
-            let is_hidden = is_hidden || self.lost_records.get(&node).is_some_and(|lost| lost.is_hidden);
-            self.lost_records.insert(node, LostRecord { last_signed_view, is_hidden });
-        }
+        let last_signed_view = self.last_signed_views.get(&node).copied().unwrap_or(0);
+        let is_hidden = is_hidden || self.lost_records.get(&node).is_some_and(|lost| lost.is_hidden);
+        self.lost_records.insert(node, LostRecord { last_signed_view, is_hidden });
     }
 
     /// A false amnesia is safe, but it uses up the fault budget: after a power cut it could stop the log.
@@ -155,9 +168,5 @@ impl Checker {
             let detail = format!("verifier {node} lost no synced data, but reports that {reason}");
             self.report_violation(ViolationKind::UnexpectedFailure, detail);
         }
-    }
-
-    fn sum_stake(&self, nodes: impl IntoIterator<Item = NodeIndex>) -> u64 {
-        nodes.into_iter().map(|node| self.cluster.genesis.get_stake(node)).sum()
     }
 }

@@ -17,6 +17,9 @@ impl Checker {
     pub fn observe_message(&mut self, from: NodeIndex, message: &Message) {
         if let Message::Proposal { block: Some(block), .. } = message {
             self.chain.insert_block(block);
+            let header = block.get_header();
+            self.last_boundary_epoch =
+                self.last_boundary_epoch.max(header.is_boundary().then_some(header.epoch));
             self.record_proposal_time(block.get_hash());
         }
         match message {
@@ -61,8 +64,14 @@ impl Checker {
             self.committed_heights.insert(from, vote.height);
             self.lost_records.retain(|node, lost| *node != from || vote.view <= lost.last_signed_view);
         }
-        let stake = self.sum_stake(self.iter_possible_signers(vote));
-        if self.cluster.genesis.is_quorum(stake) && self.certified_votes.insert(vote) {
+        if self.chain.find_block(vote.block_hash).is_some_and(|it| it.get_header().epoch != vote.get_epoch())
+        {
+            let detail = format!("verifier {from} signed {vote:?}, whose block is of another epoch");
+            return self.report_violation(ViolationKind::InvalidBlock, detail);
+        }
+        let committee = self.get_view_committee(vote.view);
+        let stake = self.iter_possible_signers(vote).map(|signer| committee.get_stake(signer)).sum();
+        if committee.is_quorum(stake) && self.certified_votes.insert(vote) {
             self.check_certified_vote(vote);
         }
     }
@@ -100,6 +109,7 @@ impl Checker {
                     format!("a quorum signed {vote:?}, which replaces the final block at height {height}");
                 self.report_violation(ViolationKind::Fork, detail);
             }
+            self.follow_boundary(vote);
             self.check_absent_ids();
         }
     }
@@ -123,12 +133,15 @@ impl Checker {
         self.committed_heights.get(&verifier).is_some_and(|committed| *committed > height)
     }
 
-    fn iter_byzantine_verifiers(&self) -> impl Iterator<Item = NodeIndex> {
-        self.byzantine_nodes.iter().copied().filter(|node| self.cluster.genesis.is_verifier(*node))
+    fn iter_byzantine_verifiers(&self, view: u64) -> impl Iterator<Item = NodeIndex> {
+        self.byzantine_nodes
+            .iter()
+            .copied()
+            .filter(move |node| self.get_view_committee(view).is_verifier(*node))
     }
 
     fn iter_possible_signers(&self, vote: Vote) -> impl Iterator<Item = NodeIndex> {
-        self.voters.get(&vote).into_iter().flatten().copied().chain(self.iter_byzantine_verifiers())
+        self.voters.get(&vote).into_iter().flatten().copied().chain(self.iter_byzantine_verifiers(vote.view))
     }
 
     /// Iterates in descending order of rank over the certificates of `phase` that could be assembled.
@@ -138,7 +151,9 @@ impl Checker {
 
     /// Returns the certificate for `vote` with every signature that an adversary could have.
     pub fn assemble_certificate(&self, vote: Vote) -> Certificate {
-        self.cluster.sign_certificate(vote, self.iter_possible_signers(vote))
+        let committee = self.get_view_committee(vote.view);
+        let sign_vote = |signer| (signer, vote.sign(committee, self.get_key(committee, signer)));
+        Certificate::new(vote, self.iter_possible_signers(vote).map(sign_vote))
     }
 
     /// Returns the handover certificate of the highest view that an adversary could end, with the lowest base.
@@ -150,18 +165,18 @@ impl Checker {
     }
 
     fn assemble_lowest_timeouts(&self, view: u64) -> Option<TimeoutSet> {
-        let genesis = &self.cluster.genesis;
+        let committee = self.get_view_committee(view);
         let sign_timeout = |verifier: NodeIndex| {
-            let key = &self.cluster.node_keys[usize::from(verifier)];
-            TimeoutSignature::sign(genesis, verifier, key, view, Rank::default())
+            let key = self.get_key(committee, verifier);
+            TimeoutSignature::sign(committee, verifier, key, view, Rank::default())
         };
-        let mut candidates: Vec<_> = self.iter_byzantine_verifiers().map(sign_timeout).collect();
+        let mut candidates: Vec<_> = self.iter_byzantine_verifiers(view).map(sign_timeout).collect();
         candidates.extend(&self.timeouts[&view]);
         candidates.sort_by_key(|signature| signature.lock_rank);
         let mut signatures = BTreeMap::new();
         for candidate in candidates {
             signatures.entry(candidate.verifier).or_insert(candidate);
-            if genesis.is_quorum(self.sum_stake(signatures.keys().copied())) {
+            if committee.is_quorum(signatures.keys().map(|verifier| committee.get_stake(*verifier)).sum()) {
                 return Some(TimeoutSet { view, signatures: signatures.into_values().collect() });
             }
         }

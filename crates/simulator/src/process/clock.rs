@@ -5,8 +5,8 @@ use std::ops::Range;
 use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_driver::PeerFrame;
 use attestlog_replica::Replica;
-use attestlog_types::NodeIndex;
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+use attestlog_types::{Membership, NodeIndex};
 
 use super::Machine;
 use crate::SECOND;
@@ -57,9 +57,9 @@ impl MachineClock {
         now.boot_us.saturating_add_signed(offset_us)
     }
 
-    pub fn start_node_clock(&mut self, world: &World, node: NodeIndex) {
-        let (committee, now) =
-            (world.cluster.genesis.get_first_committee().clone(), self.read_machine_time(world));
+    pub fn start_node_clock(&mut self, world: &World, membership: &Membership) {
+        let (committee, node, now) =
+            (membership.committee.clone(), membership.own.id, self.read_machine_time(world));
         (self.node_clock, self.next_step_us) =
             (Some(NodeClock::new(committee, node, self.anchor_us, now)), 0);
     }

@@ -6,7 +6,7 @@ use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, Role, SigningKey};
 
 use super::workers::{Completion, Workers};
 use super::{Exit, Machine};
@@ -62,10 +62,11 @@ impl Host for SimulatedHost<'_> {
     }
 
     fn load_key(&mut self, public_key: &PublicKey) -> Option<SigningKey> {
-        Some(self.world.keys.get_key(public_key).clone())
+        Some(self.world.checker.keys.get_key(public_key).clone())
     }
 
     fn apply_membership(&mut self, membership: &Arc<Membership>) -> Result<(), Exit> {
+        self.world.set_membership(self.machine.index, membership.clone());
         self.workers.relay.set_membership(self.world, membership);
         self.machine
             .clock
@@ -118,7 +119,7 @@ impl Host for SimulatedHost<'_> {
             .adversary
             .iter()
             .for_each(|adversary| adversary.update_config(self.world, core.get_config_mut()));
-        if self.world.cluster.genesis.is_verifier(self.machine.node)
+        if self.world.get_role(self.machine.node) == Role::Verifier
             && !self.world.checker.is_byzantine(self.machine.node)
         {
             self.world.checker.observe_max_block_age(core.get_max_block_age_us());

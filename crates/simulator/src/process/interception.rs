@@ -4,7 +4,7 @@ use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
 use attestlog_replica::ForwardedBatch;
 use attestlog_types::wire::Refusal;
-use attestlog_types::{Hash, NodeIndex};
+use attestlog_types::{Hash, NodeIndex, Role};
 
 use super::Machine;
 use crate::adversaries::Treatment;
@@ -20,9 +20,7 @@ impl Machine {
     ) -> Option<PeerFrame> {
         let Some(adversary) = &self.adversary else { return Some(frame) };
         match &mut frame {
-            PeerFrame::Consensus(Message::Overdue { .. })
-                if world.cluster.genesis.is_sequencer(self.node) =>
-            {
+            PeerFrame::Consensus(Message::Overdue { .. }) if world.get_role(self.node) == Role::Sequencer => {
                 let delay_us = adversary.get_overdue_delay_us(world)?;
                 self.schedule_task(world, delay_us, Task::HeldFrame { from, frame: Box::new(frame) });
                 return None;

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod clock;
+mod epochs;
 mod host;
 mod interception;
 mod relay;
@@ -138,7 +139,7 @@ pub(crate) struct Process {
     pub runtime: Option<NodeRuntime>,
     /// While the process is paused, the tasks that wait for it.
     pub paused_tasks: Option<Vec<Task>>,
-    /// The process never starts again.
+    /// The process does not start: it is a former twin, or no change has added its node yet.
     pub is_removed: bool,
 }
 
@@ -146,8 +147,11 @@ impl Process {
     pub fn new(world: &mut World, index: ProcessIndex) -> Self {
         let node = world.network.get_node(index);
         let disk = MemoryFileSystem::new(world.rng.random());
-        initialize_store(Arc::new(disk.clone()), DATA_DIRECTORY.as_ref(), &world.cluster.genesis)
-            .expect("a new disk is empty");
+        let is_spare = !world.checker.get_committee().is_member(node);
+        if !is_spare {
+            initialize_store(Arc::new(disk.clone()), DATA_DIRECTORY.as_ref(), &world.cluster.genesis)
+                .expect("a new disk is empty");
+        }
         let behavior = world.setup.adversaries.get(&node).copied();
         let machine = Machine {
             index,
@@ -164,7 +168,7 @@ impl Process {
             boot_count: 0,
             boot_us: 0,
         };
-        Self { machine, runtime: None, paused_tasks: None, is_removed: false }
+        Self { machine, runtime: None, paused_tasks: None, is_removed: is_spare }
     }
 
     pub fn get_status(&self) -> Option<CoreStatus> {
@@ -178,7 +182,6 @@ impl Process {
         let machine = &mut self.machine;
         machine.boot_count += 1;
         machine.boot_us = world.now_us;
-        machine.clock.start_node_clock(world, machine.node);
         world.print_trace(format_args!("process {} starts", machine.index));
         match NodeRuntime::start(machine, world) {
             Ok(runtime) => {

@@ -33,6 +33,8 @@ pub(crate) struct NodeRuntime {
     pub(super) driver_timer: Timer,
     /// The pause after a forwarded batch has not ended.
     pub(super) is_forwarding_paused: bool,
+    /// The time and the final height of the last poll for epoch proofs.
+    pub(super) last_poll: (u64, u64),
 }
 
 impl NodeRuntime {
@@ -75,7 +77,10 @@ impl NodeRuntime {
             Task::CatchUpEvent(event) => self.handle_catch_up_event(machine, world, *event)?,
             Task::Execute => self.run_executor(machine, world)?,
             Task::Sync => self.complete_sync(machine, world)?,
-            Task::Maintain => self.run_background_work(machine, world)?,
+            Task::Maintain => {
+                self.poll_epoch_proofs(machine, world);
+                self.run_background_work(machine, world)?
+            }
             Task::Forward => self.is_forwarding_paused = false,
             Task::EndProbe => self.finish_startup(machine, world, true)?,
             Task::Exit => return Err(Exit::PlannedCrash),
@@ -155,7 +160,12 @@ impl NodeRuntime {
         frame: PeerFrame,
     ) -> Result<(), Exit> {
         let summary = FrameSummary::from_frame(&frame);
-        let permission = summary.classify(&self.replica.genesis, from, self.replica.node);
+        let nodes = self.replica.get_membership().roster.nodes.clone();
+        // The frame was in transit when its connection closed.
+        if !nodes.is_member(from) {
+            return Ok(());
+        }
+        let permission = summary.classify(&nodes, from, self.replica.node);
         match permission.and_then(|_| route_frame(&self.replica, from, frame)) {
             Ok(delivery) => return self.deliver(machine, world, from, delivery),
             Err(_) if world.checker.is_byzantine(from) => {}

@@ -8,10 +8,12 @@ use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, NodeSettings, StatePro
 use attestlog_ledger::LedgerConfig;
 use attestlog_replica::{Executor, Replica, Snapshotter, recover_ledger};
 use attestlog_storage::{SnapshotStore, open_store};
+use attestlog_types::Role;
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::state::generate_accounts;
 use rand::Rng;
 
+use super::epochs::load_membership;
 use super::relay::Relay;
 use super::timer::Timer;
 use super::workers::{ExecutionQueue, Journal, Workers};
@@ -41,8 +43,7 @@ fn create_settings(machine: &Machine, world: &World, replica: &Replica) -> NodeS
 
 impl NodeRuntime {
     pub(super) fn start(machine: &mut Machine, world: &mut World) -> Result<Self, Exit> {
-        let (genesis, node) = (world.cluster.genesis.clone(), machine.node);
-        let key = world.cluster.node_keys[usize::from(node)].clone();
+        let genesis = world.cluster.genesis.clone();
         let disk = Arc::new(machine.disk.clone());
         let config = world.setup.create_storage_config(world.rng.random());
         let store = open_store(disk, DATA_DIRECTORY.as_ref(), genesis.clone(), config)?;
@@ -56,11 +57,10 @@ impl NodeRuntime {
             world.record_coverage("start from a damaged disk");
         }
 
-        let replica = Arc::new(Replica::new(
-            attestlog_types::Membership::from_genesis(genesis.clone(), node, key),
-            store.reader,
-            &recovered,
-        ));
+        let membership = load_membership(machine, world, &store.reader);
+        machine.clock.start_node_clock(world, &membership);
+        world.set_membership(machine.index, membership.clone());
+        let replica = Arc::new(Replica::new(membership, store.reader, &recovered));
         let settings = create_settings(machine, world, &replica);
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
         let resources = Resources {
@@ -85,13 +85,14 @@ impl NodeRuntime {
         let probe_request = probe.as_ref().map(|probe| (probe.create_request(), settings.probe.timeout_us));
         let (queued_events, snapshots) = (Vec::new(), store.snapshots);
         let mut runtime = Self {
-            connection: genesis.is_sequencer(node).then(|| Connection::open(&replica)),
+            connection: (replica.role == Role::Sequencer).then(|| Connection::open(&replica)),
             replica,
             startup: Some(Startup { queued_events, probe, settings, recovered, ledger_config, snapshots }),
             driver: None,
             workers,
             driver_timer: Timer::default(),
             is_forwarding_paused: false,
+            last_poll: (world.now_us, 0),
         };
         machine.schedule_task(world, 0, Task::Maintain);
         machine.schedule_task(world, 0, Task::Misbehave);

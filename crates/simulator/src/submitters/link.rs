@@ -15,19 +15,16 @@ use crate::world::{ProcessIndex, RETRANSMISSION_DELAY_US, World};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LinkId {
     pub submitter: usize,
-    /// The index among the sequencers.
+    /// The index in `Engine::iter_sequencers`.
     pub sequencer: usize,
+    pub node: NodeIndex,
     pub serial: u64,
 }
 
 impl LinkId {
-    pub fn get_process_index(self, world: &World) -> ProcessIndex {
-        get_process_index(world, self.sequencer)
+    pub fn get_process_index(self) -> ProcessIndex {
+        self.node.into()
     }
-}
-
-pub(super) fn get_process_index(world: &World, sequencer: usize) -> ProcessIndex {
-    world.cluster.genesis.get_sequencers().as_slice()[sequencer].into()
 }
 
 /// What all sequencers have written since it was last emptied.
@@ -65,7 +62,7 @@ impl Stream {
     pub fn draw_delay(&mut self, world: &mut World, id: LinkId, extra_delay_us: u64) -> u64 {
         let is_lost = world.rng.random_bool(world.network.faults.loss_probability);
         let delay_us = extra_delay_us
-            + world.draw_link_delay(id.submitter as NodeIndex, id.get_process_index(world) as NodeIndex)
+            + world.draw_link_delay(id.submitter as NodeIndex, id.node)
             + if is_lost { RETRANSMISSION_DELAY_US } else { 0 };
         self.last_arrival_us = self.last_arrival_us.max(world.now_us + delay_us);
         self.last_arrival_us - world.now_us

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use self::link::{Link, LinkId, LinkSink, Outbox, Stream, get_process_index};
+use self::link::{Link, LinkId, LinkSink, Outbox, Stream};
 pub use self::payments::Payment;
 use self::payments::{Payments, has_expired};
 use crate::MILLISECOND;
@@ -74,13 +74,7 @@ impl Submitters {
             order.shuffle(&mut world.rng);
             let links = order.iter().map(|_| None).collect();
             let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world));
-            let engine = Engine::new(
-                &attestlog_types::epoch::EpochChain::new(cluster.genesis.clone()),
-                signer,
-                SubmitterConfig::default(),
-                order,
-                now,
-            );
+            let engine = Engine::new(&world.checker.epochs, signer, SubmitterConfig::default(), order, now);
             schedule_payment(world, index);
             Submitter { engine, links, lookups: Vec::new(), timer_us: u64::MAX }
         };
@@ -113,7 +107,7 @@ impl Submitters {
                 // An adversary adds its claims to any write.
                 let links = submitter.links.iter().flatten().map(|link| link.id);
                 let lying_links =
-                    links.filter(|id| processes[id.get_process_index(world)].machine.adversary.is_some());
+                    links.filter(|id| processes[id.get_process_index()].machine.adversary.is_some());
                 self.outbox.lock().extend(lying_links.map(|id| (id, Vec::new())));
                 schedule_payment(world, index);
             }
@@ -122,13 +116,7 @@ impl Submitters {
             SubmitterEvent::Request(id, frame) => {
                 if let Some(link) = submitter.links[id.sequencer].as_ref().filter(|link| link.id == id) {
                     let sink = LinkSink { id, outbox: self.outbox.clone() };
-                    admit_request(
-                        world,
-                        &mut processes[id.get_process_index(world)],
-                        link.client,
-                        &sink,
-                        frame,
-                    );
+                    admit_request(world, &mut processes[id.get_process_index()], link.client, &sink, frame);
                 }
             }
             SubmitterEvent::Frames(id, frames) => submitter.receive_frames(world, id, frames),
@@ -143,9 +131,9 @@ impl Submitters {
         for (id, mut frames) in std::mem::take(&mut *self.outbox.lock()) {
             let link = self.submitters[id.submitter].links[id.sequencer].as_mut();
             if let Some(link) = link.filter(|link| link.id == id && !link.is_broken) {
-                let lie_delay_us = alter_frames(world, &processes[id.get_process_index(world)], &mut frames);
+                let lie_delay_us = alter_frames(world, &processes[id.get_process_index()], &mut frames);
                 let byte_count = frames.iter().map(Bytes::len).sum();
-                let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(world), byte_count);
+                let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(), byte_count);
                 let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us) + lie_delay_us;
                 world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Frames(id, frames)));
             }
@@ -155,8 +143,12 @@ impl Submitters {
     /// Closes the links to sequencers that have stopped or are reachable again, and opens the missing ones.
     fn update_links(&mut self, world: &mut World, processes: &[Process], index: usize) {
         let Submitter { engine, links, .. } = &mut self.submitters[index];
-        for (sequencer, slot) in links.iter_mut().enumerate() {
-            let process = &processes[get_process_index(world, sequencer)];
+        // A real submitter learns an epoch from any node that it is connected to, or else polls for proofs.
+        engine.add_sequencers(world.checker.get_committee());
+        let nodes: Vec<_> = engine.iter_sequencers().collect();
+        links.resize_with(nodes.len(), || None);
+        for (sequencer, (slot, node)) in links.iter_mut().zip(nodes).enumerate() {
+            let process = &processes[usize::from(node)];
             let boot = world.network.get_boot(process.machine.index);
             let is_reachable = !self.unreachable_nodes.contains(&process.machine.node);
             if slot.take_if(|link| is_reachable && (link.is_broken || Some(link.boot) != boot)).is_some() {
@@ -171,7 +163,7 @@ impl Submitters {
                     // Stands in for the connection's pings.
                     let round_trip = EngineEvent::RoundTrip(Duration::from_micros(2 * delay_us));
                     engine.handle_event(sequencer, round_trip).expect("only a receipt can be invalid");
-                    let id = LinkId { submitter: index, sequencer, serial: self.link_count };
+                    let id = LinkId { submitter: index, sequencer, node, serial: self.link_count };
                     let sink = Arc::new(LinkSink { id, outbox: self.outbox.clone() });
                     *slot = Some(Link {
                         id,
@@ -240,7 +232,7 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
 impl Submitter {
     fn receive_frames(&mut self, world: &World, id: LinkId, frames: Vec<Bytes>) {
         let Some(link) = self.links[id.sequencer].as_mut().filter(|link| link.id == id) else { return };
-        let verify_finality = |proof: &mut FinalityProof| Ok(proof.verify(&world.cluster.genesis)?);
+        let verify_finality = |proof: &mut FinalityProof| Ok(world.checker.epochs.verify_finality(proof)?);
         let result = frames.iter().try_for_each(|frame| {
             let message = borsh::from_slice(frame).expect("a sequencer's frame decodes");
             let event = link.decoder.decode_message(message, verify_finality)?;

@@ -7,6 +7,7 @@ mod catch_up;
 mod client_paths;
 mod clocks;
 mod divergence;
+mod epochs;
 mod history;
 mod outages;
 mod random;

@@ -4,6 +4,7 @@ mod backup;
 mod crashes;
 mod damage;
 mod diagnosis;
+mod epochs;
 mod fixture;
 mod formats;
 mod history;

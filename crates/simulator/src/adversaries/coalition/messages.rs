@@ -8,17 +8,17 @@ use crate::world::World;
 
 /// `minority` is the most honest verifiers that a quorum can do without, and `blocking_set` has one more.
 fn is_target(world: &World, targets: &str, node: NodeIndex) -> bool {
-    let genesis = &world.cluster.genesis;
+    let committee = world.checker.get_committee();
     let honest_verifiers =
-        genesis.get_verifiers().filter(|it| *it < node && !world.checker.is_byzantine(*it));
-    let lower_stake: u64 = honest_verifiers.map(|verifier| genesis.get_stake(verifier)).sum();
+        committee.get_verifiers().filter(|it| *it < node && !world.checker.is_byzantine(*it));
+    let lower_stake: u64 = honest_verifiers.map(|verifier| committee.get_stake(verifier)).sum();
     match targets {
-        "sequencers" => genesis.is_sequencer(node),
-        "verifiers" => genesis.is_verifier(node),
+        "sequencers" => committee.is_sequencer(node),
+        "verifiers" => committee.is_verifier(node),
         "minority" => {
-            genesis.is_sequencer(node) || !genesis.is_blocking(lower_stake + genesis.get_stake(node))
+            committee.is_sequencer(node) || !committee.is_blocking(lower_stake + committee.get_stake(node))
         }
-        "blocking_set" => genesis.is_verifier(node) && !genesis.is_blocking(lower_stake),
+        "blocking_set" => committee.is_verifier(node) && !committee.is_blocking(lower_stake),
         _ => true,
     }
 }
@@ -37,7 +37,7 @@ impl Member {
         }
         let is_proposal_target = is_target(world, strategy.get_value(Parameter::ProposalTargets), to);
         let is_certificate_target = is_target(world, strategy.get_value(Parameter::CertificateTargets), to);
-        let is_own_view = |view| world.checker.is_byzantine(context.get_genesis().get_view_sequencer(view));
+        let is_own_view = |view| world.checker.is_byzantine(context.get_committee().get_view_sequencer(view));
         let parameter = match message {
             Message::Proposal { block, .. } if is_proposal_target => {
                 block.take_if(|_| strategy.is_set(Parameter::OmitsBodies));

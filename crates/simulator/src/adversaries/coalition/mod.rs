@@ -30,7 +30,7 @@ pub(crate) struct Coalition {
 
 impl World {
     fn get_coalition_leader(&self) -> NodeIndex {
-        self.cluster.genesis.get_view_sequencer(self.coalition.view)
+        self.checker.get_committee().get_view_sequencer(self.coalition.view)
     }
 
     fn is_coalition_leading(&self) -> bool {
@@ -59,7 +59,7 @@ impl World {
             Message::Handover(handover) => handover.get_next_view(),
             Message::Certificate(certificate) => certificate.vote.view,
             Message::Skip(skip) => {
-                let sequencer = self.cluster.genesis.get_view_sequencer(skip.view);
+                let sequencer = self.checker.get_committee().get_view_sequencer(skip.view);
                 let term_count = self.setup.strategy.get_number(Parameter::ProbationTerms).unwrap_or(0);
                 if term_count > 0 && self.checker.is_byzantine(sequencer) {
                     // The skipped view takes one off.
@@ -92,7 +92,7 @@ pub(super) struct Member {
 
 impl Member {
     pub fn new(world: &mut World, node: NodeIndex) -> Self {
-        let is_sequencer = world.cluster.genesis.is_sequencer(node);
+        let is_sequencer = world.get_role(node) == attestlog_types::Role::Sequencer;
         let parameter = if is_sequencer { Parameter::SequencerBehavior } else { Parameter::VerifierBehavior };
         let behavior = world.setup.strategy.get_value(parameter).parse::<Behavior>();
         Self {

@@ -19,7 +19,7 @@ fn create_envelope(context: &mut Context, operation_count: usize, is_forged: boo
         |_| Operation::new_transfer(TransferId::new(time_ms, context.world.rng.random()), 1, 2, OWN_AMOUNT);
     let operations = (0..operation_count).map(create_transfer).collect();
     let key = if is_forged { context.get_key() } else { &context.cluster.signer_key };
-    Envelope::sign(context.get_genesis(), 0, key, operations).expect("the operations are valid")
+    Envelope::sign(&context.cluster.genesis, 0, key, operations).expect("the operations are valid")
 }
 
 fn forward_to_leader(context: &mut Context, envelope: Envelope) {
@@ -33,7 +33,7 @@ fn send_false_reports(context: &mut Context, kind: &str) {
         "latest" => context.world.coalition.latest_envelope.clone(),
         _ => Some(create_envelope(context, 1, kind == "forged")),
     };
-    for verifier in context.get_genesis().get_verifiers() {
+    for verifier in context.get_committee().get_verifiers() {
         if kind == "distinct" {
             envelope = Some(create_envelope(context, 1, false));
         }
@@ -47,7 +47,7 @@ impl Member {
         let (strategy, view) = (context.world.get_current_strategy(), context.world.coalition.view);
         let (leader, is_own_view) =
             (context.world.get_coalition_leader(), context.world.is_coalition_leading());
-        if !context.get_genesis().is_sequencer(context.node) {
+        if !context.get_committee().is_sequencer(context.node) {
             if strategy.is_set(Parameter::FalseRelays) && !is_own_view {
                 let envelope = create_envelope(context, 1, false);
                 context.send_message(leader, Message::Overdue { view, envelope });
@@ -62,7 +62,8 @@ impl Member {
         }
         if leader == context.node && strategy.is_set(Parameter::FalseProposals) {
             let height = u64::MAX / 2 + context.world.now_us;
-            let proposal = Proposal::sign(context.get_genesis(), context.get_key(), view, height, Hash::ZERO);
+            let proposal =
+                Proposal::sign(context.get_committee(), context.get_key(), view, height, Hash::ZERO);
             context.broadcast_message(Recipients::Verifiers, &Message::Proposal { proposal, block: None });
         }
         if !is_own_view && strategy.is_set(Parameter::FalseReports) {

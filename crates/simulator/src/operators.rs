@@ -1,0 +1,165 @@
+//! The operators, who schedule a change of the epoch, start its new nodes, and activate or cancel it.
+
+use std::sync::Arc;
+
+use attestlog_types::epoch::{EpochConfig, EpochState, Member, Readiness, check_readiness};
+use attestlog_types::{Action, Envelope, Header, NodeIndex, Operation, PublicKey, TransferId};
+use rand::Rng;
+
+use crate::world::Event;
+use crate::{MILLISECOND, Simulation, Violation};
+
+const POLL_INTERVAL_US: u64 = 20 * MILLISECOND;
+/// An operation that has not taken effect by then is sent again with a new id. A second copy is rejected.
+const RESUBMISSION_DELAY_US: u64 = 400 * MILLISECOND;
+
+/// The progress of `Checker::planned_config`.
+#[derive(Default)]
+pub(crate) struct Operators {
+    is_cancelling: bool,
+    cancel_count: u64,
+    is_scheduled: bool,
+    next_submission_us: u64,
+}
+
+impl Simulation {
+    /// Returns the latest epoch that a certificate could open.
+    pub fn get_epoch(&self) -> u64 {
+        self.world.checker.get_committee().epoch
+    }
+
+    /// Returns the latest epoch that `node` knew when it last ran.
+    pub fn get_node_epoch(&self, node: NodeIndex) -> u64 {
+        self.world.get_membership(node.into()).committee.epoch
+    }
+
+    /// Returns the next epoch's configuration without any change, for the caller to edit.
+    pub fn create_next_config(&self) -> EpochConfig {
+        self.world.checker.get_committee().get_config().create_successor()
+    }
+
+    /// Adds a node of `Setup::spare_roles`. Those with lower ids can then never be added.
+    pub fn add_spare_node(&self, config: &mut EpochConfig, node: NodeIndex) {
+        config.nodes.push(self.world.first_members[usize::from(node)].clone());
+        config.next_node_id = node + 1;
+    }
+
+    pub fn create_key(&mut self, label: &str) -> PublicKey {
+        self.world.checker.keys.add_key(label)
+    }
+
+    /// The operators schedule `config`, and activate it once its members are ready, unless `is_cancelled`.
+    pub fn start_epoch_change(&mut self, config: EpochConfig, is_cancelled: bool) {
+        assert!(self.world.checker.planned_config.is_none(), "another change is in progress");
+        for member in &config.nodes {
+            self.processes[usize::from(member.id)].is_removed = false;
+        }
+        for member in config
+            .nodes
+            .iter()
+            .filter(|it| self.world.memberships[usize::from(it.id)].is_none())
+            .collect::<Vec<_>>()
+        {
+            self.start_node(member.id, 0);
+        }
+        let cancel_count = self.get_epoch_state().cancel_count;
+        self.operators = Operators { is_cancelling: is_cancelled, cancel_count, ..Operators::default() };
+        self.world.checker.planned_config = Some(config.into());
+        self.world.schedule_event(0, Event::RunOperators);
+    }
+
+    pub fn is_changing_epoch(&self) -> bool {
+        self.world.checker.planned_config.is_some()
+    }
+
+    pub fn wait_for_epoch_change(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        self.run_until(timeout_us, "the change of the epoch", |simulation| !simulation.is_changing_epoch())
+    }
+
+    /// Returns whether any node has proposed a boundary of the latest epoch.
+    pub fn has_boundary_block(&self) -> bool {
+        self.world.checker.last_boundary_epoch == Some(self.get_epoch())
+    }
+
+    fn get_epoch_state(&self) -> EpochState {
+        let chain = &self.world.checker.chain;
+        let state = chain.get_final_state(chain.get_head().get_header().height).expect("the head is valid");
+        state.get_epoch_state(&self.world.cluster.genesis)
+    }
+
+    pub(crate) fn run_operators(&mut self) {
+        let Some(config) = self.world.checker.planned_config.clone() else { return };
+        let state = self.get_epoch_state();
+        if state.current.epoch == config.epoch || state.cancel_count > self.operators.cancel_count {
+            self.world.record_coverage(if self.operators.is_cancelling {
+                "cancelled change"
+            } else {
+                "epoch change"
+            });
+            self.world.checker.planned_config = None;
+            return;
+        }
+        if state.scheduled.is_some() && !std::mem::replace(&mut self.operators.is_scheduled, true) {
+            self.operators.next_submission_us = 0;
+        }
+        if self.world.now_us >= self.operators.next_submission_us
+            && let Some(envelope) = self.create_next_envelope(&state, &config)
+        {
+            self.operators.next_submission_us = self.world.now_us + RESUBMISSION_DELAY_US;
+            self.client.add_envelope(&self.world, envelope);
+            self.world.schedule_event(0, Event::ResendEnvelopes);
+        }
+        self.world.schedule_event(POLL_INTERVAL_US, Event::RunOperators);
+    }
+
+    fn create_next_envelope(&mut self, state: &EpochState, config: &Arc<EpochConfig>) -> Option<Envelope> {
+        let id = TransferId::new(self.world.get_wall_us() / 1000, self.world.rng.random());
+        let (cluster, config_hash) = (&self.world.cluster, config.compute_hash());
+        if state.scheduled.is_none() {
+            let proposal = state.create_proposal(&cluster.genesis, EpochConfig::clone(config));
+            return Some(cluster.sign_schedule_envelope(
+                id,
+                &self.world.checker.keys.sign_proposal(&state.current, proposal),
+            ));
+        }
+        if self.operators.is_cancelling {
+            return Some(
+                cluster.sign_envelope(vec![Operation::new(id, Action::CancelEpoch { config_hash })]),
+            );
+        }
+        let head = self.world.checker.chain.get_head().get_header();
+        let mut statements = Vec::new();
+        for member in &config.nodes {
+            match self.find_readiness(member, head) {
+                Some(holds_history) => {
+                    let key = self.world.checker.keys.get_key(&member.public_key);
+                    statements.push(Readiness::sign(
+                        &config_hash,
+                        member.id,
+                        key,
+                        head.timestamp_us,
+                        holds_history,
+                    ));
+                }
+                // A new verifier that misses the boundary is amnesiac, and the fault budget may have no room for it.
+                None if member.stake > 0 && state.current.find_member(member.id).is_none() => return None,
+                None => {}
+            }
+        }
+        check_readiness(config, &statements, head.timestamp_us).ok()?;
+        Some(cluster.sign_activation_envelope(id, &statements))
+    }
+
+    /// Returns whether `member` holds the history, if it is ready. A Byzantine node claims both.
+    fn find_readiness(&self, member: &Member, head: &Header) -> Option<bool> {
+        let process = &self.processes[usize::from(member.id)];
+        if process.machine.adversary.is_some() || self.world.setup.twins.contains(&member.id) {
+            return Some(true);
+        }
+        let replica = &process.runtime.as_ref()?.replica;
+        let is_ready = process.get_status()?.ready
+            && replica.get_membership().scheduled.is_some()
+            && replica.chain.get_head().epoch == head.epoch;
+        is_ready.then(|| replica.chain.get_reader().count_missing_blocks() == 0)
+    }
+}
