@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 from functools import partial
 
 from harness.crypto import hash_tagged
+from harness.epochs import Epochs
 from harness.formats import (
     ZERO_HASH,
     Header,
@@ -40,9 +41,15 @@ class Chain:
         report.expect_equal("hash_chain", self.height, final["height"], "the number of headers")
         for name, block in final["heads"].items():
             self.check_block(name, block, report)
+        epochs, cluster_id = Epochs(genesis), self.headers[0].cluster_id
+        try:
+            epochs.add_proofs(cluster_id, bytes.fromhex(final["epoch_proofs"]))
+        except ValueError as error:
+            report.expect_true("epochs", False, "an epoch proof:", error)
+        epochs.check_headers(self.headers, self.hashes, report)
         for proof in {block["finality_proof"] for block in final["heads"].values()}:
             try:
-                header = verify_finality_proof(genesis, self.headers[0].cluster_id, bytes.fromhex(proof))
+                header = verify_finality_proof(epochs.committees, cluster_id, bytes.fromhex(proof))
                 report.expect_true("certificate", header == self.encodings[-1], "a proof is of another header")
             except ValueError as error:
                 report.expect_true("certificate", False, f"the proof of height {self.height}:", error)

@@ -60,7 +60,9 @@ def collect_state(cluster: Cluster, record: Record, node_names: list[str], timeo
     with ThreadPoolExecutor(CONCURRENT_AUDIT_COUNT) as threads:
         verdicts = threads.map(partial(run_audit, cluster, f"--min-height={height}"), audit_options.values())
         audits = dict(zip(audit_options, verdicts, strict=True))
-    record.write_json("final", {"height": height, "heads": heads, "audits": audits})
+    proofs_path = cluster.directory / "epochs.bin"
+    epoch_proofs = (proofs_path.read_bytes() if proofs_path.exists() else bytes(4)).hex()
+    record.write_json("final", {"height": height, "heads": heads, "audits": audits, "epoch_proofs": epoch_proofs})
 
 
 def has_recovered(cluster: Cluster, name: str) -> bool:

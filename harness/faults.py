@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from functools import partial
 
@@ -203,6 +204,31 @@ class FaultInjector:
                 self.apply_faults(faults, duration_seconds, crash_count)
             self.wait_until_recovered(list(faults))
 
+    def change_epochs(self) -> None:
+        """Changes keys and members, while a minority and a sequencer fail at about the time of the boundary.
+
+        Each node that is added is removed in the next round, and the first round replaces every key.
+        """
+        added_name = ""
+        command: list[object] = ["rekey", *self.cluster.node_names]
+        while added_name or get_time_us() < self.start_us + 0.8 * self.duration_us:
+            names = [*self.choose_minority(), self.random.choice(self.sequencers)]
+            faults = {name: self.random.choice(["kill", "pause", "stop", "wipe"]) for name in names}
+            with ThreadPoolExecutor(1) as pool:
+                change = pool.submit(self.cluster.run_json, "cluster", *command)
+                time.sleep(self.random.uniform(0, 0.6))
+                self.apply_faults(faults, self.random.uniform(0.1, 1))
+                result = change.result()
+            self.processes.record_action("epoch", result["names"])
+            self.wait_until_recovered(names)
+            added_name = result["name"] if command[0] == "add" else ""
+            command = ["remove", added_name] if added_name else self.choose_change()
+
+    def choose_change(self) -> list[object]:
+        if self.random.random() < 0.3:
+            return ["rekey", *self.random.sample(self.cluster.node_names, 3)]
+        return ["add", "--role", self.random.choice(["verifier", "sequencer"])]
+
     def apply_faults(self, faults: dict[str, str], duration_seconds: float, crash_count: int = 0) -> None:
         """Applies each process's fault, ends it, and kills them all `crash_count` times as they recover."""
 
@@ -241,5 +267,6 @@ SCENARIOS: dict[str, Callable[[FaultInjector], None]] = {
     "rolling-restart": FaultInjector.restart_each,
     "disks": FaultInjector.damage_disks,
     "partitions": FaultInjector.apply_partitions,
+    "epochs": FaultInjector.change_epochs,
     "random": FaultInjector.apply_random_faults,
 }

@@ -10,12 +10,15 @@ from typing import Any, NamedTuple
 from harness.crypto import hash_tagged, hash_unkeyed, sign_message, verify_signature
 
 Json = dict[str, Any]
+# The public key and the stake of each node, by id.
+Committee = dict[int, tuple[bytes, int]]
 
 HEADER = struct.Struct("<BB32sQQ32sQQI32s32s32s32s")
 # A hash follows the fixed fields of a header for each of these.
 HEADER_FLAGS = BOUNDARY_FLAG, SKIP_FLAG, TABLES_FLAG = 1, 2, 4
 VOTE = struct.Struct("<BQQ32s")
 COMMIT_PHASE = 1
+VIEWS_PER_EPOCH = 10_000_000_000
 ZERO_HASH = bytes(32)
 ROLES = ("verifier", "sequencer", "observer")
 KINDS = (
@@ -129,11 +132,11 @@ def compute_cluster_id(genesis: Json) -> bytes:
     return hash_tagged("genesis", b"".join(fields))
 
 
-def compute_digest(tag: str, cluster_id: bytes, payload: bytes) -> bytes:
-    return hash_tagged(tag, cluster_id + bytes(8) + hash_unkeyed(payload))
+def compute_digest(tag: str, cluster_id: bytes, payload: bytes, epoch: int = 0) -> bytes:
+    return hash_tagged(tag, cluster_id + struct.pack("<Q", epoch) + hash_unkeyed(payload))
 
 
-def verify_finality_proof(genesis: Json, cluster_id: bytes, proof: bytes) -> bytes:
+def verify_finality_proof(committees: Sequence[Committee], cluster_id: bytes, proof: bytes) -> bytes:
     """Returns the header that `proof` finalizes. Raises ValueError if the proof is invalid."""
     header = first_header = next(split_headers(proof))
     (descendant_count,), offset = struct.unpack_from("<I", proof, len(header)), len(header) + 4
@@ -143,19 +146,26 @@ def verify_finality_proof(genesis: Json, cluster_id: bytes, proof: bytes) -> byt
         header, offset = descendant, offset + len(descendant)
     if not proof[offset]:
         raise ValueError("the certificate is absent")
-    vote = proof[offset + 1 : offset + 1 + VOTE.size]
-    phase, _, height, block_hash = VOTE.unpack(vote)
-    if (phase, height, block_hash) != (COMMIT_PHASE, decode_header(header).height, hash_tagged("header", header)):
-        raise ValueError(f"the certificate of phase {phase} and height {height} does not finalize the last header")
-    signatures = dict(struct.iter_unpack("<H64s", proof[offset + 1 + VOTE.size + 4 :]))
-    nodes, digest = genesis["nodes"], compute_digest("vote", cluster_id, vote)
-    for index, signature in signatures.items():
-        if index >= len(nodes) or not verify_signature(bytes.fromhex(nodes[index]["public_key"]), digest, signature):
-            raise ValueError(f"the signature of node {index} is invalid")
-    stake = sum(nodes[index]["stake"] for index in signatures)
-    if 3 * stake <= 2 * sum(node["stake"] for node in nodes):
-        raise ValueError(f"stake {stake} is not a quorum")
+    verify_certificate(committees, cluster_id, header, proof[offset + 1 :])
     return first_header
+
+
+def verify_certificate(committees: Sequence[Committee], cluster_id: bytes, header: bytes, certificate: bytes) -> None:
+    """Raises ValueError unless a quorum of the epoch of `header` has finalized it."""
+    vote, fields = certificate[: VOTE.size], decode_header(header)
+    phase, view, height, block_hash = VOTE.unpack(vote)
+    if (phase, height, block_hash) != (COMMIT_PHASE, fields.height, hash_tagged("header", header)):
+        raise ValueError(f"the certificate of phase {phase} and height {height} does not finalize the last header")
+    if view // VIEWS_PER_EPOCH != fields.epoch or fields.epoch >= len(committees):
+        raise ValueError(f"view {view} is not of epoch {fields.epoch}, or that epoch has no proof")
+    signatures = dict(struct.iter_unpack("<H64s", certificate[VOTE.size + 4 :]))
+    committee, digest = committees[fields.epoch], compute_digest("vote", cluster_id, vote, fields.epoch)
+    for node_id, signature in signatures.items():
+        if node_id not in committee or not verify_signature(committee[node_id][0], digest, signature):
+            raise ValueError(f"the signature of node {node_id} is invalid")
+    stake = sum(committee[node_id][1] for node_id in signatures)
+    if 3 * stake <= 2 * sum(member_stake for _, member_stake in committee.values()):
+        raise ValueError(f"stake {stake} is not a quorum")
 
 
 def encode_envelope(cluster_id: bytes, signer_index: int, seed: bytes, transfers: Sequence[Json]) -> bytes:

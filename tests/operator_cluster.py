@@ -14,9 +14,13 @@ import urllib.request
 from contextlib import ExitStack
 
 from environment import REPOSITORY, get_binary_path, require_program
+from local_cluster import make_transfer
+
+from harness.cluster import wait_until
 
 GUIDE = (REPOSITORY / "docs" / "operations.md").read_text()
-GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL))
+MEMBERSHIP_GUIDE = (REPOSITORY / "docs" / "membership.md").read_text()
+GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE + MEMBERSHIP_GUIDE, re.MULTILINE | re.DOTALL))
 PORT = 7400
 ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,wallet\n3,KES,0,wallet\n"
 
@@ -24,13 +28,18 @@ ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,walle
 class OperatorCluster(ExitStack):
     """Files that operators exchange are in `directory`, and each machine's own files in `directory / name`."""
 
-    def __init__(self, directory, node_names, accounts=ACCOUNTS):
+    def __init__(self, directory, node_names, accounts=ACCOUNTS, binary=None):
         super().__init__()
+        self.binary = binary or get_binary_path()
         self.directory, self.node_names, self.accounts = directory, node_names, accounts
         self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         names = [*node_names, "gateway", "operator", "prometheus"]
         self.hosts = {name: f"{self.subnet}.{index + 1}" for index, name in enumerate(names)}
         self.processes = {}
+
+    def add_machine(self, name):
+        self.node_names.append(name)
+        self.hosts[name] = f"{self.subnet}.{len(self.hosts) + 1}"
 
     def get_configuration_directory(self, name):
         return self.directory / name / "etc"
@@ -67,7 +76,7 @@ class OperatorCluster(ExitStack):
         for name in ["curl", "jq", "openssl"]:
             require_program(name, name)
         (self.directory / "bin").mkdir()
-        (self.directory / "bin" / "attestlog").symlink_to(get_binary_path())
+        (self.directory / "bin" / "attestlog").symlink_to(self.binary)
         (self.directory / "deploy").symlink_to(REPOSITORY / "deploy")
         (self.directory / "accounts.csv").write_text(self.accounts)
         self.run_script(
@@ -103,7 +112,7 @@ class OperatorCluster(ExitStack):
         unit_name = "attestlog-gateway.service" if name == "gateway" else "attestlog-node@.service"
         unit = (REPOSITORY / "deploy" / "systemd" / unit_name).read_text()
         substitutions = {
-            "/usr/local/bin/attestlog": get_binary_path(),
+            "/usr/local/bin/attestlog": self.binary,
             "/etc/attestlog": self.get_configuration_directory(name),
             "%i": name,
         }
@@ -138,3 +147,15 @@ class OperatorCluster(ExitStack):
             if isinstance(error.reason, ConnectionRefusedError):
                 return None, ""
             raise
+
+
+def commit_transfer(cluster):
+    """Pays 1 to account 3 through the gateway, retrying with the same id as a backend does."""
+    body = {"transfers": [make_transfer(2, 3, 1)]}
+
+    def submit_transfer():
+        status_code, text = cluster.send_request("gateway", "/v1/transfers", "backend.token", body)
+        assert status_code in (None, 200, 503), text
+        return status_code == 200 and json.loads(text)["results"][0]["status"] == "committed"
+
+    wait_until(submit_transfer, "the transfer is committed")

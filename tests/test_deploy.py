@@ -9,7 +9,7 @@ import urllib.parse
 import pytest
 from environment import REPOSITORY, get_binary_path, require_program
 from local_cluster import make_transfer
-from operator_cluster import GUIDE, OperatorCluster
+from operator_cluster import GUIDE, OperatorCluster, commit_transfer
 
 from harness.cluster import wait_until
 
@@ -23,18 +23,6 @@ ALERT_RULES = (DEPLOY / "prometheus" / "alerts.yml").read_text()
 def cluster(tmp_path):
     with OperatorCluster(tmp_path, NODES) as cluster:
         yield cluster.set_up_machines()
-
-
-def commit_transfer(cluster):
-    """Pays 1 to account 3 through the gateway, retrying with the same id as a backend does."""
-    body = {"transfers": [make_transfer(2, 3, 1)]}
-
-    def submit_transfer():
-        status_code, text = cluster.send_request("gateway", "/v1/transfers", "backend.token", body)
-        assert status_code in (None, 200, 503), text
-        return status_code == 200 and json.loads(text)["results"][0]["status"] == "committed"
-
-    wait_until(submit_transfer, "the transfer is committed")
 
 
 def read_balance(cluster):

@@ -6,8 +6,6 @@ from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
 from harness.cluster import wait_until
 from harness.workload import generate_id
 
-HEADER_BYTES = 230
-
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -67,7 +65,7 @@ def test_relayed_envelope_is_checked_and_applied_once(cluster):
     [result] = cluster.submit_transfers(make_transfer(7, 8, 1))
     block = cluster.fetch_json(f"/v1/blocks/{result['height']}?body=true")
     assert block["entry_count"] == 1
-    envelope = block["block"][2 * HEADER_BYTES : -2]
+    envelope = block["block"][len(block["header"]) : -2]
 
     [relayed] = cluster.fetch_json("/v1/envelopes", {"envelope": envelope})["results"]
     assert (relayed["status"], relayed["position"]) == ("committed", result["position"])

@@ -24,6 +24,7 @@ from harness.workload import generate_id
         ("rolling-restart", 8, "SIGTERM"),
         ("disks", 15, "flip_bit"),
         ("partitions", 15, "partition"),
+        ("epochs", 12, "epoch"),
         ("random", 12, "recovered"),
     ],
 )

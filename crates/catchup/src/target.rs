@@ -93,7 +93,7 @@ impl TargetSearch {
                 }
             }
             (SyncReply::Manifest(manifest), Some((header, _))) => {
-                if !manifest.matches_state_root(&header.state_root) {
+                if !manifest.matches_header(header) {
                     return Err(format!(
                         "the manifest does not match the state root of height {}",
                         header.height

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_api::access::ReadAccess;
 use attestlog_api::extract::{PathParameter, QueryParameters};
-use attestlog_api::json::StatementDocument;
+use attestlog_api::json::{StatementDocument, encode_epoch_proofs};
 use attestlog_api::{ApiState, Problem};
 use attestlog_types::TransferId;
 use attestlog_types::statement::Subject;
@@ -92,6 +92,8 @@ impl StatementState {
         let reader = reads.prepare_reader(parameters.min_height).await?;
         let _permit = running.acquire().await;
         let statement = reader.read_statement(subject).await.map_err(QueryError::from)?;
-        Ok(Json(StatementDocument::new(&statement).expect("the subject is an account or a hold")))
+        let mut document = StatementDocument::new(&statement).expect("the subject is an account or a hold");
+        document.epoch_proofs = encode_epoch_proofs(&reader.get_epochs());
+        Ok(Json(document))
     }
 }

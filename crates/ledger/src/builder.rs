@@ -213,6 +213,9 @@ impl StateBuilder {
                 computed,
             });
         }
+        if !manifest.tables.ancestry.matches_header(&header) {
+            return Err(VerifyError::BrokenChain { height: header.height, field: "ancestry" }.into());
+        }
         tables.iter_mut().for_each(|(_, table)| table.tree.rebuild_upper_levels(&table.cells, &config));
         let mut state = State::new(tables, keys.finish(), manifest.tables.keys, &config)?;
         let version = Version {

@@ -31,6 +31,7 @@ pub(crate) struct Scratch {
 pub(crate) struct AppliedBody {
     pub registry: Registry,
     pub effects: Vec<IndexedEffect>,
+    pub skip_hash: Option<Hash>,
 }
 
 /// The hashes of an applied body, and the means to revert it.
@@ -102,7 +103,9 @@ impl Ledger {
             }
             interpreter.apply_operations(operations, start..end, authorities, |index| hints[index], results);
         }
-        let applied = AppliedBody { registry: interpreter.registry, effects: interpreter.effects };
+        let (skip_hash, ancestry) = parent.registry.ancestry.create_child(&parent.header, format_version);
+        interpreter.registry.ancestry = ancestry.into();
+        let applied = AppliedBody { registry: interpreter.registry, effects: interpreter.effects, skip_hash };
         for (id, table) in self.state.tables.iter_mut().skip(1) {
             table.trim_zero_cells(parent.get_cell_count(id));
         }

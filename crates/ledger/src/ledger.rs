@@ -53,7 +53,8 @@ impl Ledger {
         self.verify_state_root()?;
         self.rollback_to(parent_hash)?;
         let body = body.with_expiries(list_expiries(&self.state, self.history.get_tip(), timestamp_us))?;
-        let AppliedBody { registry, effects } = self.apply_body(&body, FORMAT_2, timestamp_us, path)?;
+        let AppliedBody { registry, effects, skip_hash } =
+            self.apply_body(&body, FORMAT_2, timestamp_us, path)?;
         let results = self.scratch.results.clone();
         let pool = self.config.thread_pool.clone().filter(|_| results.len() >= MIN_CONCURRENT_ENTRY_COUNT);
         let (Commitment { delta_hash, state_root, roots, keys, undo }, contents) = run_concurrently(
@@ -65,7 +66,7 @@ impl Ledger {
         let options = HeaderOptions {
             next_epoch_hash: registry.get_epoch_state().compute_next_epoch_hash(parent.get_child_epoch()),
             tables_hash: roots.compute_header_field(),
-            ..HeaderOptions::default()
+            skip_hash,
         };
         let block = contents.into_block_with_options(&parent, timestamp_us, delta_hash, state_root, options);
         self.history.push_version(self.create_version(&block, registry, keys, roots), undo);
@@ -252,10 +253,10 @@ impl Ledger {
             let (declared_count, computed_count) = (body.get_expiries().len(), expiries.len());
             return Err(ExecutionError::ExpiryMismatch { height, declared_count, computed_count });
         }
-        let AppliedBody { registry, effects } =
+        let AppliedBody { registry, effects, skip_hash } =
             self.apply_body(body, header.version, header.timestamp_us, path)?;
         check_entries(block, &self.scratch.results, &effects)
-            .and_then(|()| check_boundary(header, &registry))
+            .and_then(|()| check_links(header, &registry, skip_hash))
             .inspect_err(|_| self.revert_body())?;
         Ok(registry)
     }
@@ -281,11 +282,16 @@ fn check_entries(
 }
 
 /// The entries have been reproduced, so a mismatch is a malformed block and no divergence.
-fn check_boundary(header: &Header, registry: &Registry) -> Result<(), ExecutionError> {
-    if header.next_epoch_hash != registry.get_epoch_state().compute_next_epoch_hash(header.epoch) {
-        return Err(VerifyError::BrokenChain { height: header.height, field: "next_epoch_hash" }.into());
+fn check_links(header: &Header, registry: &Registry, skip_hash: Option<Hash>) -> Result<(), ExecutionError> {
+    let next_epoch_hash = registry.get_epoch_state().compute_next_epoch_hash(header.epoch);
+    let checks = [
+        ("next_epoch_hash", header.next_epoch_hash == next_epoch_hash),
+        ("skip_hash", header.skip_hash == skip_hash),
+    ];
+    match checks.into_iter().find(|(_, holds)| !holds) {
+        Some((field, _)) => Err(VerifyError::BrokenChain { height: header.height, field }.into()),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 fn check_roots(header: &Header, state_root: Hash, roots: &TableRoots) -> Result<(), ExecutionError> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_types::epoch::EpochState;
+use attestlog_types::epoch::{Ancestry, EpochState};
 use attestlog_types::manifest::hash_membership;
 use attestlog_types::state::StateManifest;
 use attestlog_types::{DecodeError, Genesis, Hash};
@@ -12,6 +12,8 @@ use crate::{Capacity, SignerTable};
 #[derive(Clone)]
 pub(crate) struct Registry {
     pub signers: Arc<SignerTable>,
+    /// Outside `state_root`.
+    pub ancestry: Arc<Ancestry>,
     epochs: Arc<EpochState>,
     /// Of the encoding of `epochs`.
     membership_hash: Hash,
@@ -22,6 +24,7 @@ impl Registry {
         let membership = &manifest.tables.membership;
         Ok(Self {
             signers: Arc::new(SignerTable::new(&manifest.signers)),
+            ancestry: Arc::new(manifest.tables.ancestry.clone()),
             epochs: Arc::new(EpochState::decode(genesis, membership)?),
             membership_hash: hash_membership(membership),
         })

@@ -1,6 +1,7 @@
 //! The state at a retained or pinned height: the tip's tables with the later blocks undone.
 
 use attestlog_types::chunk::ChunkId;
+use attestlog_types::epoch::Ancestry;
 use attestlog_types::manifest::TablesManifest;
 use attestlog_types::state::{
     CHUNK_ACCOUNTS, CHUNK_LEVELS, LEAF_ACCOUNTS, NODE_ARITY, StateChunk, StateManifest, compute_chunk_root,
@@ -128,6 +129,7 @@ impl StateView<'_> {
             keys: version.keys.range,
             key_run_roots: self.ledger.state.keys.list_run_roots(&version.keys),
             membership: version.registry.encode_membership(),
+            ancestry: Ancestry::clone(&version.registry.ancestry),
             ..TablesManifest::default()
         };
         let signers = version.registry.signers.as_slice().to_vec();

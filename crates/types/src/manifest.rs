@@ -6,11 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zerocopy::IntoBytes;
 
 use crate::chunk::{ChunkId, StateChunk};
+use crate::epoch::Ancestry;
 use crate::state::{
     CHUNK_ACCOUNTS, CHUNK_LEVELS, compute_signers_hash, compute_state_root, get_tree_depth, hash_levels,
 };
 use crate::tables::TableId;
-use crate::{Domain, Hash, Signer};
+use crate::{Domain, Hash, Header, Signer};
 
 const TABLES_DOMAIN: Domain = Domain::new("attestlog/2/tables");
 const KEYS_DOMAIN: Domain = Domain::new("attestlog/2/keys");
@@ -42,6 +43,8 @@ pub struct TablesManifest {
     pub key_run_roots: Vec<Hash>,
     /// The encoded state of the epochs. Empty in epoch 0 until a change is scheduled.
     pub membership: Vec<u8>,
+    /// The only field that `state_root` does not cover. The header does.
+    pub ancestry: Ancestry,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -188,6 +191,11 @@ impl StateManifest {
 
     pub fn matches_state_root(&self, state_root: &Hash) -> bool {
         self.is_well_formed() && self.compute_state_root() == *state_root
+    }
+
+    /// A ledger needs this. A reader of records needs only `matches_state_root`.
+    pub fn matches_header(&self, header: &Header) -> bool {
+        self.matches_state_root(&header.state_root) && self.tables.ancestry.matches_header(header)
     }
 
     /// Returns the index of every chunk. Those of the accounts come first, and count from 0.

@@ -112,6 +112,10 @@ pub struct StatementDocument {
     /// The canonical `Statement`, in hex.
     #[schema(value_type = String)]
     statement: Hex,
+    /// After epoch 0: the canonical list of `EpochProof`s from the genesis on, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub epoch_proofs: Option<Hex>,
 }
 
 impl StatementDocument {
@@ -125,6 +129,17 @@ impl StatementDocument {
         };
         let (exists, timestamp) = (account.is_some() || hold.is_some(), Time(timestamp_us));
         let statement = Hex::encode_value(statement);
-        Some(Self { id, exists, account, hold, epoch, height, block_hash, timestamp, statement })
+        Some(Self {
+            id,
+            exists,
+            account,
+            hold,
+            epoch,
+            height,
+            block_hash,
+            timestamp,
+            statement,
+            epoch_proofs: None,
+        })
     }
 }

@@ -14,6 +14,7 @@ mod model;
 mod model_comparison;
 mod multiproofs;
 mod rules;
+mod skip_links;
 mod state_transfer;
 mod validation;
 mod workload;

@@ -131,7 +131,11 @@ impl Scenario {
         let (ledger, (header, model)) = (&self.ledgers[ledger_index], &self.states[height as usize]);
         let context = format!("seed {}, height {height}", self.seed);
         assert_eq!(ledger.get_header(height), Some(*header), "{context}");
-        assert_eq!(ledger.read_manifest(height), Ok(model.compute_manifest()), "{context}");
+        let find_header =
+            |hash: &_| self.states.iter().map(|it| it.0).find(|it| it.compute_hash() == *hash).unwrap();
+        let mut manifest = model.compute_manifest();
+        manifest.tables.ancestry = attestlog_types::epoch::Ancestry::collect(header, find_header);
+        assert_eq!(ledger.read_manifest(height), Ok(manifest), "{context}");
         assert_eq!(read_all_accounts(ledger, height), model.accounts, "{context}");
         let id = self.workload.sample_account_id();
         let expected = model.accounts.iter().find(|account| account.id == id);

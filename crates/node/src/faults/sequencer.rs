@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use attestlog_consensus::{Action, CoreConfig, Message, Proposal, Recipients};
 use attestlog_replica::Replica;
 use attestlog_types::{
-    Block, BlockBody, Certificate, Envelope, NodeIndex, Phase, ResultCode, Signature, Vote,
+    BlockBody, BlockContents, Certificate, Envelope, HeaderOptions, NodeIndex, Phase, ResultCode, Signature,
+    Vote,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -246,13 +247,17 @@ impl LiarState {
         let body = BlockBody::from_envelopes(&vec![envelope; REPLAYED_ENVELOPE_COUNT])
             .expect("the body is within the limits");
         let (results, header) = (vec![ResultCode::Duplicate; REPLAYED_ENVELOPE_COUNT], block.get_header());
-        let block = Block::assemble(
+        let options = HeaderOptions {
+            skip_hash: header.skip_hash,
+            tables_hash: parent.tables_hash,
+            next_epoch_hash: None,
+        };
+        let block = BlockContents::new(body, results).into_block_with_options(
             &parent,
             header.timestamp_us,
-            body,
-            results,
             parent.delta_hash,
             parent.state_root,
+            options,
         );
         let proposal = Proposal::sign(
             &replica.get_committee(),

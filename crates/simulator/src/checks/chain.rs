@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use attestlog_types::epoch::Ancestry;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::{
-    Block, BlockBody, BlockContents, Envelope, Genesis, Hash, Header, HeaderOptions, OperationKind,
+    Block, BlockBody, BlockContents, Envelope, FORMAT_2, Genesis, Hash, Header, HeaderOptions, OperationKind,
 };
 
 use super::model::Model;
@@ -164,12 +165,13 @@ impl ReferenceChain {
             (0..).zip(&entries).filter_map(|(index, (_, _, effect))| Some((index, (*effect)?))).collect(),
         );
         let (delta_hash, manifest) = (state.compute_delta_hash(parent_state), state.compute_manifest());
+        let ancestry = Ancestry::collect(parent, |hash| self.blocks[hash].header);
         let options = HeaderOptions {
             next_epoch_hash: state
                 .get_epoch_state(&self.genesis)
                 .compute_next_epoch_hash(parent.get_child_epoch()),
             tables_hash: manifest.compute_table_roots().compute_header_field(),
-            ..HeaderOptions::default()
+            skip_hash: ancestry.create_child(parent, FORMAT_2).0,
         };
         (
             contents.into_block_with_options(

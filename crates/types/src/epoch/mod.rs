@@ -19,4 +19,5 @@ pub use error::EpochError;
 pub use limits::EpochLimits;
 pub use proposal::{EpochProposal, KeySignature, SignedProposal};
 pub use readiness::{MAX_READINESS_AGE_US, Readiness, check_readiness};
+pub use skip_links::Ancestry;
 pub use state::EpochState;

@@ -1,12 +1,57 @@
 //! The second link of a header, which reaches any ancestor in a logarithmic number of steps.
 
-use super::EpochChain;
-use crate::{FinalityProof, Header};
+use std::sync::Arc;
 
-/// Only headers at multiples of this height have a `skip_hash`.
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::EpochChain;
+use crate::{FORMAT_1, FinalityProof, Hash, Header};
+
+/// Only headers at multiples of this height, and their parents, have a `skip_hash`.
 const SKIP_INTERVAL: u64 = 16;
 /// Far more than skip links ever need. It bounds a link through headers of format 1, which have none.
 const MAX_LINK_HEADERS: usize = 1024;
+
+/// The ancestors of one block that its descendants can skip to, newest first. Each is named by the one before it,
+/// so the block's header authenticates all of them, and `state_root` stays constant while the log is idle.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ancestry(Vec<Arc<Header>>);
+
+impl Ancestry {
+    /// Returns the ancestry of `header`, for a caller that can look up any header by its hash.
+    pub fn collect(header: &Header, find_header: impl Fn(&Hash) -> Header) -> Self {
+        let find_next = |header: &Header| get_link(header).map(|hash| Arc::new(find_header(&hash)));
+        Self(std::iter::successors(find_next(header), |header| find_next(header)).collect())
+    }
+
+    /// Returns the `skip_hash` and the ancestry of a child of `parent`, whose ancestry this is.
+    pub fn create_child(&self, parent: &Header, format_version: u16) -> (Option<Hash>, Self) {
+        if format_version == FORMAT_1 {
+            return (None, Self::default());
+        }
+        let headers = std::iter::once(Arc::new(*parent)).chain(self.0.iter().cloned());
+        let Some(skip_height) = find_skip_height(parent.height + 1) else {
+            return (None, Self(headers.collect()));
+        };
+        // The target is missing if it lies below the last block of format 1.
+        let headers: Vec<_> = headers.skip_while(|header| header.height != skip_height).collect();
+        (headers.first().map(|header| header.compute_hash()), Self(headers))
+    }
+
+    pub fn matches_header(&self, header: &Header) -> bool {
+        let links = std::iter::once(header).chain(self.0.iter().map(|header| &**header)).map(get_link);
+        links.eq(self.0.iter().map(|header| Some(header.compute_hash())).chain([None]))
+    }
+}
+
+/// Returns the hash of the first element of the ancestry of `header`.
+fn get_link(header: &Header) -> Option<Hash> {
+    match find_skip_height(header.height) {
+        _ if header.version == FORMAT_1 => None,
+        Some(_) => header.skip_hash,
+        None => Some(header.parent_hash),
+    }
+}
 
 impl EpochChain {
     /// Returns a proof of the header at `height` whose certificate is that of its epoch's boundary.
@@ -33,9 +78,13 @@ impl EpochChain {
 }
 
 /// Returns the height that the `skip_hash` of a header at `height` names.
-pub(crate) fn find_skip_height(height: u64) -> Option<u64> {
-    (height > 0 && height.is_multiple_of(SKIP_INTERVAL))
-        .then(|| SKIP_INTERVAL * get_skip_height(height / SKIP_INTERVAL))
+fn find_skip_height(height: u64) -> Option<u64> {
+    match height % SKIP_INTERVAL {
+        0 if height > 0 => Some(SKIP_INTERVAL * get_skip_height(height / SKIP_INTERVAL)),
+        // Where a long skip would pass the target, this reaches the previous multiple in two steps.
+        offset if offset == SKIP_INTERVAL - 1 => Some(height - offset),
+        _ => None,
+    }
 }
 
 /// Returns the skip target in a chain in which every element has one. `height` is at least 1.
@@ -67,13 +116,15 @@ mod tests {
 
     #[test]
     fn any_ancestor_is_reached_in_a_logarithmic_number_of_steps() {
-        let top = 50_000_000_000u64;
-        for target in (0..top).step_by(9_999_991) {
+        let top = 50_000_000_013u64;
+        let count_headers = |target| {
             let step = |height: &u64| {
-                let skip_height = get_skip_height(*height);
-                (*height > target).then(|| if skip_height >= target { skip_height } else { height - 1 })
+                let skip_height = find_skip_height(*height).filter(|skip_height| *skip_height >= target);
+                (*height > target).then(|| skip_height.unwrap_or(height - 1))
             };
-            assert!(std::iter::successors(Some(top), step).count() <= 3 * 36, "target {target}");
-        }
+            std::iter::successors(Some(top), step).count()
+        };
+        let max_count = (0..top).step_by(999_983).map(count_headers).max().unwrap();
+        assert!(max_count <= 140, "{max_count}");
     }
 }

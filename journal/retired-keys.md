@@ -1,0 +1,39 @@
+# Old receipts and retired keys
+
+## The problem
+
+Picking the committee by a header's epoch is not enough. A client in epoch 5 would still accept a certificate of epoch 2, so whoever collects two thirds of those
+retired keys, and controls one current node, could answer a lookup with a block that never existed. Bounding the header's height and time by the epoch's boundary only limits
+the forgery to ids of that period, which are exactly those that an auditor asks about. A checkpoint alone does not help either: it fixes the boundaries, and not the blocks between them.
+
+## Options
+
+None but the last was built, so the comparison is by argument.
+
+| Option | Verdict |
+| --- | --- |
+| Ask a blocking set of current verifiers for the header | Sound, and needs no format. But it is not portable, costs 11 queries for each old block, and fails once verifiers prune what only observers keep. Kept as the fallback for format 1. |
+| All headers from the block to the boundary | 230 bytes for each block, at up to 250 blocks a second. |
+| A Merkle mountain range of all block hashes | About 30 hashes in a proof, the smallest. But every node needs an index of its inner nodes for the whole history, which a wiped or pruned node cannot rebuild. |
+| Half of `delta_hash` as a 128-bit link | Considered while the header had to stay at 230 bytes. Dropped when it gained optional fields. |
+| **A second hash link in some headers** | A proof is a `FinalityProof` with gaps. It needs only headers between the block and the boundary, which are newer than the block, so retention never removes them first. No index. |
+
+The skip distance follows skew-binary numbers, as in Myers's random-access stack: the target is the parent's or two skips below it, so the ledger keeps one short list. Clearing the lowest
+bit of the height is simpler, but its paths have up to log² n / 2 steps.
+
+## A wrong guess
+
+To save bytes only every 16th header got a link. I expected about 54 headers for a log of 3,000 blocks, and the test found 124 from height 7: whenever a long skip would pass the target, the path
+had to walk 16 parents to the previous multiple. Now the parent of each multiple also skips to the previous one. The same test stays within 62, and the longest of 50,000 sampled paths
+in a log of 50 billion blocks has 128 headers, about 33 kB. The links cost 4 bytes a block.
+
+## Where the list lives
+
+Under `state_root` it would have come with undo, snapshots and state sync for free. But the root would then change in empty blocks, and operators compare it across nodes and restarts while
+the log is idle. The list holds whole headers, each named by the one before, so the block's own header authenticates it, and it travels in the manifest outside the root.
+
+## What remains
+
+- A receipt exported during its own epoch has no link. Refusing it later would void every stored receipt at the first key rotation, so `verify` refuses it only when given a later checkpoint.
+- Skip links are accepted only from clients' proofs. Nodes index `descendants` by height, so `verify_finality` still demands consecutive headers.
+- The boundary's `next_epoch_hash` covers the previous boundary's hash. Otherwise retired keys could keep the real configurations and swap an earlier boundary, and a checkpoint would not notice.
