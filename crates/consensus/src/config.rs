@@ -91,7 +91,7 @@ impl Default for CoreConfig {
             early_rotation_interval_us: 20_000_000,
             catch_up_wait_us: 200_000,
             short_term_us: 400_000,
-            busy_term_us: 700_000,
+            busy_term_us: 600_000,
             min_overdue_timeout_us: 100_000,
             starvation_us: 1_000_000,
             penalty_us: 30_000_000,

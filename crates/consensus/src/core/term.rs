@@ -180,6 +180,9 @@ impl Core {
         if matches!(term.stage, Stage::Preparing(_)) && self.must_decline(term.tip) {
             return true;
         }
+        if self.poll_stall_after_timeout(term) {
+            return true;
+        }
         let timeouts = &self.timeouts.tally;
         let voters = self
             .committee
@@ -192,6 +195,21 @@ impl Core {
             || unlocked_blocks
                 .into_iter()
                 .any(|node| self.failed_blocks.get_failures(get_block_id(&node.block)).has_blocking_dissent)
+    }
+
+    /// A faulty standby can make one honest verifier time out, and faulty verifiers can then withhold the rest of the
+    /// quorum. The others would blame this node if it waited.
+    fn poll_stall_after_timeout(&mut self, term: &Term) -> bool {
+        if self.timeouts.tally.get_stake() == 0 || !self.view.has_finality {
+            return false;
+        }
+        let unfinalized_count = term.tip.height.saturating_sub(self.get_certified_height());
+        let Some(oldest) = self.tree.iter_ancestors(term.tip).take(unfinalized_count as usize).last() else {
+            return false;
+        };
+        let remaining_us =
+            self.get_relay_timeout_us().saturating_sub(get_age_us(&oldest.block, self.clock.now));
+        oldest.is_built_locally && self.clock.poll_deadline(self.clock.get_now_us() + remaining_us)
     }
 
     /// If the previous leader could make the standbys decline at once by withholding blocks, it would lead again.

@@ -158,3 +158,18 @@ fn liar_that_leaves_verifiers_behind_costs_its_successors_no_turn() {
         assert_eq!(require_max_delay(attack, SECOND).deposed_percent, 0);
     }
 }
+
+/// Only the verifier in the liar's site finds the reported envelope still missing, and times out alone.
+#[test]
+fn false_report_that_one_verifier_believes_costs_the_leader_no_turn() {
+    let attack = create_attack(
+        1,
+        "honest_period=20000 lie_period=3000 sequencer_behavior=ExtremeValues lock_delay=950 \
+        heartbeat_interval=90 heartbeat_claim=behind victim_ratio=16 receipt_delay=never accepting_claim=alternating \
+        false_reports=latest verifier_behavior=FalseDissent",
+    );
+    for seed in [1, 4] {
+        let attack = Attack { seed, has_sites: true, has_faulty_verifiers: true, ..attack };
+        assert_eq!(require_max_delay(attack, SECOND).deposed_percent, 0);
+    }
+}

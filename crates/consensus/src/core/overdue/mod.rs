@@ -56,7 +56,7 @@ impl OverdueState {
 
 impl Core {
     /// Follows the measured latency. A faulty leader can raise that, but only up to the progress timeout.
-    fn get_relay_timeout_us(&self) -> u64 {
+    pub(super) fn get_relay_timeout_us(&self) -> u64 {
         let timeout_us = (3 * self.overdue.finality_latency_us).min(self.config.progress_timeout_us);
         timeout_us.max(self.config.min_overdue_timeout_us)
     }
