@@ -4,6 +4,7 @@ Usage: python benchmark.py CLUSTER_DIRECTORY GATEWAY_URL ACCOUNT_COUNT RATE SECO
 """
 
 import asyncio
+import gc
 import json
 import random
 import sys
@@ -26,6 +27,8 @@ async def measure_payments(pay: Callable[[], Awaitable[bool]], rate: int, second
     """Latency runs from a payment's scheduled time. `pay` returns whether it committed."""
     warm_up_count, total_count = rate * WARM_UP_SECONDS, rate * (WARM_UP_SECONDS + seconds)
     latencies, failed_count, sent_count = [], 0, 0
+    # As servers do after starting. A full collection would otherwise scan every imported module.
+    gc.freeze()
     start_time, start_cpu_time = time.perf_counter(), time.process_time()
 
     async def run_payment(index: int) -> None:

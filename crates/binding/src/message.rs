@@ -47,7 +47,12 @@ pub(crate) fn report_unknown_method(method: &str) -> Response {
 }
 
 pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("a vector accepts every write")
+    let encode = || {
+        // Growing the buffer would copy each receipt again.
+        let mut bytes = Vec::with_capacity(borsh::object_length(value)?);
+        value.serialize(&mut bytes).map(|()| bytes)
+    };
+    encode().expect("a vector accepts every write")
 }
 
 pub(crate) fn respond_with(result: impl BorshSerialize) -> Response {

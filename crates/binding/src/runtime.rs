@@ -5,8 +5,7 @@ use std::sync::Mutex;
 
 use tokio::runtime::{Builder, Handle};
 
-/// Each verifies about 100,000 single-payment calls a second.
-const MAX_WORKER_COUNT: usize = 3;
+const MAX_WORKER_COUNT: usize = 4;
 
 /// With the id of the process that started it.
 static RUNTIME: Mutex<Option<(u32, Handle)>> = Mutex::new(None);

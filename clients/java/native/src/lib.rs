@@ -13,6 +13,11 @@ use jni::EnvUnowned;
 use jni::errors::{Error, ThrowRuntimeExAndDefault};
 use jni::objects::{JByteArray, JClass};
 
+/// Most buffers are freed by another thread than made them, which is slow in glibc. Python keeps glibc's, which is
+/// safe across `fork`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 struct Handle {
     session: Session,
     queue: CompletionQueue,

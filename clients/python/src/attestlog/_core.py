@@ -4,7 +4,7 @@ import functools
 import os
 import ssl
 import struct
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from uuid import UUID
 
 from ._messages import (
@@ -15,7 +15,6 @@ from ._messages import (
     encode_list,
     encode_option,
     encode_text,
-    open_response,
     open_session,
 )
 from ._native import Session
@@ -105,18 +104,15 @@ class ClientCore:
         return self._session
 
     def _run_request(self, request: bytes) -> Reader:
-        return open_response(run_call(self._get_session(), request))
+        return run_call(self._get_session(), request)
 
-    async def _await_request(self, request: bytes) -> Reader:
-        return open_response(await await_call(self._get_session(), request))
+    def _await_request(self, request: bytes) -> Awaitable[Reader]:
+        return await_call(self._get_session(), request)
 
     def _encode_request(
         self, method: str, arguments: bytes, timeout: float | None = None, min_height: int | None = None
     ) -> bytes:
-        timeout = self._timeout if timeout is None else _check_timeout(timeout)
-        return (
-            encode_text(method) + _TIMEOUT_LAYOUT.pack(timeout) + encode_option(min_height, _encode_height) + arguments
-        )
+        return _encode_options(method, self._timeout if timeout is None else timeout, min_height) + arguments
 
     def _encode_submission(self, operations: Sequence[Operation], key: str | None, timeout: float | None) -> bytes:
         if not (key is None or isinstance(key, str)):
@@ -125,7 +121,10 @@ class ClientCore:
         return self._encode_request("submit", arguments, timeout)
 
 
-_encode_height = functools.partial(encode_integer, "min_height")
+@functools.lru_cache(maxsize=64, typed=True)
+def _encode_options(method: str, timeout: float, min_height: int | None) -> bytes:
+    height = encode_option(min_height, functools.partial(encode_integer, "min_height"))
+    return encode_text(method) + _TIMEOUT_LAYOUT.pack(_check_timeout(timeout)) + height
 
 
 def encode_lookup_item(item: Operation | UUID) -> bytes:

@@ -76,7 +76,9 @@ class Reader:
 
     def read_bytes(self, item_size: int = 1) -> bytes:
         """Returns a list of items of a fixed size, undecoded."""
-        return self.read_array(self.read_length() * item_size)
+        start = self.offset + 4
+        self.offset = start + _LENGTH.unpack_from(self.data, self.offset)[0] * item_size
+        return self.data[start : self.offset]
 
     def read_text(self) -> str:
         return self.read_bytes().decode()
@@ -85,7 +87,8 @@ class Reader:
         return self.read_array(32)
 
     def read_list(self, read_item: Callable[["Reader"], T]) -> list[T]:
-        return [read_item(self) for _ in range(self.read_length())]
+        length = self.read_length()
+        return [read_item(self) for _ in range(length)] if length else []
 
     def read_option(self, read_value: Callable[["Reader"], T]) -> T | None:
         return read_value(self) if self.read_bool() else None

@@ -6,7 +6,7 @@ import logging
 import select
 from weakref import WeakKeyDictionary
 
-from ._messages import Reader
+from ._messages import Reader, open_response
 from ._native import CompletionQueue, Session
 
 _LOG_RECORD_ID = 0
@@ -18,7 +18,7 @@ def _log_record(record: bytes) -> None:
     _logger.log(logging.WARNING if reader.read_bool() else logging.INFO, "%s", reader.read_text())
 
 
-def run_call(session: Session, request: bytes) -> bytes:
+def run_call(session: Session, request: bytes) -> Reader:
     """Blocks in `select`, so that signal handlers run and gevent can switch."""
     queue, poller = CompletionQueue(), select.poll()
     poller.register(queue, select.POLLIN)
@@ -28,7 +28,7 @@ def run_call(session: Session, request: bytes) -> bytes:
             poller.poll()
             for call_id, response in queue.take_completions():
                 if call_id != _LOG_RECORD_ID:
-                    return response
+                    return open_response(response)
                 _log_record(response)
     except BaseException:
         queue.cancel_call(1)
@@ -54,7 +54,7 @@ class _Dispatcher:
 _dispatchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
 
 
-async def await_call(session: Session, request: bytes) -> bytes:
+async def await_call(session: Session, request: bytes) -> Reader:
     loop = asyncio.get_running_loop()
     if (dispatcher := _dispatchers.get(loop)) is None:
         dispatcher = _dispatchers[loop] = _Dispatcher()
@@ -64,7 +64,7 @@ async def await_call(session: Session, request: bytes) -> bytes:
     dispatcher.futures[call_id] = future
     try:
         session.start_call(dispatcher.queue, call_id, request)
-        return await future
+        return open_response(await future)
     except asyncio.CancelledError:
         dispatcher.futures.pop(call_id, None)
         dispatcher.queue.cancel_call(call_id)

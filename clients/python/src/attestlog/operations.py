@@ -96,7 +96,8 @@ def create_transfer(
     up_to: bool = False,
 ) -> Operation:
     """`amount` is in minor units, and with `up_to` the most that may move. `linked` ties it to the next operation."""
-    return Operation(generate_id(), debit, credit, amount, reference, code, _TRANSFER, linked, up_to)
+    fields = (generate_id(), debit, credit, amount, reference, code, _TRANSFER, linked, up_to, NO_REFERENCE)
+    return tuple.__new__(Operation, fields)
 
 
 def create_hold(
@@ -189,15 +190,17 @@ def deserialize_operations(text: str) -> list[Operation]:
 def encode_id(operation_id: UUID) -> bytes:
     if not isinstance(operation_id, UUID) or operation_id.int >> 62 & 0x3C003 != 0x1C002:
         raise ValueError(f"id must be a uuid.UUID of version 7, got {operation_id!r}")
-    return operation_id.bytes
+    return operation_id.int.to_bytes(16)
 
 
 def encode_operation(operation: Operation) -> bytes:
     operation_id, debit, credit, amount, reference, code, kind, linked, up_to, argument = operation
-    check_integer("debit", debit, 64)
-    check_integer("credit", credit, 64)
-    check_integer("amount", amount, 64)
-    check_integer("code", code, 16)
+    # One test for the common case. The exact type excludes bool, float and Decimal.
+    are_integers = type(debit) is type(credit) is type(amount) is type(code) is int
+    if not are_integers or (debit | credit | amount) >> 64 or code >> 16:
+        for name, value in (("debit", debit), ("credit", credit), ("amount", amount)):
+            check_integer(name, value, 64)
+        check_integer("code", code, 16)
     if not (type(reference) is type(argument) is bytes and len(reference) == len(argument) == 16):
         raise ValueError(f"reference must be 16 bytes, like argument, got {reference!r} and {argument!r}")
     if type(kind) is not Kind or not type(linked) is type(up_to) is bool:

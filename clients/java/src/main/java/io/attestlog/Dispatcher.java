@@ -16,7 +16,7 @@ final class Dispatcher {
     private static final long LOG_RECORD_ID = 0;
 
     final Session session;
-    private final Executor executor;
+    private final BatchingExecutor executor;
     private final Map<Long, CompletableFuture<ResponseReader>> responses = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong(LOG_RECORD_ID);
     private final Thread thread = new Thread(this::dispatchResponses, "attestlog-dispatcher");
@@ -27,7 +27,7 @@ final class Dispatcher {
 
     Dispatcher(Session session, Executor executor) {
         this.session = session;
-        this.executor = executor;
+        this.executor = new BatchingExecutor(executor);
         thread.setDaemon(true);
         thread.start();
     }
@@ -35,7 +35,7 @@ final class Dispatcher {
     <T> T runCall(Call<T> call) throws InterruptedException {
         long callId = lastCallId.incrementAndGet();
         try {
-            return call.readResult().apply(startCall(callId, call).get().checkStatus());
+            return call.readResult().apply(startCall(callId, call, new CompletableFuture<>()).get().checkStatus());
         } catch (InterruptedException interruption) {
             cancelCall(callId);
             throw interruption;
@@ -47,8 +47,10 @@ final class Dispatcher {
     /** The result completes on the executor, so that a caller's continuation cannot stall other calls. */
     <T> CompletableFuture<T> runCallAsync(Call<T> call) {
         long callId = lastCallId.incrementAndGet();
+        CompletableFuture<ResponseReader> response = new CompletableFuture<>();
         CompletableFuture<T> result =
-                startCall(callId, call).thenApplyAsync(reader -> call.readResult().apply(reader.checkStatus()), executor);
+                response.thenApplyAsync(reader -> call.readResult().apply(reader.checkStatus()), executor);
+        startCall(callId, call, response);
         result.whenComplete((value, error) -> {
             if (error != null) {
                 cancelCall(callId);
@@ -74,8 +76,8 @@ final class Dispatcher {
         }
     }
 
-    private CompletableFuture<ResponseReader> startCall(long callId, Call<?> call) {
-        CompletableFuture<ResponseReader> response = new CompletableFuture<>();
+    private CompletableFuture<ResponseReader> startCall(
+            long callId, Call<?> call, CompletableFuture<ResponseReader> response) {
         byte[] request = call.request().toBytes();
         synchronized (this) {
             if (isClosed) {
@@ -104,12 +106,14 @@ final class Dispatcher {
                 for (int count = reader.readInt(); count > 0; count--) {
                     dispatchResponse(reader.readLong(), reader.readNested());
                 }
+                executor.startTasks();
             }
         } catch (RuntimeException | Error failure) {
             synchronized (this) {
                 isClosed = true;
             }
             responses.values().forEach(response -> response.completeExceptionally(failure));
+            executor.startTasks();
             throw failure;
         }
     }

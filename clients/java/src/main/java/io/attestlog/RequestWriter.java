@@ -52,11 +52,12 @@ final class RequestWriter {
     }
 
     RequestWriter writeText(String text) {
-        // `getBytes` would replace an unpaired surrogate, and so make two idempotency keys equal.
-        if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+        // `getBytes` replaces an unpaired surrogate, which would make two idempotency keys equal.
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
             throw new IllegalArgumentException("a text argument has an unpaired surrogate");
         }
-        return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+        return writeBytes(bytes);
     }
 
     <T> RequestWriter writeList(Collection<T> items, BiConsumer<RequestWriter, T> writeItem) {
