@@ -68,6 +68,24 @@ A journal of the real 0.1.0 binary, killed after 20,480 of 200,000 rows, was fin
 
 The log gains 8 `open_account` entries for each batch. A script that counts committed entries without checking `kind` sees them.
 
+## From markers to batch records
+
+Format 2 could add a record to the state, so the markers went (they are in commit 614968f). Two designs were considered, and one built.
+
+| Option | Outcome |
+| --- | --- |
+| The ledger tracks each batch's next row, and skips rows that are sent out of turn | Resumes with no history at all. But it needs a new rule inside envelopes, and gives no way to ask whether another batch paid a row, which the check of edited copies needs. |
+| An append-only array of immutable records, appended by a compare-and-set on its length | Chosen. A lease is one record, and the leases, row ids and races above are unchanged. |
+
+A batch now costs 2 log rows instead of 8, and no account. Finding all leases is one query for 4,096 records, where a lease's time
+took 1,024 reads. After 210 imports, one row without a name took 0.35, 0.31 and 0.27 s, and with a name 0.07 to 0.08 s (2 sequencers,
+7 verifiers, load average about 90). The 0.75 s above comes from another run, so the two are only roughly comparable.
+
+The record that closes a lease names the lease's index. Meaning "the batch's latest lease" would be wrong: a process that loses the
+compare-and-set to a retry of the same batch would then close that retry.
+
+What the choice costs: an unfinished batch whose blocks every node has pruned is refused, not resumed. It is never paid twice.
+
 ## The property test
 
 Its first run of 80 seeds failed on two. In the one that was replayed, the test had put a separator inside a quoted reference and

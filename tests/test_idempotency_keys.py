@@ -159,8 +159,8 @@ def test_key_hold_and_statement_survive_an_epoch_change(cluster, tmp_path):
         assert submit_operations(cluster, hold, key="epoch", server=server) == results
     assert cluster.fetch_json(f"/v1/holds/{results[0]['id']}")["amount"] == "100"
 
-    path = tmp_path / "statement.json"
+    path, genesis_path = tmp_path / "statement.json", shutil.copy(cluster.directory / "genesis.json", tmp_path)
     path.write_text(json.dumps(cluster.fetch_json(f"/v1/accounts/{payer}/statement")))
-    command = [cluster.binary, "verify", "statement", path, "--genesis", cluster.directory / "genesis.json", "--json"]
+    command = [cluster.binary, "verify", "statement", path, "--genesis", genesis_path, "--json"]
     facts = json.loads(subprocess.check_output(command))
     assert (facts["epoch"], facts["balance"], facts["held"]) == (1, "1000", "100")

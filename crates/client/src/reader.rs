@@ -62,6 +62,7 @@ pub struct Reader {
     timeout: Duration,
     /// Shared only by readers whose other fields are equal, since any of them may send a batch.
     account_queue: Arc<parking_lot::Mutex<AccountQueue>>,
+    entry_queue: Arc<parking_lot::Mutex<Vec<entries::EntryRead>>>,
 }
 
 struct Shared {
@@ -128,6 +129,7 @@ impl Reader {
             min_height: None,
             timeout: DEFAULT_TIMEOUT,
             account_queue: Arc::default(),
+            entry_queue: Arc::default(),
         }
     }
 
@@ -139,18 +141,28 @@ impl Reader {
     /// Returns a reader that gets its answers only from `node`. It still verifies proofs, but believes that node about
     /// unknown accounts, signers and blocks.
     pub fn with_pinned_node(&self, node: NodeIndex) -> Self {
-        Self { pinned_node: Some(node), account_queue: Arc::default(), ..self.clone() }
+        Self {
+            pinned_node: Some(node),
+            account_queue: Arc::default(),
+            entry_queue: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// Returns a reader whose reads wait for `min_height`, which need not be final yet, instead of running a
     /// freshness round. With 0 it reads whatever the reachable nodes hold, at or above the floor height.
     pub fn with_min_height(&self, min_height: u64) -> Self {
-        Self { min_height: Some(min_height), account_queue: Arc::default(), ..self.clone() }
+        Self {
+            min_height: Some(min_height),
+            account_queue: Arc::default(),
+            entry_queue: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, account_queue: Arc::default(), ..self.clone() }
+        Self { timeout, account_queue: Arc::default(), entry_queue: Arc::default(), ..self.clone() }
     }
 
     /// Changes the client-port address that later connections to `node` use, also for clones and submitters.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
-use attestlog_client::{LookupResult, Reader};
+use attestlog_client::{LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::{HealthProblem, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, MAX_LOOKUP_IDS, Query, QueryError, QueryReply};
-use attestlog_types::{BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId};
+use attestlog_types::{Currency, CurrencySource, Genesis, Header, TransferId};
 
 use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
@@ -122,10 +122,14 @@ impl VerifiedReads {
                 ));
             }
             Query::Entries { position, count } => {
-                let receipts = reader.read_entries(position, count as usize).await?;
-                Answer::Entries(
-                    receipts.map(|receipts| BlockReceipt::clone(receipts[0].get_block_receipt().0).into()),
-                )
+                // The receipts may share their proof with other entries.
+                let select_entries = |receipts: Vec<Receipt>| {
+                    let indexes =
+                        Vec::from_iter(receipts.iter().map(|receipt| receipt.get_block_receipt().1));
+                    let selected = receipts[0].get_block_receipt().0.select_entries(&indexes);
+                    Box::new(selected.expect("the proof was verified"))
+                };
+                Answer::Entries(reader.read_entries(position, count as usize).await?.map(select_entries))
             }
             Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
             Query::AccountHistory { account, from_us, to_us, from_position, limit } => {

@@ -113,3 +113,26 @@ async fn expired_ids_are_replaced_unless_the_envelope_is_signed() {
     }
     assert_eq!(count_payments(&cluster), 1);
 }
+
+#[tokio::test]
+async fn concurrent_retries_get_their_own_first_attempts_across_blocks() {
+    let cluster = MockCluster::start();
+    let create_group = |index: u64| {
+        let idempotency_key = Some(KeyHash::new("default", &index.to_string()).unwrap());
+        let mut group = Vec::from_iter((0..=index % 3).map(|_| link(create_transfer(index + 1))));
+        group[0].idempotency_key = idempotency_key;
+        group.last_mut().unwrap().linked = false;
+        group
+    };
+    for block_index in 0..5 {
+        cluster
+            .commit_operations((block_index * 30..(block_index + 1) * 30).flat_map(create_group).collect());
+    }
+    // Group `3 * n` begins at position `6 * n`.
+    let indexes = [147, 0, 3, 3, 27, 30, 33, 90];
+    let operations = indexes.iter().flat_map(|index| [*index, index + 2]).flat_map(create_group).collect();
+    let outcomes = cluster.start_submitter().await.submit(operations).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 32]);
+    let expected_positions = indexes.iter().flat_map(|index| [0, 3, 4, 5].map(|offset| 2 * index + offset));
+    assert_eq!(list_positions(&outcomes), Vec::from_iter(expected_positions));
+}
