@@ -14,8 +14,8 @@ use crate::memory::{MappedArray, prefetch};
 
 const EMPTY_CELL: u64 = 0;
 const MIN_CAPACITY: usize = 64;
-const INITIAL_LOAD_PERCENT: usize = 55;
-const MAX_LOAD_PERCENT: usize = 75;
+const INITIAL_LOAD_PERCENT: usize = 68;
+const MAX_LOAD_PERCENT: usize = 82;
 /// Each insertion migrates this many cells, so the old table's load rises by at most 1/16 during growth.
 const MIGRATED_CELLS_PER_INSERT: u64 = 16;
 const TAG_COUNT: u64 = 1 << 32;

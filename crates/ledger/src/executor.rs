@@ -5,17 +5,21 @@ use attestlog_types::state::compute_state_root;
 use attestlog_types::tables::TableId;
 use attestlog_types::{Block, BlockBody, Hash, IndexedEffect, ResultCode};
 
+use crate::concurrency::share_tasks;
 use crate::delta::DeltaHasher;
 use crate::history::Version;
 use crate::keys::KeyVersion;
 use crate::registry::Registry;
 use crate::rules::{Authority, BlockContext, Interpreter, find_group_end};
 use crate::store::{NO_HINT, SlotHints, StateStore};
-use crate::undo::BlockUndo;
+use crate::table::Table;
+use crate::undo::{BlockUndo, TableUndo};
 use crate::{ExecutionError, ExecutionPath, Ledger, ReadError, Stage};
 
 /// Operations whose cache misses overlap. A batch is extended to the end of its last linked group.
 const BATCH_SIZE: usize = 64;
+/// With fewer changed cells in the side tables, hashing their trees takes less time than waking threads.
+const MIN_PARALLEL_SIDE_CELL_COUNT: usize = 1024;
 
 /// Buffers that are reused from block to block.
 #[derive(Default)]
@@ -144,20 +148,28 @@ impl Ledger {
         }
         self.config.report_stage(Stage::WriteSet);
 
-        for (id, table) in self.state.tables.iter_mut() {
-            table.update_tree(
-                undo.open_table(id),
-                self.history.get_tip().get_cell_count(id),
-                &self.config,
-                path,
-            );
-        }
+        self.update_trees(&mut undo, path);
         let (keys, roots) = self.commit_keys(registry);
         let delta_hash = delta.finish(self.history.get_tip(), &registry.signers, &roots);
         self.scratch.delta_bytes = delta_bytes;
         let state_root = self.compute_state_root(registry, &roots);
         self.config.report_stage(Stage::Tree);
         Commitment { delta_hash, state_root, roots, keys, undo }
+    }
+
+    /// `undo` has an entry for exactly the tables that exist.
+    fn update_trees(&mut self, undo: &mut BlockUndo, path: ExecutionPath) {
+        let side_cell_count: usize = undo.list_old_cells()[1..].iter().map(|cells| cells.indexes.len()).sum();
+        let (config, parent) = (&self.config, self.history.get_tip());
+        let tasks = self.state.tables.iter_mut().zip(undo.iter_tables_mut());
+        let update_tree = |((id, table), undo): ((TableId, &mut Table), &mut TableUndo)| {
+            table.update_tree(undo, parent.get_cell_count(id), config, path)
+        };
+        let is_large = path == ExecutionPath::Tuned && side_cell_count >= MIN_PARALLEL_SIDE_CELL_COUNT;
+        match config.get_pool().filter(|_| is_large) {
+            Some(pool) => share_tasks(pool, tasks.collect(), update_tree),
+            None => tasks.for_each(update_tree),
+        }
     }
 
     /// Ends the block in the key queue, and collects the roots that the trees have now.

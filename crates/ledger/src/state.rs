@@ -12,7 +12,7 @@ use crate::side_index::{ExpiryKey, SideIndex};
 use crate::store::{CellReader, StateStore};
 use crate::table::Tables;
 use crate::undo::OldValues;
-use crate::{LedgerConfig, StateError};
+use crate::{LedgerConfig, StateError, run_concurrently};
 
 pub(crate) struct State {
     pub tables: Tables,
@@ -31,12 +31,17 @@ impl State {
     ) -> Result<Self, StateError> {
         let hasher = KeyedHasher::new(config.hash_seed);
         let accounts: &[Account] = zerocopy::transmute_ref!(&tables.accounts.cells[..]);
-        let (account_index, duplicate_id) =
-            AccountIndex::build(accounts.len(), |slot| accounts[slot].id, hasher, config.get_pool())?;
+        let (account_index, side_index) = run_concurrently(
+            config.get_pool(),
+            tables.get_cells(TableId::Holds).len(),
+            || AccountIndex::build(accounts.len(), |slot| accounts[slot].id, hasher, config.get_pool()),
+            || SideIndex::build(&tables, hasher),
+        );
+        let (account_index, duplicate_id) = account_index?;
         if let Some(id) = duplicate_id {
             return Err(StateError::DuplicateAccount { id });
         }
-        Ok(Self { side_index: SideIndex::build(&tables, hasher)?, tables, account_index, keys, key_range })
+        Ok(Self { side_index: side_index?, tables, account_index, keys, key_range })
     }
 
     #[inline(always)]

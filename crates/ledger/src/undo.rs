@@ -78,6 +78,10 @@ impl BlockUndo {
         self.tables[id as usize].get_or_insert_default()
     }
 
+    pub fn iter_tables_mut(&mut self) -> impl Iterator<Item = &mut TableUndo> {
+        self.tables.iter_mut().flatten().map(Box::as_mut)
+    }
+
     /// Returns the overwritten cells by `TableId`.
     pub fn list_old_cells(&self) -> [&OldValues<Cell>; TableId::COUNT] {
         static NO_CELLS: OldValues<Cell> = OldValues { indexes: Vec::new(), values: Vec::new() };

@@ -25,8 +25,8 @@ const BUCKET_CELLS: usize = 10;
 /// Holds the keys of all page numbers.
 const MAX_SHARD_BUCKETS: usize = 8192;
 /// A sweep begins at the first load, aims at the second, and ends before the load has risen by the third.
-const MAX_LOAD_PERCENT: usize = 90;
-const SWEPT_LOAD_PERCENT: usize = 82;
+const MAX_LOAD_PERCENT: usize = 91;
+const SWEPT_LOAD_PERCENT: usize = 85;
 const SWEEP_LOAD_PERCENT: usize = 3;
 
 /// One cache line.
