@@ -1,5 +1,6 @@
 //! Chooses the loopback ports of a local cluster.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,11 +29,16 @@ pub fn choose_base_port(base_port: Option<u16>, port_count: usize) -> Result<u16
         })
 }
 
-/// Returns the first of `port_count` consecutive free ports, none of which `is_reserved`.
-pub fn choose_unreserved_ports(port_count: usize, is_reserved: impl Fn(u16) -> bool) -> Result<u16> {
+/// Returns the first of `port_count` consecutive free ports outside `used_ports`, if possible right after them.
+/// A stopped node's ports are free, and still used.
+pub fn choose_further_ports(used_ports: &BTreeSet<u16>, port_count: usize) -> Result<u16> {
+    let next_port = used_ports.last().and_then(|port| port.checked_add(1));
+    if let Some(base_port) = next_port.filter(|port| check_ports_are_free(*port, port_count).is_ok()) {
+        return Ok(base_port);
+    }
     for _ in 0..MAX_ATTEMPTS {
         let base_port = choose_base_port(None, port_count)?;
-        if !(base_port..).take(port_count).any(&is_reserved) {
+        if !(base_port..).take(port_count).any(|port| used_ports.contains(&port)) {
             return Ok(base_port);
         }
     }

@@ -9,7 +9,7 @@ use attestlog_types::epoch::{EpochChain, EpochConfig};
 use attestlog_types::genesis::MAX_NODES;
 use clap::Args;
 
-use super::ports::{choose_base_port, choose_unreserved_ports};
+use super::ports::{choose_base_port, choose_further_ports};
 use crate::epoch::NewNode;
 use crate::setup::{
     ClusterPlan, GatewayPlan, GenesisArguments, NodePlan, PORTS_PER_NODE, create_node_addresses,
@@ -112,10 +112,9 @@ pub fn plan_added_nodes(
 ) -> Result<Vec<(String, NodeAddresses)>> {
     let addresses = directory.load_addresses()?;
     let node_addresses = addresses.nodes.values().flat_map(NodeAddresses::list_addresses);
-    let used_addresses: Vec<_> = node_addresses.chain([&addresses.gateway]).collect();
-    // The ports of a stopped node are free.
-    let is_reserved = |port| used_addresses.contains(&&format!("{HOST}:{port}"));
-    let base_port = choose_unreserved_ports(usize::from(count) * usize::from(PORTS_PER_NODE), is_reserved)?;
+    let used_addresses = node_addresses.chain([&addresses.gateway]);
+    let used_ports = used_addresses.filter_map(|address| address.rsplit_once(':')?.1.parse().ok()).collect();
+    let base_port = choose_further_ports(&used_ports, usize::from(count) * usize::from(PORTS_PER_NODE))?;
     let names = (0..).map(|index| format!("{}-{index}", get_role_name(role)));
     let names = names
         .filter(|name| epochs.find_member_by_name(name).is_none() && !is_node_initialized(directory, name));
