@@ -10,6 +10,8 @@ from faulty_cluster import full_scale_only
 from local_cluster import LocalCluster, make_transfer, start_cluster
 
 from harness.cluster import GATEWAY, wait_until
+from harness.epochs import Epochs
+from harness.formats import compute_cluster_id
 
 
 def commit_transfer(cluster):
@@ -74,6 +76,34 @@ def check_no_genesis_key_is_left(cluster):
     return status
 
 
+def check_offline_proofs(cluster, offline, receipts, first_statement):
+    """`receipts` are of epoch 0 from that epoch, of epoch 0 from the latest one, and of the latest one."""
+    first_receipt, linked_receipt, last_receipt = receipts
+    checkpoint = f"--checkpoint={cluster.fetch_status(GATEWAY)['checkpoint']}"
+    for receipt, options in [(first_receipt, []), (last_receipt, [checkpoint]), (linked_receipt, [checkpoint])]:
+        result = verify_offline(offline, receipt, *options)
+        assert result.returncode == 0, result.stderr
+    assert verify_offline(offline, cluster.run_json("balance", 1), checkpoint, kind="balance").returncode == 0
+    statement = cluster.fetch_json("/v1/accounts/1/statement")
+    assert verify_offline(offline, statement, checkpoint, kind="statement").returncode == 0
+    assert (
+        "had retired"
+        in verify_offline(
+            offline, first_statement | {"epoch_proofs": statement["epoch_proofs"]}, checkpoint, kind="statement"
+        ).stderr
+    )
+    proofs = bytearray.fromhex(last_receipt["epoch_proofs"])
+    proofs[-1] ^= 1
+    assert "does not commit" in verify_offline(offline, last_receipt | {"epoch_proofs": proofs.hex()}).stderr
+    with pytest.raises(ValueError, match="epoch 7 does not commit"):
+        Epochs(cluster.genesis).add_proofs(compute_cluster_id(cluster.genesis), bytes(proofs))
+    unlinked_receipt = first_receipt | {"epoch_proofs": last_receipt["epoch_proofs"]}
+    assert "retired keys of epoch 0" in verify_offline(offline, unlinked_receipt, checkpoint).stderr
+    false_checkpoint = f"{checkpoint[:-64]}{'0' * 64}"
+    assert "checkpoint" in verify_offline(offline, last_receipt, false_checkpoint).stderr
+    assert "checkpoint" in cluster.run_failing_command("audit", false_checkpoint)
+
+
 def test_every_node_is_replaced_under_load(tmp_path):
     with start_cluster(tmp_path, "--sequencers=2", "--verifiers=4", "--observers=1", "--accounts=1000") as cluster:
         offline = copy_client_files(cluster, "offline", "genesis.json")
@@ -82,7 +112,7 @@ def test_every_node_is_replaced_under_load(tmp_path):
         follower = copy_client_files(cluster, "follower", "genesis.json", "addresses.toml", "client/token")
         feed_path = tmp_path / "feed.jsonl"
         follower.start_command("feed", "--output", feed_path)
-        first_receipt = commit_transfer(cluster)
+        first_receipt, first_statement = commit_transfer(cluster), cluster.fetch_json("/v1/accounts/1/statement")
 
         def change_members():
             replace_genesis_nodes(cluster, step_size=2)
@@ -97,16 +127,7 @@ def test_every_node_is_replaced_under_load(tmp_path):
 
         linked_receipt = sleeper.run_json("lookup", first_receipt["id"])
         assert (sleeper.directory / "epochs.bin").exists()
-        checkpoint = f"--checkpoint={status['checkpoint']}"
-        for receipt, options in [(first_receipt, []), (last_receipt, [checkpoint]), (linked_receipt, [checkpoint])]:
-            result = verify_offline(offline, receipt, *options)
-            assert result.returncode == 0, result.stderr
-        assert verify_offline(offline, cluster.run_json("balance", 1), checkpoint, kind="balance").returncode == 0
-        unlinked_receipt = first_receipt | {"epoch_proofs": last_receipt["epoch_proofs"]}
-        assert "retired keys of epoch 0" in verify_offline(offline, unlinked_receipt, checkpoint).stderr
-        false_checkpoint = f"{checkpoint[:-64]}{'0' * 64}"
-        assert "checkpoint" in verify_offline(offline, last_receipt, false_checkpoint).stderr
-        assert "checkpoint" in cluster.run_failing_command("audit", false_checkpoint)
+        check_offline_proofs(cluster, offline, [first_receipt, linked_receipt, last_receipt], first_statement)
 
         def count_feed_lines():
             return feed_path.read_text().count("\n")
@@ -122,7 +143,7 @@ def test_every_node_is_replaced_under_load(tmp_path):
         cluster.run_command("export", "balances", "--height", first_receipt["height"], "--output", "balances.csv")
         cluster.run_command("backup", "observer-0", "--output", tmp_path / "backup")
         assert offline.run_json("audit", "--archive", tmp_path / "backup", "--replay")["valid"]
-        assert cluster.run_json("compare")["identical"]
+        wait_until(lambda: cluster.try_command("compare").returncode == 0, "every member holds the same log")
         cluster.run_command("cluster", "down")
         assert cluster.run_json("audit")["epoch"] == 8
         cluster.run_command("cluster", "up")

@@ -83,7 +83,7 @@ def test_operator_who_leaves(cluster):
     approve_proposal(cluster, [name for name in list_members(cluster, "verifier") if name not in leaving_names])
     complete_change(cluster)
     assert not set(list_members(cluster)) & set(leaving_names)
-    cluster.run_script('attestlog compare --dir "$D"')
+    cluster.run_script('until attestlog compare --dir "$D"; do sleep 0.5; done')
 
 
 def test_rotating_the_gateways_key(cluster):
@@ -100,21 +100,26 @@ def test_rotating_the_gateways_key(cluster):
 
 def test_upgrade(cluster):
     version = read_epoch(cluster)["protocol_version"] + 1
-    cluster.run_step("Propose the next version", VERSION=str(version))
-    approve_proposal(cluster, list_members(cluster, "verifier"))
-    cluster.run_step("Submit the change", NO_WAIT="1")
+
+    def propose_version():
+        cluster.run_step("Propose the next version", VERSION=str(version))
+        approve_proposal(cluster, list_members(cluster, "verifier"))
 
     def list_causes():
         return read_epoch(cluster)["scheduled"]["unready"].values()
 
+    propose_version()
+    cluster.run_step("Submit the change", NO_WAIT="1")
     wait_until(
         lambda: any(f"protocol version {version}" in cause for cause in list_causes()), "a node lacks the version"
     )
+    cluster.run_script('attestlog epoch cancel --dir "$D"')
     for name in list_members(cluster):
         cluster.stop_service(name)
         faults_path = cluster.get_configuration_directory(name) / "nodes" / name / "faults.json"
         faults_path.write_text('{"next_protocol_version": true}')
         cluster.start_service(name)
         cluster.run_step("Wait for the node", name)
+    propose_version()
     complete_change(cluster)
     assert read_epoch(cluster)["protocol_version"] == version

@@ -284,6 +284,12 @@ def change_a_header(record):
     flip_bit(record.headers_path, 3 * HEADER.size - 1)
 
 
+@breaks_check("epochs")
+def change_an_epoch(record):
+    # The epoch follows the version, the flags and the cluster id.
+    flip_bit(record.headers_path, 2 * HEADER.size + 34)
+
+
 @breaks_check("certificate")
 def change_a_signature(record):
     def edit(final):

@@ -8,6 +8,7 @@ use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::record::Record;
 
 use crate::fixture::*;
+use crate::retention::create_pruning_disk;
 
 fn create_proofs(count: usize) -> Vec<Arc<EpochProof>> {
     let (mut chain, mut keys) = (EpochChain::new(get_genesis()), TestKeys::new(&CLUSTER));
@@ -36,4 +37,14 @@ fn proofs_survive_a_crash_and_a_backup_and_a_damaged_one_can_be_stored_again() {
     assert_eq!(store.reader.get_epochs().get_proofs(0), &proofs[..1]);
     store.writer.append(&records).unwrap();
     assert_eq!(disk.restart(store, CrashMode::DropUnsynced).reader.get_epochs().get_proofs(0), proofs);
+}
+
+#[test]
+fn retention_archive_receives_the_proofs() {
+    let (disk, proofs) = (create_pruning_disk(Some("/archive")), create_proofs(2));
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&Vec::from_iter(proofs.iter().cloned().map(Record::Epoch))).unwrap();
+    write_snapshot(&store, 100).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    assert_eq!(disk.open_archive("/archive").unwrap().get_epochs().get_proofs(0), proofs);
 }
