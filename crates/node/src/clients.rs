@@ -142,19 +142,19 @@ impl Session {
     /// Returns when the connection closes, or with the error of a malformed request.
     async fn serve_requests(&self, mut reader: FrameReader) -> std::io::Result<()> {
         while let Ok(frame) = reader.read_frame().await {
-            let (screening, refusal) =
-                match ClientRequest::find_submit_id(&frame).filter(|_| !self.scopes.relay) {
-                    Some(request_id) => (
-                        Screening::Unneeded,
-                        Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
-                    ),
-                    None => self.handle_request(&frame)?,
-                };
+            let submit_id = ClientRequest::find_submit_id(&frame);
+            let (screening, refusal) = match submit_id.filter(|_| !self.scopes.relay) {
+                Some(request_id) => (
+                    Screening::Unneeded,
+                    Some(ServerMessage::Refused { request_id, refusal: Refusal::Forbidden }),
+                ),
+                None => self.handle_request(&frame)?,
+            };
             let cost = estimate_cost(frame.len(), screening, refusal.as_ref());
             if let Some(refusal) = refusal {
                 self.sink.send_frames(vec![self.budget.charge_refusal(encode_frame(&refusal)).await]);
             }
-            if (!cost.is_zero() || screening == Screening::Done)
+            if (!cost.is_zero() || submit_id.is_some())
                 && let delay = self.budget.charge_waste(cost, self.shared.get_monotonic_us())
                 && !delay.is_zero()
             {
@@ -205,10 +205,13 @@ impl Session {
         }
         let (replica, record) = (&self.shared.replica, &self.budget.record);
         let mut submissions = replica.submissions.lock();
+        let is_suspect = record.needs_screening() || !record.is_productive();
         let screening = match record.needs_screening() {
+            _ if is_suspect && !submissions.would_add_envelope(self.client, &pooled.hash, may_forward) => {
+                Screening::Skipped
+            }
+            true => Screening::Done,
             false => Screening::Unneeded,
-            true if submissions.would_add_envelope(self.client, &pooled.hash, may_forward) => Screening::Done,
-            true => Screening::Skipped,
         };
         if screening == Screening::Done {
             let screen = || replica.screen_envelopes(record, &mut [&mut pooled]).pop();

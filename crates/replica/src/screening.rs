@@ -1,12 +1,12 @@
 //! Keeps forged envelopes out of the pool, where one costs the block a second execution and a search for it.
 //!
-//! The envelopes of a submitter whose last one reached the log are pooled at once. Receiving threads verify them in
-//! batches while they wait, and the builder verifies the rest. Those of any other submitter are verified first.
+//! The envelopes of a party that has had a receipt since its last forgery are pooled at once. Receiving threads verify them in
+//! batches while they wait, and the builder verifies the rest. Those of any other party are verified first.
 
 use std::borrow::Borrow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use attestlog_ledger::{SignerTable, find_invalid_signatures};
@@ -35,6 +35,8 @@ const FORWARDED_FORGERY_COST: Duration = Duration::from_micros(240);
 /// A standby, or all connections of one token from one address.
 #[derive(Debug, Default)]
 pub struct PartyRecord {
+    /// One of its envelopes became final after its last forgery. A party without a signer's key never gets there.
+    has_receipt: AtomicBool,
     probation_envelope_count: AtomicU64,
     wasted_operations: AtomicU64,
 }
@@ -57,7 +59,7 @@ impl SubmitterRecord {
     }
 
     pub fn needs_screening(&self) -> bool {
-        !self.is_productive() || self.party.probation_envelope_count.load(Relaxed) > 0
+        !self.party.has_receipt.load(Relaxed) || self.party.probation_envelope_count.load(Relaxed) > 0
     }
 
     /// Returns the cost of the party's envelopes that a builder has examined in vain since the last call.
@@ -66,13 +68,14 @@ impl SubmitterRecord {
     }
 
     pub(crate) fn record_receipt(&self) {
+        self.party.has_receipt.store(true, Relaxed);
         let add_credits = |credits: usize| Some(MAX_CREDITS.min(credits + CREDITS_PER_RECEIPT));
         let _ = self.credits.fetch_update(Relaxed, Relaxed, add_credits);
     }
 
     /// The screening of an envelope is waste only if the envelope is refused after all.
     pub(crate) fn record_refusal(&self, refusal: &Refusal, operation_count: usize) {
-        if !self.is_productive() {
+        if self.needs_screening() && !self.is_productive() {
             self.party.wasted_operations.fetch_add(SCREENING_OPERATIONS as u64, Relaxed);
         }
         let cost = operation_count.max(MIN_WASTED_OPERATIONS);
@@ -83,6 +86,7 @@ impl SubmitterRecord {
             }
             Refusal::InvalidSignature | Refusal::InvalidAddSigner => {
                 self.party.probation_envelope_count.store(PROBATION_ENVELOPE_COUNT, Relaxed);
+                self.party.has_receipt.store(false, Relaxed);
             }
             Refusal::AlreadyLogged | Refusal::UnknownSigner | Refusal::RevokedSigner => {}
             _ => return,
@@ -156,6 +160,7 @@ impl Replica {
         let _ = submitter.party.probation_envelope_count.fetch_update(Relaxed, Relaxed, count_down);
         if !invalid.is_empty() {
             submitter.credits.store(0, Relaxed);
+            submitter.party.has_receipt.store(false, Relaxed);
         }
         invalid
     }
@@ -198,13 +203,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn one_receipt_ends_the_screening_of_all_connections_of_a_party_until_a_forgery() {
+        let party = Arc::new(PartyRecord::default());
+        let [first, second] = [(); 2].map(|()| SubmitterRecord::new(party.clone()));
+        assert!(second.needs_screening());
+        first.record_receipt();
+        second.record_refusal(&Refusal::AlreadyLogged, 1);
+        assert!(!second.needs_screening() && !second.is_productive());
+        second.record_refusal(&Refusal::InvalidSignature, 1);
+        first.record_receipt();
+        assert!(first.needs_screening());
+    }
+
+    #[test]
     fn receipt_excuses_two_small_duplicates_and_no_forgery() {
         let record = SubmitterRecord::default();
         record.record_receipt();
         record.record_refusal(&Refusal::AlreadyLogged, 1);
-        assert!(!record.needs_screening());
+        assert!(record.is_productive());
         record.record_refusal(&Refusal::AlreadyLogged, 1);
-        assert!(record.needs_screening() && record.take_wasted_time().is_zero());
+        assert!(!record.is_productive() && record.take_wasted_time().is_zero());
 
         for (refusal, operation_count) in [(Refusal::AlreadyLogged, 8192), (Refusal::InvalidSignature, 1)] {
             (0..1000).for_each(|_| record.record_receipt());
