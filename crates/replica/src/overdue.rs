@@ -1,6 +1,6 @@
 //! A standby's sample of the envelopes that it forwarded, in which it looks for one that the leader holds back.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::{Envelope, Hash, NodeIndex};
@@ -32,8 +32,8 @@ struct WatchedEnvelope {
 /// A refusal does not end the watch, because a censor can refuse too.
 #[derive(Default)]
 pub(crate) struct Watchlist {
-    envelopes: BTreeMap<Hash, WatchedEnvelope>,
-    bytes_by_client: BTreeMap<ClientId, usize>,
+    envelopes: HashMap<Hash, WatchedEnvelope>,
+    bytes_by_client: HashMap<ClientId, usize>,
     byte_count: usize,
 }
 

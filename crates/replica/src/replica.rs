@@ -14,6 +14,7 @@ use attestlog_types::{
 };
 use parking_lot::{Mutex, RwLock};
 
+use crate::submissions::send_receipts;
 use crate::{FinalChain, Requester, Submissions};
 
 /// Two full blocks: enough to keep the pipeline busy, and little enough that overload is refused early.
@@ -76,9 +77,8 @@ impl Replica {
     /// Performs `Action::Finalize`: makes `blocks` and their state visible in one step, then sends receipts.
     pub fn publish_blocks(&self, blocks: &[Arc<Block>], certificate: &Certificate) {
         self.chain.publish_blocks(blocks, certificate);
-        let mut submissions = self.submissions.lock();
         for (index, block) in blocks.iter().enumerate() {
-            submissions.send_receipts(block, || FinalityProof {
+            send_receipts(&self.submissions, block, || FinalityProof {
                 header: *block.get_header(),
                 descendants: blocks[index + 1..].iter().map(|descendant| *descendant.get_header()).collect(),
                 certificate: Some(certificate.clone()),

@@ -1,15 +1,16 @@
 //! A sequencer's side of the client protocol: admission, forwarding, and one answer for every submitted envelope.
 
 mod connections;
+mod receipts;
 mod standby;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
-use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
+use attestlog_types::{Hash, NodeIndex};
 
 use crate::SubmitterRecord;
 use crate::forwarding::{ForwardedBatch, Outbox};
@@ -17,6 +18,7 @@ use crate::overdue::Watchlist;
 use crate::pool::{ClientId, EnvelopePool, Origin, PoolKey, PooledEnvelope};
 pub use connections::ClientSink;
 use connections::Connections;
+pub(crate) use receipts::send_receipts;
 use standby::ForwardedRequests;
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 50 };
@@ -74,7 +76,7 @@ pub struct Submissions {
     pub(crate) pool: EnvelopePool,
     connections: Connections,
     /// By envelope hash: everything that is pooled, or in a block that is not final.
-    pending: BTreeMap<Hash, PendingEnvelope>,
+    pending: HashMap<Hash, PendingEnvelope>,
     /// The envelopes that should be final once the log reaches each height.
     expected_by_height: BTreeMap<u64, Vec<Hash>>,
     /// Separate from `pending`, so that an envelope that another sequencer dropped can still be pooled here.
@@ -91,7 +93,7 @@ impl Submissions {
             forwarding_target: None,
             pool: EnvelopePool::new(pool_capacity),
             connections: Connections::default(),
-            pending: BTreeMap::new(),
+            pending: HashMap::new(),
             expected_by_height: BTreeMap::new(),
             forwarded: ForwardedRequests::default(),
             watchlist: Watchlist::default(),
@@ -293,52 +295,6 @@ impl Submissions {
 
     pub(crate) fn expect_envelopes(&mut self, height: u64, hashes: Vec<Hash>) {
         self.expected_by_height.entry(height).or_default().extend(hashes);
-    }
-
-    /// Sends the receipts for the final `block`, whichever sequencer built it.
-    pub fn send_receipts(&mut self, block: &Block, prove_finality: impl Fn() -> FinalityProof) {
-        let mut finality_frame = None;
-        let mut frames_by_client = BTreeMap::new();
-        for span in block.get_body().get_envelopes() {
-            if self.pending.is_empty() && self.forwarded.is_empty() && self.watchlist.is_empty() {
-                break;
-            }
-            let hash = block.get_body().compute_envelope_hash(span);
-            for Request { client, request_id } in self.take_requests(&hash) {
-                let encode_finality = || encode_frame(&ServerMessage::Finality(Box::new(prove_finality())));
-                let frames = frames_by_client
-                    .entry(client)
-                    .or_insert_with(|| vec![finality_frame.get_or_insert_with(encode_finality).clone()]);
-                frames.push(encode_frame(&ServerMessage::Receipt {
-                    request_id,
-                    first_index: span.operations.start as u32,
-                    results: block.get_results()[span.operations.clone()].to_vec(),
-                    effects: block.get_effect_range(span.operations.clone()).to_vec(),
-                    proof: block.get_entry_tree().prove_range(span.operations.clone()),
-                }));
-            }
-        }
-        frames_by_client
-            .into_iter()
-            .for_each(|(client, frames)| self.connections.send_frames(client, frames));
-        self.refuse_abandoned(block.get_height());
-    }
-
-    /// Forgets the envelope `hash`, and returns the requests that need its receipt.
-    fn take_requests(&mut self, hash: &Hash) -> impl Iterator<Item = Request> + use<> {
-        self.watchlist.remove_envelope(hash);
-        let (pending, forwarded) = (self.pending.remove(hash), self.forwarded.remove_request(hash));
-        let sources = [
-            pending.as_ref().map(|pending| &pending.source),
-            forwarded.as_ref().map(|forwarded| &forwarded.source),
-        ];
-        sources.iter().flatten().flat_map(|source| &source.record).for_each(|record| record.record_receipt());
-        let pooled =
-            pending.into_iter().flat_map(|pending| pending.waiters).filter_map(|waiter| match waiter {
-                Waiter::Client(request) => Some(request),
-                Waiter::Forwarder(_) => None,
-            });
-        pooled.chain(forwarded.map(|forwarded| forwarded.request))
     }
 
     /// Makes clients resend the envelopes that were expected by `final_height` and had no receipt.

@@ -81,6 +81,12 @@ impl Connections {
         self.connections.get(&client)?.sink.get_record()
     }
 
+    /// For frames whose order among the announcements does not matter.
+    pub fn get_sink(&mut self, client: ClientId) -> Option<Arc<dyn ClientSink>> {
+        self.send_frames(client, Vec::new());
+        Some(self.connections.get(&client)?.sink.clone())
+    }
+
     pub fn is_accepting(&self) -> bool {
         self.is_accepting
     }

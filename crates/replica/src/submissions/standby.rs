@@ -1,6 +1,6 @@
 //! What a standby does with the envelopes that it forwards, until each has an answer.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Hash, NodeIndex};
@@ -33,7 +33,7 @@ impl ForwardedRequest {
 /// By envelope hash.
 #[derive(Default)]
 pub(super) struct ForwardedRequests {
-    requests: BTreeMap<Hash, ForwardedRequest>,
+    requests: HashMap<Hash, ForwardedRequest>,
     weight: usize,
     retained_bytes: usize,
 }
@@ -143,7 +143,9 @@ impl Submissions {
 
     fn refuse_forwarded(&mut self, mut is_lost: impl FnMut(&mut ForwardedRequest) -> bool) {
         let requests = self.forwarded.requests.iter_mut();
-        let hashes: Vec<_> = requests.filter_map(|(hash, it)| is_lost(it).then_some(*hash)).collect();
+        let mut hashes: Vec<_> = requests.filter_map(|(hash, it)| is_lost(it).then_some(*hash)).collect();
+        // A simulation must not depend on the order of the map.
+        hashes.sort_unstable();
         for hash in hashes {
             if let Some(ForwardedRequest { source, request, .. }) = self.forwarded.remove_request(&hash) {
                 source.record_refusal(&Refusal::NotSequencer);

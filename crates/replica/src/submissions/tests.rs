@@ -1,7 +1,7 @@
 use std::task::Waker;
 
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
-use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
+use attestlog_types::{FinalityProof, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -75,8 +75,11 @@ impl Fixture {
         let block =
             build_unexecuted_block(self.cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &envelopes);
         let proof = FinalityProof { header: *block.get_header(), descendants: Vec::new(), certificate: None };
-        self.leader.send_receipts(&block, || proof.clone());
-        self.standby.send_receipts(&block, || proof.clone());
+        for submissions in [&mut self.leader, &mut self.standby] {
+            let shared = Mutex::new(std::mem::replace(submissions, Submissions::new(0)));
+            send_receipts(&shared, &block, || proof.clone());
+            *submissions = shared.into_inner();
+        }
         envelopes.iter().map(|envelope| envelope.get_operations()[0].debit).collect()
     }
 
