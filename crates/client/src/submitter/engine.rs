@@ -432,7 +432,7 @@ impl Engine {
         let Some(routed) = self.envelopes.get(&request_id) else { return Ok(()) };
         let receipt = Arc::new(claim.verify(&routed.envelope)?.into());
         self.router.handle_receipt(index, request_id, self.now.instant);
-        self.linger.record_receipt(self.now.instant - routed.route_time);
+        self.linger.record_receipt(self.now.instant - routed.route_time, self.router.is_cluster_shared());
         let mut first_entry_index = 0;
         for part in self.remove_envelope(request_id).into_iter().flat_map(|routed| routed.parts) {
             self.resolve_part(&part, &receipt, first_entry_index);

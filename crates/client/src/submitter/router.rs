@@ -33,17 +33,14 @@ use sequencer::Sequencer;
 
 pub(super) type RequestId = u64;
 
-/// A larger envelope is a batch already, so a standby would save the leader no packets.
-const MAX_SMALL_ENVELOPE_OPERATIONS: usize = 32;
+/// A larger envelope fills several packets, so a standby would save the leader none.
+const MAX_SMALL_ENVELOPE_OPERATIONS: usize = 256;
 /// How long two sequencers may both accept before the older one is presumed paused or cut off.
 const TAKEOVER_GRACE: Duration = Duration::from_millis(100);
 /// The longest time after which an unresolved envelope is offered again to the sequencers that lack it.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the traffic that hedges add when the whole cluster is slow. A few are enough to find a better path.
-const MAX_HEDGED_OPERATIONS: usize = 4096;
-/// Each receipt earns one credit and each hedge costs this many. They limit hedges at any sign of an overload.
-const HEDGE_CREDITS: u32 = 16;
-const MAX_CREDITS: u32 = 8 * HEDGE_CREDITS;
+const MAX_HEDGED_ENVELOPES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Path {
@@ -90,10 +87,9 @@ pub(super) struct Router {
     timers: BTreeSet<(Instant, RequestId)>,
     selector: PathSelector,
     latency: LatencyEstimator,
-    /// In the routes that have a `first_hedge_time`.
-    hedged_operation_count: usize,
-    credits: u32,
-    /// When the next hedge without credits, or of an envelope refused as overloaded, is permitted.
+    /// The routes that have a `first_hedge_time`.
+    hedged_count: usize,
+    /// When the next hedge is permitted while there are signs of an overload.
     next_rationed_hedge_time: Option<Instant>,
     probes: Probes,
     /// Where the next round of starved envelopes begins.
@@ -114,8 +110,7 @@ impl Router {
             timers: BTreeSet::new(),
             selector: PathSelector::new(forwarder_order),
             latency: LatencyEstimator::new(block_interval),
-            hedged_operation_count: 0,
-            credits: MAX_CREDITS,
+            hedged_count: 0,
             next_rationed_hedge_time: None,
             probes: Probes::default(),
             next_escalated_id: 0,
@@ -145,14 +140,14 @@ impl Router {
             timer,
         };
         self.routes.insert(request_id, route);
-        let (has_live_leader, is_standby) =
-            (self.has_live_leader(), |index: usize| self.sequencers[index].is_standby());
+        let may_go_directly = self.has_live_leader() && !self.is_queueing_at_standby(now);
+        let is_standby = |index: usize| self.sequencers[index].is_standby();
         let is_small = operation_count <= MAX_SMALL_ENVELOPE_OPERATIONS;
         let selection =
-            is_small.then(|| self.selector.select_path(now, has_live_leader, is_standby)).flatten();
+            is_small.then(|| self.selector.select_path(now, may_go_directly, is_standby)).flatten();
         let fallback = match selection.and_then(|selection| selection.forwarder) {
             Some(index) => {
-                self.sequencers[index].queue_envelope(Path::Forwarded, request_id, operation_count);
+                self.sequencers[index].queue_envelope(Path::Forwarded, request_id);
                 None
             }
             None => self.route_to_leader(request_id),
@@ -165,24 +160,17 @@ impl Router {
         self.timers.remove(&(route.timer, request_id));
         self.awaiting_leader.remove(&request_id);
         if route.first_hedge_time.is_some() {
-            self.hedged_operation_count -= route.operation_count;
+            self.hedged_count -= 1;
         }
         for channel in self.sequencers.iter_mut().flat_map(|sequencer| &mut sequencer.channels) {
-            channel.release_envelope(request_id, route.operation_count);
+            channel.release_envelope(request_id);
         }
     }
 
     /// Removes an envelope whose valid receipt sequencer `index` sent, and judges the paths that it took.
     pub fn handle_receipt(&mut self, index: usize, request_id: RequestId, now: Instant) {
-        let Some(&Route {
-            operation_count,
-            start_time,
-            selection,
-            first_hedge_time,
-            was_overloaded,
-            tests_fallback,
-            ..
-        }) = self.routes.get(&request_id)
+        let Some(&Route { start_time, selection, first_hedge_time, was_overloaded, tests_fallback, .. }) =
+            self.routes.get(&request_id)
         else {
             return;
         };
@@ -190,7 +178,7 @@ impl Router {
         (sender.is_suspect, sender.last_progress_time) = (false, Some(now));
         let holding_path = sender.find_holding_path(request_id);
         if let Some(path) = holding_path {
-            sender.channels[path as usize].record_receipt(operation_count);
+            sender.channels[path as usize].record_receipt(self.congestion.is_congested(now));
         }
         self.remove_envelope(request_id);
         // If the hedge was late too, the whole cluster was, and that says nothing about one path.
@@ -204,8 +192,7 @@ impl Router {
             }
         }
         self.latency.record_receipt(start_time, now);
-        self.congestion.record_receipt(now);
-        self.credits = (self.credits + 1).min(MAX_CREDITS);
+        self.congestion.record_receipt(start_time, now);
         let was_overtaken = |sequencer: &Sequencer| {
             sequencer.is_accepting
                 && !sequencer.is_suspect
@@ -236,7 +223,7 @@ impl Router {
         let request_ids: Vec<_> =
             channels.flat_map(|channel| channel.queued.extract_if(.., is_small)).collect();
         for request_id in request_ids {
-            self.sequencers[index].queue_envelope(path, request_id, self.routes[&request_id].operation_count);
+            self.sequencers[index].queue_envelope(path, request_id);
             self.awaiting_leader.insert(request_id);
         }
     }
@@ -289,7 +276,7 @@ impl Router {
         for request_id in channel.list_envelopes() {
             let route = &self.routes[&request_id];
             if now >= route.start_time + RESEND_INTERVAL {
-                channel.release_envelope(request_id, route.operation_count);
+                channel.release_envelope(request_id);
                 self.awaiting_leader.insert(request_id);
             }
         }
@@ -321,7 +308,7 @@ impl Router {
         let Some(path) = sequencer.find_holding_path(request_id) else { return false };
         let channel = &mut sequencer.channels[path as usize];
         let route = self.routes.get_mut(&request_id).expect("a held envelope has a route");
-        channel.release_envelope(request_id, route.operation_count);
+        channel.release_envelope(request_id);
         if kind == RefusalKind::Declined {
             self.awaiting_leader.insert(request_id);
             return true;
@@ -329,7 +316,6 @@ impl Router {
         if kind == RefusalKind::Overloaded {
             channel.record_overload();
             route.was_overloaded = true;
-            self.congestion.record_overload(now);
         }
         // The overload is the leader's, and direct retries would add to it.
         let stays_with_forwarder = path == Path::Forwarded && kind == RefusalKind::Overloaded;
@@ -341,6 +327,9 @@ impl Router {
             channel.queued.insert(request_id);
         } else {
             self.route_to_leader(request_id);
+        }
+        if kind == RefusalKind::Overloaded {
+            self.record_overload(now);
         }
         true
     }
@@ -354,18 +343,17 @@ impl Router {
             for (channel, path) in sequencer.channels.iter_mut().zip([Path::Direct, Path::Forwarded]) {
                 for request_id in mem::take(&mut channel.probes) {
                     if channel.queued.contains(&request_id) && send(index, path, request_id) {
-                        channel.hold_envelope(request_id, self.routes[&request_id].operation_count);
+                        channel.hold_envelope(request_id);
                     }
                 }
                 channel.paused_until.take_if(|until| *until <= now);
                 while let Some(&request_id) =
                     channel.queued.first().filter(|_| channel.paused_until.is_none())
                 {
-                    let operation_count = self.routes[&request_id].operation_count;
-                    if !channel.has_capacity_for(operation_count) {
+                    if !channel.has_capacity() {
                         break;
                     } else if send(index, path, request_id) {
-                        channel.hold_envelope(request_id, operation_count);
+                        channel.hold_envelope(request_id);
                     } else {
                         channel.pause_sending(now);
                     }
@@ -406,28 +394,29 @@ impl Router {
             now + if age < STARVATION_AGE { age.min(STARVATION_AGE - age) } else { RESEND_INTERVAL };
         self.timers.insert((route.timer, request_id));
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let may_be_overloaded = self.congestion.is_overload_reported(now) || !backoff.is_zero();
-        let is_rationed = route.was_overloaded
-            || (may_be_overloaded && self.credits < HEDGE_CREDITS)
-            || self.congestion.is_congested(now);
+        let is_queued = self.congestion.is_queued(route.start_time, hedge_delay, now);
+        let is_rationed =
+            is_queued || route.was_overloaded || self.congestion.is_congested(now) || !backoff.is_zero();
         let is_permitted = (!is_rationed || self.next_rationed_hedge_time.is_none_or(|time| time <= now))
-            && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
+            && (route.first_hedge_time.is_some() || self.hedged_count < MAX_HEDGED_ENVELOPES);
         if !is_permitted {
-            if age >= RESEND_INTERVAL || (!route.was_overloaded && is_held && age >= 4 * hedge_delay) {
+            if age >= RESEND_INTERVAL
+                || (!route.was_overloaded && !is_queued && is_held && age >= 4 * hedge_delay)
+            {
                 self.route_to_leader(request_id);
             }
             return;
         }
         if is_rationed {
-            self.next_rationed_hedge_time = Some(now + hedge_delay.max(backoff));
-        } else {
-            self.credits = self.credits.saturating_sub(HEDGE_CREDITS);
+            self.next_rationed_hedge_time = Some(
+                now + if is_queued { self.latency.get_max_hedge_delay() } else { hedge_delay }.max(backoff),
+            );
         }
-        let (operation_count, is_first_hedge) = (route.operation_count, route.first_hedge_time.is_none());
+        let is_first_hedge = route.first_hedge_time.is_none();
         let first_forwarder = route.selection.and_then(|selection| selection.forwarder);
         if is_first_hedge {
             route.first_hedge_time = Some(now);
-            self.hedged_operation_count += operation_count;
+            self.hedged_count += 1;
             route.selection.inspect(|selection| self.selector.record_lateness(*selection, age, now));
         }
         self.awaiting_leader.insert(request_id);
@@ -463,7 +452,7 @@ impl Router {
     fn route_everywhere(&mut self, request_id: RequestId) {
         self.route_to_leader(request_id);
         for standby in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_standby()) {
-            standby.queue_envelope(Path::Forwarded, request_id, self.routes[&request_id].operation_count);
+            standby.queue_envelope(Path::Forwarded, request_id);
         }
     }
 
@@ -477,11 +466,9 @@ impl Router {
     /// be alive, the next one to start accepting gets it too. If none is likely to be alive, the leader may be
     /// out of this client's reach alone, so a standby may get it and is returned.
     fn route_to_leader(&mut self, request_id: RequestId) -> Option<Selection> {
-        let operation_count = self.routes[&request_id].operation_count;
         let mut is_routed = false;
         for sequencer in self.sequencers.iter_mut().filter(|sequencer| sequencer.is_accepting) {
-            is_routed |=
-                sequencer.queue_envelope(Path::Direct, request_id, operation_count) && !sequencer.is_suspect;
+            is_routed |= sequencer.queue_envelope(Path::Direct, request_id) && !sequencer.is_suspect;
         }
         if !is_routed {
             self.awaiting_leader.insert(request_id);
@@ -506,8 +493,7 @@ impl Router {
             self.sequencers[index].is_standby() && !self.is_held(index, request_id) && excluded != Some(index)
         };
         let selection = self.selector.select_forwarder(is_eligible)?;
-        let operation_count = self.routes[&request_id].operation_count;
-        self.sequencers[selection.forwarder?].queue_envelope(Path::Forwarded, request_id, operation_count);
+        self.sequencers[selection.forwarder?].queue_envelope(Path::Forwarded, request_id);
         Some(selection)
     }
 }

@@ -1,4 +1,4 @@
-//! Decides when new envelopes leave. See `journal/client-batching.md`.
+//! Decides when new envelopes leave. See `journal/overload.md`.
 //!
 //! Every node verifies every envelope, and every packet costs a sequencer more than that. So a busy client sends less
 //! often while its envelopes queue in the cluster, which makes them larger or lets them share a packet.
@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// The interval is this fraction of the time for which the last envelope queued.
 const QUEUEING_PER_INTERVAL: u32 = 4;
+/// The same in a cluster that hundreds of clients share, where packets are the limit.
+const SHARED_QUEUEING_PER_INTERVAL: u32 = 2;
 /// The interval is at least this fraction of the latency, because a client that starts in an overload sees no queueing.
 const LATENCY_PER_INTERVAL: u32 = 16;
 /// The limit on the interval, in multiples of `SubmitterConfig::linger`.
@@ -50,12 +52,13 @@ impl Linger {
         self.last_send_time = Some(now);
     }
 
-    pub fn record_receipt(&mut self, latency: Duration) {
+    pub fn record_receipt(&mut self, latency: Duration, is_cluster_shared: bool) {
         // It rises slowly, so that a longer path stops counting as a queue.
         let base_latency = self.base_latency.map_or(latency, |base| latency.min(base + base / 4096));
         self.base_latency = Some(base_latency);
         let queueing = (latency - base_latency).saturating_sub(self.block_interval);
-        self.busy_interval = (queueing / QUEUEING_PER_INTERVAL)
+        let divisor = if is_cluster_shared { SHARED_QUEUEING_PER_INTERVAL } else { QUEUEING_PER_INTERVAL };
+        self.busy_interval = (queueing / divisor)
             .max(latency / LATENCY_PER_INTERVAL)
             .clamp(self.min_interval, self.min_interval.saturating_mul(MAX_INTERVAL_FACTOR));
     }
@@ -73,7 +76,7 @@ mod tests {
         assert_eq!(linger.get_send_time(now, 100, false), now);
         linger.record_send(now);
         for (latency_ms, expected_ms) in [(8, 1), (48, 10), (5_000, 32), (16, 2)] {
-            linger.record_receipt(latency_ms * MILLISECOND);
+            linger.record_receipt(latency_ms * MILLISECOND, false);
             let get_wait_ms = |count, is_full| {
                 ((linger.get_send_time(now, count, is_full) - now).as_secs_f64() * 1e3).round()
             };
@@ -81,7 +84,7 @@ mod tests {
             assert_eq!(waits_ms, [expected_ms.into(), 1.0, 0.0], "latency {latency_ms} ms");
         }
         let mut distant = Linger::new(MILLISECOND, Duration::ZERO);
-        distant.record_receipt(96 * MILLISECOND);
+        distant.record_receipt(96 * MILLISECOND, true);
         assert_eq!(distant.busy_interval, 6 * MILLISECOND);
     }
 }

@@ -1,4 +1,5 @@
-//! Flow control for the envelopes that take one path.
+//! Flow control for the envelopes that take one path. Its window is the client's limit under overload.
+//! See `journal/overload.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,6 +10,8 @@ use super::RequestId;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// What a receipt adds to a window above `Channel::threshold`. Below it, a receipt adds a whole envelope.
+const CAUTIOUS_GROWTH: f64 = 0.25;
 
 pub(super) struct Channel {
     /// Envelopes to send, oldest first.
@@ -17,9 +20,10 @@ pub(super) struct Channel {
     pub probes: BTreeSet<RequestId>,
     /// Envelopes sent on the current connection and not answered.
     held: BTreeSet<RequestId>,
-    held_operation_count: usize,
-    /// Limit on `held_operation_count`: what was admitted when last overloaded, raised by receipts.
+    /// The limit on the length of `held`.
     window: f64,
+    /// Half of what was in use when the last burst of refusals began.
+    threshold: f64,
     pub paused_until: Option<Instant>,
     backoff: Duration,
 }
@@ -30,8 +34,8 @@ impl Default for Channel {
             queued: BTreeSet::new(),
             probes: BTreeSet::new(),
             held: BTreeSet::new(),
-            held_operation_count: 0,
             window: f64::INFINITY,
+            threshold: f64::INFINITY,
             paused_until: None,
             backoff: MIN_BACKOFF,
         }
@@ -48,34 +52,38 @@ impl Channel {
         &self.held | &self.queued
     }
 
-    pub fn has_capacity_for(&self, operation_count: usize) -> bool {
-        self.held.is_empty() || (self.held_operation_count + operation_count) as f64 <= self.window
+    pub fn has_capacity(&self) -> bool {
+        self.held.is_empty() || (self.held.len() + 1) as f64 <= self.window
     }
 
-    pub fn hold_envelope(&mut self, request_id: RequestId, operation_count: usize) {
+    pub fn hold_envelope(&mut self, request_id: RequestId) {
         self.queued.remove(&request_id);
-        if self.held.insert(request_id) {
-            self.held_operation_count += operation_count;
-        }
+        self.held.insert(request_id);
     }
 
-    /// Returns whether the envelope was held.
-    pub fn release_envelope(&mut self, request_id: RequestId, operation_count: usize) -> bool {
+    pub fn release_envelope(&mut self, request_id: RequestId) {
         self.queued.remove(&request_id);
-        let was_held = self.held.remove(&request_id);
-        if was_held {
-            self.held_operation_count -= operation_count;
-        }
-        was_held
+        self.held.remove(&request_id);
     }
 
-    pub fn record_receipt(&mut self, operation_count: usize) {
-        self.window += operation_count as f64 / 4.0;
+    /// Keeps a backlog from going to this path all at once, beyond `envelope_count` or what it holds already.
+    pub fn limit_window(&mut self, envelope_count: usize) {
+        self.window = self.window.min(envelope_count.max(self.held.len()) as f64);
+    }
+
+    /// While the client `is_congested`, a window that is hardly used does not grow.
+    pub fn record_receipt(&mut self, is_congested: bool) {
+        if !is_congested || 4.0 * self.held.len() as f64 >= self.window {
+            self.window += if self.window < self.threshold { 1.0 } else { CAUTIOUS_GROWTH };
+        }
         self.backoff = MIN_BACKOFF;
     }
 
     pub fn record_overload(&mut self) {
-        self.window = self.held_operation_count as f64;
+        if self.paused_until.is_none() {
+            self.threshold = self.held.len() as f64 / 2.0;
+        }
+        self.window = self.window.min(self.held.len().max(1) as f64);
     }
 
     /// A burst of refusals counts once, because the rest arrive during the pause.

@@ -1,39 +1,72 @@
-//! Recognizes an overload by the client's recent refusals and receipts. See `journal/client-paths.md`.
+//! Recognizes an overload by the client's recent refusals and receipts. See `journal/overload.md`.
 //!
-//! Sequencers can fake one, so it only rations further copies. Nothing but a sequencer's own refusals limits what that
-//! sequencer gets: liars could otherwise keep a backlog from the only honest one until its term is over.
+//! Sequencers can fake one, so it only rations further copies and makes the other paths start slowly. Nothing but a
+//! sequencer's own refusals closes its window: liars could otherwise keep a backlog from the only honest one.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::Router;
+
 const RECEIPT_DURATION: Duration = Duration::from_secs(1);
 /// A client that keeps to its window is refused only about once in a term.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
+/// After any refusal, the envelopes that another path may take before its first receipt. Each receipt adds one.
+const RESTART_WINDOW: usize = 1024;
+/// The same at a sequencer that offers forwarding, whose pool hundreds of clients share.
+const SHARED_RESTART_WINDOW: usize = 32;
+/// A client with fewer unresolved envelopes sends the leader few packets.
+const MIN_BUSY_ROUTE_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Congestion {
-    last_receipt_time: Option<Instant>,
+    /// The time of the last receipt, and the start time of its envelope.
+    last_receipt: Option<(Instant, Instant)>,
     last_overload_time: Option<Instant>,
 }
 
 impl Congestion {
-    pub fn record_receipt(&mut self, now: Instant) {
-        self.last_receipt_time = Some(now);
+    pub fn record_receipt(&mut self, start_time: Instant, now: Instant) {
+        self.last_receipt = Some((now, start_time));
     }
 
-    pub fn record_overload(&mut self, now: Instant) {
-        self.last_overload_time = Some(now);
-    }
-
-    /// Returns whether a sequencer has claimed an overload lately.
-    pub fn is_overload_reported(&self, now: Instant) -> bool {
-        self.last_overload_time.is_some_and(|time| now < time + OVERLOAD_DURATION)
+    /// Returns whether an envelope of `start_time` waits behind older ones that are being served: one got the last
+    /// receipt, less than `hedge_delay` ago. A lost envelope is overtaken instead, and a dead path sends nothing.
+    pub fn is_queued(&self, start_time: Instant, hedge_delay: Duration, now: Instant) -> bool {
+        self.last_receipt
+            .is_some_and(|(time, served_time)| served_time <= start_time && now < time + hedge_delay)
     }
 
     /// Returns whether refusals and receipts both arrive, as in a real overload. Further copies then only add to it.
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.is_overload_reported(now)
-            && self.last_receipt_time.is_some_and(|time| now < time + RECEIPT_DURATION)
+        self.last_overload_time.is_some_and(|time| now < time + OVERLOAD_DURATION)
+            && self.last_receipt.is_some_and(|(time, _)| now < time + RECEIPT_DURATION)
+    }
+}
+
+impl Router {
+    pub(super) fn record_overload(&mut self, now: Instant) {
+        let is_new = !self.congestion.is_congested(now);
+        self.congestion.last_overload_time = Some(now);
+        for (index, sequencer) in self.sequencers.iter_mut().enumerate().filter(|_| is_new) {
+            let window =
+                if self.selector.is_offering(index) { SHARED_RESTART_WINDOW } else { RESTART_WINDOW };
+            sequencer.channels.iter_mut().for_each(|channel| channel.limit_window(window));
+        }
+    }
+
+    /// Returns whether some sequencer has so many clients that it offers forwarding.
+    pub fn is_cluster_shared(&self) -> bool {
+        (0..self.sequencers.len()).any(|index| self.selector.is_offering(index))
+    }
+
+    /// Under load the direct path looks faster, because few clients divide its share of each block. If the busy ones
+    /// all moved there, their packets would saturate the leader. Across sites, each client keeps to its own sequencer anyway.
+    pub(super) fn is_queueing_at_standby(&self, now: Instant) -> bool {
+        self.routes.len() >= MIN_BUSY_ROUTE_COUNT
+            && self.is_cluster_shared()
+            && !self.selector.has_local_sequencer()
+            && self.congestion.is_queued(now, self.latency.get_hedge_delay(), now)
     }
 }

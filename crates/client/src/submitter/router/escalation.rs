@@ -55,7 +55,7 @@ impl Router {
         }
         let sequencer = &mut self.sequencers[index];
         for &request_id in &unresolved {
-            sequencer.queue_envelope(Path::Forwarded, request_id, self.routes[&request_id].operation_count);
+            sequencer.queue_envelope(Path::Forwarded, request_id);
             sequencer.channels[Path::Forwarded as usize].probes.insert(request_id);
             self.next_escalated_id = request_id + 1;
         }

@@ -25,8 +25,11 @@ impl Router {
     /// Probes the late envelope `request_id` and the oldest one, if it is time. Probes ignore flow control: a leader's
     /// false overload could otherwise keep the oldest envelopes from the standbys, which alone can report them.
     pub(super) fn start_probes(&mut self, request_id: RequestId, now: Instant) {
-        let due_time = self.routes[&request_id].start_time + self.latency.get_hedge_delay() + MIN_LATENESS;
-        if now < due_time || self.probes.next_time.is_some_and(|time| now < time) {
+        let (start_time, hedge_delay) = (self.routes[&request_id].start_time, self.latency.get_hedge_delay());
+        if now < start_time + hedge_delay + MIN_LATENESS
+            || self.probes.next_time.is_some_and(|time| now < time)
+            || self.congestion.is_queued(start_time, hedge_delay, now)
+        {
             return;
         }
         self.probes.next_time = Some(now + PROBE_INTERVAL.max(self.compute_backoff(now)));

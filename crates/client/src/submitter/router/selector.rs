@@ -101,12 +101,12 @@ impl PathSelector {
     pub fn select_path(
         &mut self,
         now: Instant,
-        has_live_leader: bool,
+        may_go_directly: bool,
         is_standby: impl Fn(usize) -> bool,
     ) -> Option<Selection> {
         let needs_offer = self.preference_end_time.is_none_or(|time| time <= now);
         let is_eligible = |candidate: &Candidate| {
-            candidate.forwarder.map_or(has_live_leader, |index| {
+            candidate.forwarder.map_or(may_go_directly, |index| {
                 (candidate.offers_forwarding || candidate.is_local || !needs_offer) && is_standby(index)
             })
         };
@@ -140,6 +140,10 @@ impl PathSelector {
             return Some(Selection { forwarder: candidate.forwarder, is_trial: true });
         }
         Some(best)
+    }
+
+    pub fn has_local_sequencer(&self) -> bool {
+        self.candidates.iter().any(|it| it.is_local)
     }
 
     pub fn is_offering(&self, index: usize) -> bool {

@@ -32,11 +32,11 @@ impl Sequencer {
     }
 
     /// Returns false if that path holds the envelope already.
-    pub fn queue_envelope(&mut self, path: Path, request_id: RequestId, operation_count: usize) -> bool {
+    pub fn queue_envelope(&mut self, path: Path, request_id: RequestId) -> bool {
         if self.channels[path as usize].is_holding(request_id) {
             return false;
         }
-        self.channels[1 - path as usize].release_envelope(request_id, operation_count);
+        self.channels[1 - path as usize].release_envelope(request_id);
         self.channels[path as usize].queued.insert(request_id);
         true
     }

@@ -203,7 +203,7 @@ fn hedges_of_a_stalled_cluster_are_bounded() {
     let mut fixture = Fixture::with_standbys(false);
     (0..100).for_each(|request_id| fixture.router.add_envelope(request_id, 1024, fixture.now));
     assert_eq!(fixture.advance_ms(0).len(), 100);
-    assert_eq!(fixture.advance_ms(35).len(), MAX_HEDGED_OPERATIONS / 1024);
+    assert_eq!(fixture.advance_ms(35).len(), MAX_HEDGED_ENVELOPES);
 }
 
 #[test]
@@ -368,4 +368,37 @@ fn probes_become_rare_in_a_long_stall() {
     };
     assert!(count_probe_rounds(4000) >= 3);
     assert!((1..=3).contains(&count_probe_rounds(16_000)));
+}
+
+/// Sends an envelope every millisecond for a second. Each gets its receipt after 200 ms, which is six hedge delays.
+#[test]
+fn queue_that_drains_in_order_causes_few_copies_and_no_direct_envelopes() {
+    let mut fixture = Fixture::with_standbys(true);
+    let (mut copies, mut probe_count) = (Vec::new(), 0);
+    for request_id in 1000..2000 {
+        let served_id = if request_id < 1400 { 1000 + (request_id - 1000) / 2 } else { request_id - 200 };
+        fixture.add_envelope(request_id);
+        copies.extend(fixture.advance_ms(1));
+        fixture.receive_receipt_after_ms(0, 1, served_id);
+        probe_count += fixture.router.take_probes().len();
+    }
+    assert!(copies.len() <= 1010 && probe_count == 0, "{} copies, {probe_count} probes", copies.len());
+    assert!(copies.iter().filter(|(index, _)| *index == 0).count() <= 4);
+}
+
+#[test]
+fn after_an_overload_a_shared_leader_gets_a_backlog_in_doubling_steps() {
+    let mut fixture = Fixture::with_standbys(true);
+    (1..=500).for_each(|request_id| fixture.add_envelope(request_id));
+    for (index, request_id) in fixture.advance_ms(0) {
+        fixture.refuse_envelope(index, request_id, RefusalKind::Overloaded);
+    }
+    fixture.set_accepting(2, true);
+    let serve_window = |_| {
+        let copies: Vec<_> = fixture.advance_ms(0).into_iter().filter(|(index, _)| *index == 2).collect();
+        copies.iter().for_each(|(_, request_id)| fixture.receive_receipt_after_ms(0, 2, *request_id));
+        copies.len()
+    };
+    let counts: Vec<_> = (0..4).map(serve_window).collect();
+    assert!(counts[0] == 32 && counts.windows(2).all(|pair| pair[1] >= pair[0] * 3 / 2), "{counts:?}");
 }
