@@ -38,9 +38,8 @@ const MAX_FIRST_ATTEMPT_READS: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
-    /// How long the first operation of an envelope waits for others. It does not wait if no envelope
-    /// was signed within that time. While receipts are slow, the time grows to an eighth of their latency, up
-    /// to 8 times this value.
+    /// The least time between two envelopes that are not full. While a busy submitter's envelopes queue in the
+    /// cluster, the time grows, up to 32 times this value.
     pub linger: Duration,
     /// The most operations in one envelope. A larger linked group gets an envelope of its own.
     pub max_envelope_operations: usize,
