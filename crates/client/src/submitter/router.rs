@@ -39,8 +39,12 @@ const MAX_SMALL_ENVELOPE_OPERATIONS: usize = 256;
 const TAKEOVER_GRACE: Duration = Duration::from_millis(100);
 /// The longest time after which an unresolved envelope is offered again to the sequencers that lack it.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// An envelope that seemed queued may have been lost, which shows once it is overtaken.
+const MAX_QUEUED_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the traffic that hedges add when the whole cluster is slow. A few are enough to find a better path.
-const MAX_HEDGED_ENVELOPES: usize = 4;
+const MAX_HEDGED_OPERATIONS: usize = 4096;
+/// What a hedged envelope counts for at least in a cluster that hundreds of clients share.
+const MIN_SHARED_HEDGE_OPERATIONS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Path {
@@ -75,6 +79,8 @@ struct Route {
     /// It went to a standby while the client saw no leader.
     tests_fallback: bool,
     first_hedge_time: Option<Instant>,
+    /// What it counts for since that time.
+    hedged_operation_count: usize,
     /// Its key in `Router::timers`.
     timer: Instant,
 }
@@ -87,8 +93,8 @@ pub(super) struct Router {
     timers: BTreeSet<(Instant, RequestId)>,
     selector: PathSelector,
     latency: LatencyEstimator,
-    /// The routes that have a `first_hedge_time`.
-    hedged_count: usize,
+    /// The sum of `Route::hedged_operation_count`.
+    hedged_operation_count: usize,
     /// When the next hedge is permitted while there are signs of an overload.
     next_rationed_hedge_time: Option<Instant>,
     probes: Probes,
@@ -110,7 +116,7 @@ impl Router {
             timers: BTreeSet::new(),
             selector: PathSelector::new(forwarder_order),
             latency: LatencyEstimator::new(block_interval),
-            hedged_count: 0,
+            hedged_operation_count: 0,
             next_rationed_hedge_time: None,
             probes: Probes::default(),
             next_escalated_id: 0,
@@ -137,6 +143,7 @@ impl Router {
             was_overloaded: false,
             tests_fallback: false,
             first_hedge_time: None,
+            hedged_operation_count: 0,
             timer,
         };
         self.routes.insert(request_id, route);
@@ -159,9 +166,7 @@ impl Router {
         let Some(route) = self.routes.remove(&request_id) else { return };
         self.timers.remove(&(route.timer, request_id));
         self.awaiting_leader.remove(&request_id);
-        if route.first_hedge_time.is_some() {
-            self.hedged_count -= 1;
-        }
+        self.hedged_operation_count -= route.hedged_operation_count;
         for channel in self.sequencers.iter_mut().flat_map(|sequencer| &mut sequencer.channels) {
             channel.release_envelope(request_id);
         }
@@ -387,23 +392,26 @@ impl Router {
 
     fn handle_late_envelope(&mut self, request_id: RequestId, now: Instant) {
         let is_held = (0..self.sequencers.len()).any(|index| self.is_held(index, request_id));
-        let backoff = self.compute_backoff(now);
+        let (backoff, is_queued) = (self.compute_backoff(now), self.is_queued(request_id, now));
+        let min_hedge_operations = if self.is_cluster_shared() { MIN_SHARED_HEDGE_OPERATIONS } else { 0 };
         let route = self.routes.get_mut(&request_id).expect("a timer has a route");
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
+        let interval = if is_queued { age.min(MAX_QUEUED_INTERVAL) } else { age };
         route.timer =
-            now + if age < STARVATION_AGE { age.min(STARVATION_AGE - age) } else { RESEND_INTERVAL };
+            now + if age < STARVATION_AGE { interval.min(STARVATION_AGE - age) } else { RESEND_INTERVAL };
         self.timers.insert((route.timer, request_id));
         // A refusal may be a lie, but under real overload hedging every refused envelope would undo the window.
-        let is_queued = self.congestion.is_queued(route.start_time, hedge_delay, now);
         let is_rationed =
             is_queued || route.was_overloaded || self.congestion.is_congested(now) || !backoff.is_zero();
         let is_permitted = (!is_rationed || self.next_rationed_hedge_time.is_none_or(|time| time <= now))
-            && (route.first_hedge_time.is_some() || self.hedged_count < MAX_HEDGED_ENVELOPES);
+            && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted {
             if age >= RESEND_INTERVAL
                 || (!route.was_overloaded && !is_queued && is_held && age >= 4 * hedge_delay)
             {
                 self.route_to_leader(request_id);
+            } else if !is_rationed {
+                self.awaiting_leader.insert(request_id);
             }
             return;
         }
@@ -416,7 +424,8 @@ impl Router {
         let first_forwarder = route.selection.and_then(|selection| selection.forwarder);
         if is_first_hedge {
             route.first_hedge_time = Some(now);
-            self.hedged_count += 1;
+            route.hedged_operation_count = route.operation_count.max(min_hedge_operations);
+            self.hedged_operation_count += route.hedged_operation_count;
             route.selection.inspect(|selection| self.selector.record_lateness(*selection, age, now));
         }
         self.awaiting_leader.insert(request_id);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Router;
+use super::{RequestId, Router};
 
 const RECEIPT_DURATION: Duration = Duration::from_secs(1);
 /// A client that keeps to its window is refused only about once in a term.
@@ -31,11 +31,9 @@ impl Congestion {
         self.last_receipt = Some((now, start_time));
     }
 
-    /// Returns whether an envelope of `start_time` waits behind older ones that are being served: one got the last
-    /// receipt, less than `hedge_delay` ago. A lost envelope is overtaken instead, and a dead path sends nothing.
-    pub fn is_queued(&self, start_time: Instant, hedge_delay: Duration, now: Instant) -> bool {
-        self.last_receipt
-            .is_some_and(|(time, served_time)| served_time <= start_time && now < time + hedge_delay)
+    /// Returns whether the last receipt came within `timeout`, for an envelope that started by `start_time`.
+    fn is_serving_until(&self, start_time: Instant, timeout: Duration, now: Instant) -> bool {
+        self.last_receipt.is_some_and(|(time, served_time)| served_time <= start_time && now < time + timeout)
     }
 
     /// Returns whether refusals and receipts both arrive, as in a real overload. Further copies then only add to it.
@@ -61,12 +59,27 @@ impl Router {
         (0..self.sequencers.len()).any(|index| self.selector.is_offering(index))
     }
 
+    fn is_busy_in_shared_cluster(&self) -> bool {
+        self.routes.len() >= MIN_BUSY_ROUTE_COUNT && self.is_cluster_shared()
+    }
+
+    /// Returns whether an envelope waits behind older ones that are being served. A lost envelope is overtaken instead,
+    /// and a dead path sends nothing. If hundreds of busy clients hedged in each short pause, it would become an overload.
+    pub(super) fn is_queued(&self, request_id: RequestId, now: Instant) -> bool {
+        let timeout = match self.is_busy_in_shared_cluster() {
+            true => self.latency.get_max_hedge_delay(),
+            false => self.latency.get_hedge_delay(),
+        };
+        let mut channels = self.sequencers.iter().flat_map(|sequencer| &sequencer.channels);
+        self.congestion.is_serving_until(self.routes[&request_id].start_time, timeout, now)
+            && channels.any(|channel| channel.is_holding(request_id) || channel.queued.contains(&request_id))
+    }
+
     /// Under load the direct path looks faster, because few clients divide its share of each block. If the busy ones
     /// all moved there, their packets would saturate the leader. Across sites, each client keeps to its own sequencer anyway.
     pub(super) fn is_queueing_at_standby(&self, now: Instant) -> bool {
-        self.routes.len() >= MIN_BUSY_ROUTE_COUNT
-            && self.is_cluster_shared()
+        self.is_busy_in_shared_cluster()
             && !self.selector.has_local_sequencer()
-            && self.congestion.is_queued(now, self.latency.get_hedge_delay(), now)
+            && self.congestion.is_serving_until(now, self.latency.get_hedge_delay(), now)
     }
 }

@@ -28,7 +28,7 @@ impl Router {
         let (start_time, hedge_delay) = (self.routes[&request_id].start_time, self.latency.get_hedge_delay());
         if now < start_time + hedge_delay + MIN_LATENESS
             || self.probes.next_time.is_some_and(|time| now < time)
-            || self.congestion.is_queued(start_time, hedge_delay, now)
+            || self.is_queued(request_id, now)
         {
             return;
         }

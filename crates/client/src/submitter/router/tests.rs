@@ -203,7 +203,7 @@ fn hedges_of_a_stalled_cluster_are_bounded() {
     let mut fixture = Fixture::with_standbys(false);
     (0..100).for_each(|request_id| fixture.router.add_envelope(request_id, 1024, fixture.now));
     assert_eq!(fixture.advance_ms(0).len(), 100);
-    assert_eq!(fixture.advance_ms(35).len(), MAX_HEDGED_ENVELOPES);
+    assert_eq!(fixture.advance_ms(35).len(), MAX_HEDGED_OPERATIONS / 1024);
 }
 
 #[test]
