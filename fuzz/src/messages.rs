@@ -47,7 +47,7 @@ pub const CONSENSUS: Target = Target {
             Message::decode(frame).ok().inspect(|message| assert_eq!(message.encode(), frame))
         };
         let messages: Vec<_> = frames.iter().filter_map(decode_frame).collect();
-        for node in [0, CLUSTER.genesis.get_view_sequencer(2)] {
+        for node in [0, CLUSTER.committee.get_view_sequencer(2)] {
             deliver_messages(node, &messages);
         }
         !messages.is_empty()
@@ -89,7 +89,7 @@ pub const FORWARDING: Target = Target {
         assert_eq!(encode_value(&batch), input);
         let mut submissions = Submissions::new(64);
         submissions.set_accepting(true);
-        submissions.admit_batch(CLUSTER.genesis.get_view_sequencer(1), batch);
+        submissions.admit_batch(CLUSTER.committee.get_view_sequencer(1), batch);
         submissions.set_accepting(false);
         assert_eq!(submissions.get_pending_operation_count(), 0);
         true
@@ -110,7 +110,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
     let ids = vec![envelope.get_operations()[0].id];
     let lookup = LookupAnswer {
         receipts: vec![BlockReceipt::new(&LOG.0[3], vec![0, 1], prove_finality(3))],
-        absence: Some(AbsenceStatement::sign(&CLUSTER.genesis, 0, &CLUSTER.node_keys[0], ids.clone())),
+        absence: Some(AbsenceStatement::sign(&CLUSTER.committee, 0, &CLUSTER.node_keys[0], ids.clone())),
         unavailable: ids.clone(),
         pruned: ids.clone(),
     };
@@ -141,9 +141,9 @@ fn verify_answer(answer: &Answer) {
         Answer::Accounts { proof: Some(proof), .. } => {
             proof.clone().check_inclusion(LOG.1.get_tip()).map(drop)
         }
-        Answer::Finality(proof) => proof.verify(genesis),
+        Answer::Finality(proof) => proof.verify(genesis.get_first_committee()),
         Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(BlockReceipt::check_inclusion))
-            .and(lookup.absence.iter().try_for_each(|absence| absence.verify(genesis))),
+            .and(lookup.absence.iter().try_for_each(|absence| absence.verify(genesis.get_first_committee()))),
         _ => Ok(()),
     };
 }
@@ -151,12 +151,25 @@ fn verify_answer(answer: &Answer) {
 fn create_consensus_messages() -> Vec<Message> {
     let (genesis, keys, block) = (&CLUSTER.genesis, &CLUSTER.node_keys, &LOG.0[0]);
     let key = &keys[usize::from(VERIFIER)];
-    let sign_proposal =
-        |hash| Proposal::sign(genesis, &keys[usize::from(genesis.get_view_sequencer(1))], 1, 1, hash);
+    let sign_proposal = |hash| {
+        Proposal::sign(
+            genesis.get_first_committee(),
+            &keys[usize::from(genesis.get_first_committee().get_view_sequencer(1))],
+            1,
+            1,
+            hash,
+        )
+    };
     let (proposal, certificate) =
         (sign_proposal(block.get_hash()), CLUSTER.certify_header(block.get_header()));
     let sign_timeout = |verifier| {
-        TimeoutSignature::sign(genesis, verifier, &keys[usize::from(verifier)], 1, Rank::default())
+        TimeoutSignature::sign(
+            genesis.get_first_committee(),
+            verifier,
+            &keys[usize::from(verifier)],
+            1,
+            Rank::default(),
+        )
     };
     let timeouts = TimeoutSet { view: 1, signatures: (1..6).map(sign_timeout).collect() };
     let handover = HandoverCertificate { timeouts: timeouts.clone(), lock: Some(certificate.clone()) };
@@ -172,14 +185,21 @@ fn create_consensus_messages() -> Vec<Message> {
     };
     vec![
         Message::Proposal { proposal, block: Some(block.clone()) },
-        Message::Vote { vote: certificate.vote, signature: certificate.vote.sign(genesis, key) },
-        Message::Dissent(Dissent::sign(genesis, key, 1, block.get_hash(), trace).into()),
+        Message::Vote {
+            vote: certificate.vote,
+            signature: certificate.vote.sign(genesis.get_first_committee(), key),
+        },
+        Message::Dissent(
+            Dissent::sign(genesis.get_first_committee(), key, 1, block.get_hash(), trace).into(),
+        ),
         Message::Timeout(timeout.into()),
         Message::BlockingTimeouts(timeouts),
         Message::Handover(handover),
         Message::Tips { view: 2, tips: vec![proposal] },
         Message::EndTerm { view: 2, lock: Some(certificate.clone()) },
-        Message::HandshakeReply(HandshakeReply::sign(genesis, key, NONCE, certificates).into()),
+        Message::HandshakeReply(
+            HandshakeReply::sign(genesis.get_first_committee(), key, NONCE, certificates).into(),
+        ),
         Message::Heartbeat { view: 3, certified_height: 4 },
         Message::Certificate(CLUSTER.certify_header(LOG.1.get_tip())),
         Message::FinalBlocks { blocks: vec![block.clone()], proof: prove_finality(0).into() },
@@ -206,7 +226,7 @@ fn deliver_messages(node: NodeIndex, messages: &[Message]) {
         NONCE,
         get_time(0),
     );
-    let senders = [VERIFIER, genesis.get_view_sequencer(1)];
+    let senders = [VERIFIER, genesis.get_first_committee().get_view_sequencer(1)];
     let inputs = messages
         .iter()
         .flat_map(|message| senders.map(|from| Input::Message { from, message: message.clone() }));

@@ -101,7 +101,7 @@ pub const RECEIPT: Target = Target {
     check_input: |input| {
         let Some(receipt) = decode_canonical::<RangeReceipt>(input) else { return false };
         let first_receipt = receipt.extract_entry(0);
-        if receipt.verify(&CLUSTER.genesis).is_err() {
+        if receipt.verify(&CLUSTER.committee).is_err() {
             return false;
         }
         let entries = LOG.0.iter().flat_map(|block| block.iter_entries());
@@ -125,7 +125,7 @@ pub const BLOCK_RECEIPT: Target = Target {
     check_input: |input| {
         let Some(receipt) = decode_canonical::<BlockReceipt>(input) else { return false };
         let splitter = receipt.create_splitter();
-        if receipt.check_inclusion().and_then(|()| receipt.finality.verify(&CLUSTER.genesis)).is_err() {
+        if receipt.check_inclusion().and_then(|()| receipt.finality.verify(&CLUSTER.committee)).is_err() {
             return false;
         }
         let splitter = splitter.expect("a valid receipt has a splitter");
@@ -181,7 +181,7 @@ pub const BALANCE_PROOF: Target = Target {
     },
     check_input: |input| {
         let Some(proof) = decode_canonical::<BalanceProof>(input) else { return false };
-        let Ok(account) = proof.verify(&CLUSTER.genesis) else { return false };
+        let Ok(account) = proof.verify(CLUSTER.genesis.get_first_committee()) else { return false };
         assert_eq!(prove_balance(account.id).map(|expected| expected.account).as_ref(), Some(&proof.account));
         true
     },

@@ -17,7 +17,10 @@ use running_cluster::RunningCluster;
 async fn connect(cluster: &RunningCluster, token: &str) -> ClientConnection {
     let directory = cluster.0.open_directory("cluster");
     let (genesis, addresses) = (directory.load_genesis().unwrap(), directory.load_addresses().unwrap());
-    let key = genesis.get_node(genesis.get_view_sequencer(0)).public_key;
+    let key = genesis
+        .get_first_committee()
+        .get_node(genesis.get_first_committee().get_view_sequencer(0))
+        .public_key;
     let address = &addresses.get("sequencer-0").unwrap().client;
     let deadline = Instant::now() + Duration::from_secs(60);
     loop {

@@ -34,19 +34,14 @@ impl Cluster {
     fn new(stakes: &[u64]) -> Self {
         let keys = TestCluster::new(stakes, 1, 1);
         let create_machine = |node| Machine {
-            clock: NodeClock::new(
-                keys.genesis.get_first_committee().clone(),
-                node,
-                None,
-                MachineTime { boot_us: 0, wall_us: 0 },
-            ),
+            clock: NodeClock::new(keys.committee.clone(), node, None, MachineTime { boot_us: 0, wall_us: 0 }),
             boot_us: 0,
             drift_ppm: 0,
             wall_error_us: 0,
             lie_us: None,
             is_up: true,
         };
-        let machines = keys.genesis.get_nodes().map(create_machine).collect();
+        let machines = keys.committee.get_nodes().map(create_machine).collect();
         Self { keys, machines, true_us: START_US, final_timestamp_us: 0 }
     }
 
@@ -67,12 +62,8 @@ impl Cluster {
     fn restart_node(&mut self, node: usize, is_reboot: bool) {
         let anchor_us = self.machines[node].clock.get_anchor_us().filter(|_| !is_reboot);
         self.machines[node].boot_us *= i64::from(!is_reboot);
-        self.machines[node].clock = NodeClock::new(
-            self.keys.genesis.get_first_committee().clone(),
-            node as NodeIndex,
-            anchor_us,
-            self.read_clocks(node),
-        );
+        self.machines[node].clock =
+            NodeClock::new(self.keys.committee.clone(), node as NodeIndex, anchor_us, self.read_clocks(node));
     }
 
     /// Neither clock of the machines of `nodes` counts `duration_us`, and no node runs during it.

@@ -6,7 +6,6 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket}
 
 use anyhow::{Context, Result, ensure};
 use attestlog_network::ClientAddresses;
-use attestlog_types::Genesis;
 pub use attestlog_types::epoch::MemberAddresses as NodeAddresses;
 use serde::{Deserialize, Serialize};
 
@@ -37,11 +36,6 @@ impl ClientAddresses for Addresses {
 impl Addresses {
     pub fn get(&self, name: &str) -> Result<&NodeAddresses> {
         self.nodes.get(name).with_context(|| format!("addresses.toml has no node named {name:?}"))
-    }
-
-    /// Returns the addresses by node index.
-    pub fn list_nodes(&self, genesis: &Genesis) -> Result<Vec<&NodeAddresses>> {
-        genesis.nodes.iter().map(|node| self.get(&node.name)).collect()
     }
 
     /// Checks that every address is well formed and is used once.

@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn kind_lane_role_and_size_decide() {
-        let committee = TestCluster::new(&[1; 4], 2, 1).genesis;
+        let committee = TestCluster::new(&[1; 4], 2, 1).committee;
         let (verifier, sequencer) = (0, 4);
         let classify = |kind: MessageKind, length, lane, from| {
             let summary = FrameSummary { tags: Some([FrameKind::Consensus as u8, kind as u8]), length, lane };
@@ -146,14 +146,14 @@ mod tests {
     #[test]
     fn certificates_that_all_of_301_verifiers_signed_are_permitted() {
         let keys = TestCluster::new(&[1; 301], 1, 1);
-        let vote = keys.certify_header(keys.genesis.get_base_header()).vote;
+        let vote = keys.certify_header(keys.committee.get_base_header()).vote;
         let lock = Some(keys.sign_certificate(vote, 0..301));
-        let signature = TimeoutSignature::sign(&keys.genesis, 0, &keys.node_keys[0], 1, Default::default());
+        let signature = TimeoutSignature::sign(&keys.committee, 0, &keys.node_keys[0], 1, Default::default());
         let timeouts = TimeoutSet { view: 1, signatures: vec![signature; 301] };
         let handover = Some(HandoverCertificate { timeouts, lock: lock.clone() });
         let message =
             Message::Certificates(Box::new(Certificates { handover, finality: lock.clone(), lock }));
         let summary = FrameSummary::from_frame(&PeerFrame::Consensus(message));
-        assert_eq!(summary.classify(&keys.genesis, 0, 301), Ok(FrameClass::Message));
+        assert_eq!(summary.classify(&keys.committee, 0, 301), Ok(FrameClass::Message));
     }
 }

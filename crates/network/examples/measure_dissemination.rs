@@ -164,7 +164,7 @@ impl Benchmark {
     }
 
     fn list_receivers(&self) -> impl Iterator<Item = NodeIndex> {
-        self.cluster.genesis.get_nodes().filter(|&node| node != self.origin)
+        self.cluster.committee.get_nodes().filter(|&node| node != self.origin)
     }
 
     fn is_silent(&self, node: NodeIndex) -> bool {
@@ -184,7 +184,12 @@ impl Benchmark {
             node,
             key: self.cluster.node_keys[usize::from(node)].clone(),
             listen_address: addresses[usize::from(node)].clone(),
-            peer_addresses: self.cluster.genesis.get_nodes().map(|peer| (peer, get_address(peer))).collect(),
+            peer_addresses: self
+                .cluster
+                .committee
+                .get_nodes()
+                .map(|peer| (peer, get_address(peer)))
+                .collect(),
             dissemination: DisseminationConfig {
                 method,
                 max_direct_egress_bytes: 0,
@@ -295,7 +300,7 @@ impl Benchmark {
 
     fn print_results(&self, method: DisseminationMethod, run: &Run) {
         let quorum_count = usize::from(self.arguments.verifiers) * 2 / 3 + 1;
-        let quorum = run.list_latencies_ms(quorum_count, |node| self.cluster.genesis.is_verifier(node));
+        let quorum = run.list_latencies_ms(quorum_count, |node| self.cluster.committee.is_verifier(node));
         let all = run.list_latencies_ms(self.count_honest_receivers(), |_| true);
         let get_percentile =
             |sorted: &[f64], percent: usize| sorted[(sorted.len() * percent).div_ceil(100) - 1];

@@ -88,7 +88,11 @@ fn create_config(cluster: &TestCluster, node: NodeIndex) -> PeerConfig {
         node,
         key: cluster.node_keys[usize::from(node)].clone(),
         listen_address: "127.0.0.1:0".into(),
-        peer_addresses: cluster.genesis.get_nodes().map(|peer| (peer, UNREACHABLE_ADDRESS.into())).collect(),
+        peer_addresses: cluster
+            .committee
+            .get_nodes()
+            .map(|peer| (peer, UNREACHABLE_ADDRESS.into()))
+            .collect(),
         dissemination: DisseminationConfig::default(),
     }
 }
@@ -96,7 +100,7 @@ fn create_config(cluster: &TestCluster, node: NodeIndex) -> PeerConfig {
 /// Returns the verifiers, then the sequencer, once its links are up.
 async fn start_nodes(cluster: &TestCluster, dissemination: DisseminationConfig) -> Vec<Node> {
     let start = |node| Node::start(PeerConfig { dissemination, ..create_config(cluster, node) }).unwrap();
-    let nodes: Vec<Node> = cluster.genesis.get_nodes().map(start).collect();
+    let nodes: Vec<Node> = cluster.committee.get_nodes().map(start).collect();
     for node in &nodes {
         nodes.iter().for_each(|other| node.learn_address(other));
     }
@@ -291,7 +295,7 @@ async fn payload_is_repaired_when_relays_cannot_reach_each_other() {
 }
 
 fn create_roster(cluster: &TestCluster, change: impl FnOnce(&mut EpochConfig)) -> Roster {
-    let mut config = EpochConfig::clone(cluster.genesis.get_first_committee().get_config());
+    let mut config = EpochConfig::clone(cluster.committee.get_config());
     change(&mut config);
     Roster {
         nodes: Arc::new(Committee::new(config.into(), *cluster.genesis.get_header())),

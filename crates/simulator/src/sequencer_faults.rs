@@ -69,8 +69,10 @@ pub fn run_sequencer_fault(
     let (genesis, view) =
         (simulation.get_genesis(), simulation.get_status(0).map_or(0, |status| status.view));
     let faulty_sequencer = match fault {
-        SequencerFault::Kill | SequencerFault::Pause => genesis.get_view_sequencer(view),
-        SequencerFault::Link(_) => genesis.get_view_sequencer(view + 1),
+        SequencerFault::Kill | SequencerFault::Pause => {
+            genesis.get_first_committee().get_view_sequencer(view)
+        }
+        SequencerFault::Link(_) => genesis.get_first_committee().get_view_sequencer(view + 1),
         _ => first_sequencer,
     };
     match fault {
@@ -84,7 +86,7 @@ pub fn run_sequencer_fault(
         if let SequencerFault::Hiccups { max_pause_ms } = fault {
             let rng = &mut simulation.world.rng;
             let (node, pause_ms) = (
-                genesis.get_nodes().choose_node(|indexes| rng.random_range(indexes)),
+                genesis.get_first_committee().get_nodes().choose_node(|indexes| rng.random_range(indexes)),
                 rng.random_range(1..=max_pause_ms),
             );
             simulation.pause_node(node, pause_ms * MILLISECOND);

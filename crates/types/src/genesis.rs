@@ -93,14 +93,6 @@ pub struct Genesis {
     committee: Arc<Committee>,
 }
 
-impl std::ops::Deref for Genesis {
-    type Target = Committee;
-
-    fn deref(&self) -> &Committee {
-        &self.committee
-    }
-}
-
 impl Genesis {
     pub fn new(document: GenesisDocument) -> Result<Self, GenesisError> {
         let config = EpochConfig::from_genesis(&document);

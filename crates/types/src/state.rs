@@ -10,7 +10,7 @@ use zerocopy::{Immutable, IntoBytes};
 pub use crate::chunk::StateChunk;
 use crate::hash::VectorWidth;
 pub use crate::manifest::StateManifest;
-use crate::{Account, AccountKind, Currency, Domain, FinalityProof, Genesis, Hash, Signer, VerifyError};
+use crate::{Account, AccountKind, Committee, Currency, Domain, FinalityProof, Hash, Signer, VerifyError};
 
 const TABLES_STATE_ROOT_DOMAIN: Domain = Domain::new("attestlog/2/state-root");
 /// Set in the encoded `account_count` of a proof that has a `tables_hash`, so that format-1 proofs keep their bytes.
@@ -146,8 +146,9 @@ pub struct BalanceProof {
 }
 
 impl BalanceProof {
-    pub fn verify(&self, genesis: &Genesis) -> Result<&Account, VerifyError> {
-        self.finality.verify(genesis)?;
+    /// `committee` is that of the header's epoch.
+    pub fn verify(&self, committee: &Committee) -> Result<&Account, VerifyError> {
+        self.finality.verify(committee)?;
         self.check_inclusion()
     }
 

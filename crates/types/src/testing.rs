@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use crate::state::{CHUNK_ACCOUNTS, StateManifest, compute_chunk_root, generate_accounts};
 use crate::{
-    Block, BlockBody, Certificate, Domain, Envelope, FORMAT_1, Genesis, GenesisDocument, GenesisNode, Hash,
-    Header, NodeIndex, Operation, Permissions, Phase, ResultCode, Role, Signer, SigningKey, Vote,
+    Block, BlockBody, Certificate, Committee, Domain, Envelope, FORMAT_1, Genesis, GenesisDocument,
+    GenesisNode, Hash, Header, NodeIndex, Operation, Permissions, Phase, ResultCode, Role, Signer,
+    SigningKey, Vote,
 };
 
 /// 2027-01-01T00:00:00Z.
@@ -19,6 +20,8 @@ pub fn derive_test_key(label: &str) -> SigningKey {
 
 pub struct TestCluster {
     pub genesis: Arc<Genesis>,
+    /// That of epoch 0.
+    pub committee: Arc<Committee>,
     /// By node index.
     pub node_keys: Vec<SigningKey>,
     /// The key of signer 0, which has every permission.
@@ -72,7 +75,8 @@ impl TestCluster {
         };
         change(&mut document);
         let node_keys = document.nodes.iter().map(|node| derive_test_key(&node.name)).collect();
-        Self { genesis: Arc::new(Genesis::new(document).expect("valid test genesis")), node_keys, signer_key }
+        let genesis = Arc::new(Genesis::new(document).expect("valid test genesis"));
+        Self { committee: genesis.get_first_committee().clone(), genesis, node_keys, signer_key }
     }
 
     pub fn sign_envelope(&self, operations: Vec<Operation>) -> Envelope {
@@ -80,7 +84,7 @@ impl TestCluster {
     }
 
     pub fn sign_certificate(&self, vote: Vote, signers: impl IntoIterator<Item = NodeIndex>) -> Certificate {
-        let sign_vote = |signer| (signer, vote.sign(&self.genesis, &self.node_keys[usize::from(signer)]));
+        let sign_vote = |signer| (signer, vote.sign(&self.committee, &self.node_keys[usize::from(signer)]));
         Certificate::new(vote, signers.into_iter().map(sign_vote))
     }
 
@@ -88,8 +92,8 @@ impl TestCluster {
     pub fn certify_header(&self, header: &Header) -> Certificate {
         let vote =
             Vote { phase: Phase::Commit, view: 1, height: header.height, block_hash: header.compute_hash() };
-        let mut signer_prefixes = self.genesis.get_verifiers().map(|last| 0..=last);
-        let signers = signer_prefixes.find(|signers| self.genesis.check_quorum(signers.clone()).is_ok());
+        let mut signer_prefixes = self.committee.get_verifiers().map(|last| 0..=last);
+        let signers = signer_prefixes.find(|signers| self.committee.check_quorum(signers.clone()).is_ok());
         self.sign_certificate(vote, signers.expect("all verifiers are a quorum"))
     }
 }

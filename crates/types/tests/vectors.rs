@@ -66,10 +66,15 @@ fn create_vectors() -> Value {
     let receipt = RangeReceipt::new(&block, 1..4, finality.clone());
     let accounts: Vec<_> = state::generate_accounts(16).collect();
     let balance_proof = BalanceProof { finality, account: create_account_proof(genesis, &accounts) };
-    let absence = AbsenceStatement::sign(genesis, 2, &cluster.node_keys[2], vec![TransferId::new(1, 1)]);
-    assert_eq!(receipt.verify(genesis), Ok(()));
-    assert_eq!(balance_proof.verify(genesis).map(|account| account.id), Ok(10));
-    assert_eq!(absence.verify(genesis), Ok(()));
+    let absence = AbsenceStatement::sign(
+        genesis.get_first_committee(),
+        2,
+        &cluster.node_keys[2],
+        vec![TransferId::new(1, 1)],
+    );
+    assert_eq!(receipt.verify(genesis.get_first_committee()), Ok(()));
+    assert_eq!(balance_proof.verify(genesis.get_first_committee()).map(|account| account.id), Ok(10));
+    assert_eq!(absence.verify(genesis.get_first_committee()), Ok(()));
     json!({
         "genesis": serde_json::from_str::<Value>(&genesis.to_json()).unwrap(),
         "node_seeds": cluster.node_keys.iter().map(|key| hex::encode(key.get_seed())).collect::<Vec<_>>(),
@@ -81,7 +86,7 @@ fn create_vectors() -> Value {
         "envelope_digest": envelope.get_signed_digest(genesis).0,
         "block": hex::encode(block.as_bytes()),
         "block_hash": block.get_hash(),
-        "vote_digest": certificate.vote.compute_digest(genesis),
+        "vote_digest": certificate.vote.compute_digest(genesis.get_first_committee()),
         "certificate": hex::encode(encode_frame(&certificate)),
         "receipt": hex::encode(encode_frame(&receipt)),
         "balance_proof": hex::encode(encode_frame(&balance_proof)),

@@ -32,9 +32,16 @@ fn exactly_two_thirds_of_the_stake_is_not_a_quorum() {
     for total_stake in (2..=400).chain([u64::MAX - 1, u64::MAX]) {
         let genesis = TestCluster::new(&[total_stake - 1, 1], 1, 0).genesis;
         let quorum = (u128::from(total_stake) * 2 / 3) as u64 + 1;
-        assert!(genesis.is_quorum(quorum) && !genesis.is_quorum(quorum - 1), "total_stake {total_stake}");
+        assert!(
+            genesis.get_first_committee().is_quorum(quorum)
+                && !genesis.get_first_committee().is_quorum(quorum - 1),
+            "total_stake {total_stake}"
+        );
         let overlap = quorum - (total_stake - quorum);
-        assert!(genesis.is_blocking(overlap), "two quorums of {total_stake} may share only faulty stake");
+        assert!(
+            genesis.get_first_committee().is_blocking(overlap),
+            "two quorums of {total_stake} may share only faulty stake"
+        );
     }
 }
 
@@ -43,16 +50,16 @@ fn certificate_rejects_repeated_unknown_and_mismatched_signers() {
     let cluster = TestCluster::new(&[3, 1, 1, 1], 1, 0);
     let vote = Vote { phase: Phase::Commit, view: 2, height: 3, block_hash: Hash([4; 32]) };
     let verify_signers =
-        |signers: &[NodeIndex]| cluster.sign_certificate(vote, signers.to_vec()).verify(&cluster.genesis);
+        |signers: &[NodeIndex]| cluster.sign_certificate(vote, signers.to_vec()).verify(&cluster.committee);
     assert_eq!(verify_signers(&[0, 1, 2]), Ok(()));
     assert_eq!(verify_signers(&[0, 1]), Err(VerifyError::NoQuorum { stake: 4, total_stake: 6 }));
     assert_eq!(verify_signers(&[0, 0]), Err(VerifyError::UnorderedSigners));
     assert_eq!(verify_signers(&[0, 1, 2, 4]), Err(VerifyError::NotVerifier(4)));
 
     let mut signatures = cluster.sign_certificate(vote, 0..3).get_signatures().to_vec();
-    signatures.push((3, Vote { height: 4, ..vote }.sign(&cluster.genesis, &cluster.node_keys[3])));
+    signatures.push((3, Vote { height: 4, ..vote }.sign(&cluster.committee, &cluster.node_keys[3])));
     assert_eq!(
-        Certificate::new(vote, signatures).verify(&cluster.genesis),
+        Certificate::new(vote, signatures).verify(&cluster.committee),
         Err(VerifyError::InvalidSignature)
     );
 }
@@ -62,17 +69,20 @@ fn lock_certificate_and_other_cluster_do_not_prove_finality() {
     let cluster = TestCluster::new(&[1; 4], 1, 0);
     let mut proof = prove_finality(&cluster, &create_block(&cluster, 1));
     let other = TestCluster::with_changes(&[1; 4], 1, 0, |document| document.timestamp_us += 1);
-    assert!(matches!(proof.verify(&other.genesis), Err(VerifyError::WrongCluster { .. })));
+    assert!(matches!(
+        proof.verify(other.genesis.get_first_committee()),
+        Err(VerifyError::WrongCluster { .. })
+    ));
     let certificate = proof.certificate.take().unwrap();
-    assert_eq!(certificate.verify(&other.genesis), Err(VerifyError::InvalidSignature));
-    assert_eq!(proof.verify(&cluster.genesis), Err(VerifyError::WrongBlock { height: 1 }));
+    assert_eq!(certificate.verify(other.genesis.get_first_committee()), Err(VerifyError::InvalidSignature));
+    assert_eq!(proof.verify(&cluster.committee), Err(VerifyError::WrongBlock { height: 1 }));
 
     let mut lock = cluster.sign_certificate(Vote { phase: Phase::Attest, ..certificate.vote }, 0..3);
     proof.certificate = Some(lock.clone());
-    assert_eq!(proof.verify(&cluster.genesis), Err(VerifyError::NotFinal));
+    assert_eq!(proof.verify(&cluster.committee), Err(VerifyError::NotFinal));
     lock.vote.phase = Phase::Commit;
     proof.certificate = Some(lock);
-    assert_eq!(proof.verify(&cluster.genesis), Err(VerifyError::InvalidSignature));
+    assert_eq!(proof.verify(&cluster.committee), Err(VerifyError::InvalidSignature));
 }
 
 #[test]
@@ -120,7 +130,7 @@ fn every_bit_of_a_receipt_is_authenticated() {
     for changed in iter_bit_flips(&encode_frame(&receipt)) {
         let decoded = borsh::from_slice::<RangeReceipt>(&changed);
         assert!(
-            !decoded.is_ok_and(|receipt| receipt.verify(&cluster.genesis).is_ok()),
+            !decoded.is_ok_and(|receipt| receipt.verify(&cluster.committee).is_ok()),
             "{}",
             hex::encode(changed)
         );
@@ -312,14 +322,14 @@ fn certificate_covers_every_field_of_its_vote_and_the_order_of_keys() {
     let cluster = TestCluster::new(&[1; 4], 1, 0);
     let vote = Vote { phase: Phase::Commit, view: 2, height: 3, block_hash: Hash([4; 32]) };
     let mut certificate = cluster.sign_certificate(vote, 0..3);
-    assert_eq!(certificate.verify(&cluster.genesis), Ok(()));
+    assert_eq!(certificate.verify(&cluster.committee), Ok(()));
 
     let mut document = cluster.genesis.get_document().clone();
     let (first, rest) = document.nodes.split_first_mut().unwrap();
     std::mem::swap(&mut first.public_key, &mut rest[2].public_key);
     let swapped = Genesis::new(document).unwrap();
     assert_ne!(swapped.get_cluster_id(), cluster.genesis.get_cluster_id());
-    assert_eq!(certificate.verify(&swapped), Err(VerifyError::InvalidSignature));
+    assert_eq!(certificate.verify(swapped.get_first_committee()), Err(VerifyError::InvalidSignature));
 
     let changed_votes = [
         Vote { phase: Phase::Attest, ..vote },
@@ -329,6 +339,6 @@ fn certificate_covers_every_field_of_its_vote_and_the_order_of_keys() {
     ];
     for changed_vote in changed_votes {
         certificate.vote = changed_vote;
-        assert_eq!(certificate.verify(&cluster.genesis), Err(VerifyError::InvalidSignature));
+        assert_eq!(certificate.verify(&cluster.committee), Err(VerifyError::InvalidSignature));
     }
 }

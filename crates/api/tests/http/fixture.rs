@@ -135,7 +135,7 @@ impl MockService {
             .filter(|id| !blocks.iter().any(|block| holds_id(block, id)))
             .partition(|id| **id == make_id(UNAVAILABLE_POSITION));
         let absence = (!absent.is_empty())
-            .then(|| AbsenceStatement::sign(&self.cluster.genesis, 0, &self.cluster.node_keys[0], absent));
+            .then(|| AbsenceStatement::sign(&self.cluster.committee, 0, &self.cluster.node_keys[0], absent));
         LookupAnswer {
             receipts: receipts.map(Into::into).collect(),
             absence,
@@ -164,7 +164,7 @@ impl MockService {
                 ready: self.is_ready.load(Ordering::Relaxed),
                 head: self.find_header(BlockSelector::Latest),
                 view: 3,
-                sequencer: self.cluster.genesis.get_view_sequencer(3),
+                sequencer: self.cluster.committee.get_view_sequencer(3),
                 vote_heights: vec![2, 2, 1, 0],
                 ..NodeStatus::default()
             })),

@@ -48,7 +48,7 @@ async fn block_carries_a_verifiable_proof_and_body() {
     let service = MockService::new(&[2, 3, 0]);
     let reply = service.get("/v1/blocks/2?body=true").await.json;
     let proof: FinalityProof = decode_hex(&reply["finality_proof"]);
-    proof.verify(&service.cluster.genesis).unwrap();
+    proof.verify(service.cluster.genesis.get_first_committee()).unwrap();
     assert_eq!(proof.header, decode_hex(&reply["header"]));
     assert_eq!(proof.descendants, [decode_hex(&reply["linking_headers"][0])]);
     assert_eq!(reply["certificate"]["signers"], json!(["verifier-0", "verifier-1"]));
@@ -99,7 +99,7 @@ async fn each_receipt_verifies_and_holds_only_its_entry() {
     for (index, position) in (0..20).rev().enumerate() {
         let result = &reply["results"][index];
         let receipt: RangeReceipt = decode_hex(&result["receipt"]);
-        receipt.verify(&service.cluster.genesis).unwrap();
+        receipt.verify(service.cluster.genesis.get_first_committee()).unwrap();
         assert_eq!((receipt.entries.len(), receipt.get_first_position()), (1, position));
         assert_eq!(receipt.entries[0].operation.id, make_id(position));
         assert_eq!((&result["position"], &result["entry"]["position"]), (&json!(position), &json!(position)));
@@ -114,7 +114,9 @@ async fn node_never_reports_expired() {
     let service = MockService::new(&[1]);
     let result = service.get(&format!("/v1/transfers/{}", make_id(50))).await.json;
     assert_eq!((&result["status"], &result["height"]), (&json!("pending"), &json!(1)));
-    decode_hex::<AbsenceStatement>(&result["absence"]).verify(&service.cluster.genesis).unwrap();
+    decode_hex::<AbsenceStatement>(&result["absence"])
+        .verify(service.cluster.genesis.get_first_committee())
+        .unwrap();
 
     let id = make_id(UNAVAILABLE_POSITION);
     service.get(&format!("/v1/transfers/{id}")).await.assert_problem(503, "lacks");

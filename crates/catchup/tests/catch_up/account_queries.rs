@@ -34,7 +34,7 @@ fn state_above_the_head_is_served_for_the_certificate_of_an_executed_block() {
     let certify = |height: usize| cluster.keys.certify_header(cluster.blocks[height - 1].0.get_header());
     let certify_other_block = |height| {
         let vote = Vote { block_hash: Hash::ZERO, ..certify(height).vote };
-        cluster.keys.sign_certificate(vote, cluster.keys.genesis.get_verifiers())
+        cluster.keys.sign_certificate(vote, cluster.keys.committee.get_verifiers())
     };
     let make_height_error = |min_height| Err(QueryError::HeightNotReached { min_height, height: 2 });
 
@@ -50,7 +50,7 @@ fn state_above_the_head_is_served_for_the_certificate_of_an_executed_block() {
 #[test]
 fn executed_block_is_not_served_without_a_valid_finality_certificate() {
     let cluster = create_lagging_cluster();
-    let (keys, verifiers) = (&cluster.keys, cluster.keys.genesis.get_verifiers());
+    let (keys, verifiers) = (&cluster.keys, cluster.keys.committee.get_verifiers());
     let earlier_certificate = keys.certify_header(cluster.blocks[2].0.get_header());
     assert_eq!(query_account(&cluster, Some(earlier_certificate.clone())), Ok((3, false)));
     let vote = keys.certify_header(cluster.blocks[3].0.get_header()).vote;

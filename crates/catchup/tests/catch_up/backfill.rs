@@ -137,7 +137,13 @@ fn blocks_below_a_lost_range_are_backfilled_despite_an_anchor_without_its_block(
         _ => filter(peer, request, reply),
     });
     cluster.run_until(|cluster| cluster.nodes[0].store.reader.list_missing_ranges() == [101..=200]);
-    cluster.nodes[0].store.reader.read_finality_proof(50).unwrap().verify(&cluster.keys.genesis).unwrap();
+    cluster.nodes[0]
+        .store
+        .reader
+        .read_finality_proof(50)
+        .unwrap()
+        .verify(cluster.keys.genesis.get_first_committee())
+        .unwrap();
 
     cluster.filter = Box::new(|_, _, reply| Some(reply));
     cluster.run_until(Cluster::is_log_complete);

@@ -52,7 +52,7 @@ impl Cluster {
                 (500, 1_500, 100);
         });
         let start_node = |index: NodeIndex| Node::start(&keys, index, MemoryFileSystem::new(index.into()));
-        let nodes: Vec<_> = keys.genesis.get_nodes().map(start_node).collect();
+        let nodes: Vec<_> = keys.committee.get_nodes().map(start_node).collect();
         let accounts = generate_accounts(account_count);
         let mut cluster = Self {
             catch_up: nodes[0].create_catch_up(CatchUpConfig::default(), LedgerConfig::default()),
@@ -240,7 +240,7 @@ impl Cluster {
         let reader = &self.nodes[0].store.reader;
         for (block, _) in &self.blocks[..self.get_height() as usize] {
             assert_eq!(reader.read_block(block.get_height()).unwrap(), *block);
-            reader.read_finality_proof(block.get_height()).unwrap().verify(&self.keys.genesis).unwrap();
+            reader.read_finality_proof(block.get_height()).unwrap().verify(&self.keys.committee).unwrap();
         }
     }
 }

@@ -19,8 +19,12 @@ fn does_gate_open(change: impl Fn(NodeIndex, &mut Holdings) + 'static) -> bool {
     cluster.filter = Box::new(move |peer, request, reply| match (request, reply) {
         (SyncRequest::Holdings { nonce }, SyncReply::Holdings(mut statement)) => {
             change(peer, &mut statement.holdings);
-            let statement =
-                HoldingStatement::sign(&genesis, &keys[usize::from(peer)], nonce, statement.holdings);
+            let statement = HoldingStatement::sign(
+                genesis.get_first_committee(),
+                &keys[usize::from(peer)],
+                nonce,
+                statement.holdings,
+            );
             Some(SyncReply::Holdings(Box::new(statement)))
         }
         _ => Some(SyncReply::Unavailable),
@@ -94,7 +98,7 @@ fn malformed_replayed_and_foreign_statements_do_not_count() {
             SyncRequest::Holdings { nonce } if peer == 3 => {
                 let nonce = if is_current_nonce { nonce } else { [0; 32] };
                 Some(SyncReply::Holdings(Box::new(HoldingStatement::sign(
-                    &genesis,
+                    genesis.get_first_committee(),
                     &key,
                     nonce,
                     holdings.clone(),
@@ -130,8 +134,9 @@ fn ranges_at_risk_depend_on_stake_until_they_are_pruned_and_then_on_copies() {
         expired_height,
         ..Holdings::default()
     };
-    let assess =
-        |holdings: &BTreeMap<_, _>| list_ranges_at_risk(&genesis, holdings.clone(), None, 100, u64::MAX);
+    let assess = |holdings: &BTreeMap<_, _>| {
+        list_ranges_at_risk(genesis.get_first_committee(), holdings.clone(), None, 100, u64::MAX)
+    };
 
     let mut holdings = BTreeMap::from([(0, hold_from(11, 0)), (1, hold_from(21, 0)), (5, hold_from(6, 0))]);
     let minority = |holding_stake| Shortage::Minority { holding_stake, total_stake: 6 };

@@ -36,7 +36,7 @@ fn lookup_has_one_receipt_for_each_block_and_skips_duplicate_entries() {
     let mut actual = Vec::new();
     for receipt in &answer.receipts {
         receipt.check_inclusion().unwrap();
-        receipt.finality.verify(&cluster.keys.genesis).unwrap();
+        receipt.finality.verify(cluster.keys.genesis.get_first_committee()).unwrap();
         for (index, entry) in receipt.entries.iter().enumerate() {
             if entry.result.is_outcome() && ids.contains(&entry.operation.id) {
                 assert!(receipt.proves_links(index), "position {}", receipt.get_position(index));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use attestlog_config::accounts_file::is_iso_currency;
 use attestlog_config::{ClusterDirectory, read_genesis_accounts};
-use attestlog_types::{Currency, Genesis};
+use attestlog_types::{Committee, Currency};
 use serde::{Serialize, Serializer};
 
 use crate::output::print_line;
@@ -46,19 +46,20 @@ impl GenesisSummary {
             *(if account.is_issuer() { &mut total.issuer_balance } else { &mut total.wallet_balance }) +=
                 account.balance;
         }
-        let mut warnings = list_stake_warnings(&genesis);
+        let committee = genesis.get_first_committee();
+        let mut warnings = list_stake_warnings(committee);
         // Generated wallets have no issuer by design.
         if !genesis.generated_accounts {
             warnings.extend(totals.iter().flat_map(|(currency, total)| total.list_warnings(*currency)));
         }
-        let sequencer_count = genesis.get_sequencers().len();
+        let sequencer_count = committee.get_sequencers().len();
         if sequencer_count == 1 {
             warnings.push("there is 1 sequencer, so the log stops whenever it fails".to_owned());
         }
         Ok(Self {
             totals,
-            verifier_count: genesis.get_verifiers().len(),
-            tolerated_verifier_faults: count_tolerated_faults(&genesis),
+            verifier_count: committee.get_verifiers().len(),
+            tolerated_verifier_faults: count_tolerated_faults(committee),
             sequencer_count,
             tolerated_sequencer_faults: sequencer_count - 1,
             warnings,
@@ -107,21 +108,21 @@ impl CurrencyTotals {
     }
 }
 
-fn count_tolerated_faults(genesis: &Genesis) -> usize {
-    let mut stakes: Vec<u64> = genesis.get_verifiers().map(|node| genesis.get_stake(node)).collect();
+fn count_tolerated_faults(committee: &Committee) -> usize {
+    let mut stakes: Vec<u64> = committee.get_verifiers().map(|node| committee.get_stake(node)).collect();
     stakes.sort_unstable();
     let mut faulty_stake = 0;
     let is_tolerated = |stake: &u64| {
         faulty_stake += stake;
-        !genesis.is_blocking(faulty_stake)
+        !committee.is_blocking(faulty_stake)
     };
     stakes.into_iter().rev().take_while(is_tolerated).count()
 }
 
-fn list_stake_warnings(genesis: &Genesis) -> Vec<String> {
-    let verifiers = genesis.get_verifiers().map(|node| genesis.get_node(node));
-    let warnings = verifiers.filter(|node| genesis.is_blocking(node.stake)).map(|node| {
-        let effect = if genesis.is_quorum(node.stake) {
+fn list_stake_warnings(committee: &Committee) -> Vec<String> {
+    let verifiers = committee.get_verifiers().map(|node| committee.get_node(node));
+    let warnings = verifiers.filter(|node| committee.is_blocking(node.stake)).map(|node| {
+        let effect = if committee.is_quorum(node.stake) {
             "more than two thirds: it certifies blocks alone, and the log stops whenever it fails"
         } else {
             "at least a third: the log stops whenever it fails"
@@ -130,7 +131,7 @@ fn list_stake_warnings(genesis: &Genesis) -> Vec<String> {
             "{} holds {} of the total stake {}, {effect}",
             node.name,
             node.stake,
-            genesis.get_total_stake()
+            committee.get_total_stake()
         )
     });
     warnings.collect()

@@ -38,7 +38,8 @@ pub(super) fn classify_timing<'a>(
     let Some(newest_id) = operations.map(|operation| operation.id).max() else { return Timing::Past };
     let window_us = genesis.get_id_window_us(&newest_id);
     // Leaves room for a sequencer whose clock is behind, but never delays an id of the current time.
-    let margin_us = u64::from(genesis.max_clock_skew_ms.min(genesis.id_window_before_ms)) * 1000;
+    let margin_us =
+        u64::from(genesis.get_first_committee().max_clock_skew_ms.min(genesis.id_window_before_ms)) * 1000;
     match (window_us.start() + margin_us).checked_sub(now_us) {
         Some(delay_us) if delay_us > 0 => Timing::Future(Duration::from_micros(delay_us)),
         _ if now_us > *window_us.end() => Timing::Past,

@@ -15,7 +15,7 @@ type QueryLog = Arc<Mutex<Vec<Option<Box<Certificate>>>>>;
 fn record_known_blocks(cluster: &MockCluster) -> QueryLog {
     let log = QueryLog::default();
     let queries = log.clone();
-    cluster.set_query_handler(cluster.keys.genesis.get_nodes(), move |chain, node, query| {
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
         if let Query::Accounts { certificate, .. } = query {
             queries.lock().push(certificate.clone());
         }
@@ -28,7 +28,7 @@ fn record_known_blocks(cluster: &MockCluster) -> QueryLog {
 async fn read_balances(reader: &Reader, ids: impl IntoIterator<Item = u64>) -> Vec<Option<i128>> {
     let read_balance = async |id| {
         let proof = reader.read_account(id).await.unwrap().build_proof()?;
-        let account = proof.verify(reader.get_genesis()).unwrap();
+        let account = proof.verify(reader.get_genesis().get_first_committee()).unwrap();
         assert_eq!(account.id, id);
         Some(account.balance)
     };

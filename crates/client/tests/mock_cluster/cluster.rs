@@ -66,7 +66,7 @@ impl MockCluster {
                 document.nodes.push(GenesisNode { name, role: Role::Observer, stake: 0, public_key });
             }
         }));
-        let nodes = keys.genesis.get_nodes().map(|node| Node {
+        let nodes = keys.committee.get_nodes().map(|node| Node {
             is_accepting: node == FIRST_SEQUENCER,
             senders: Vec::new(),
             submit_count: 0,
@@ -75,10 +75,10 @@ impl MockCluster {
         });
         let state = Arc::new(Mutex::new(State { chain: Chain::new(keys.clone()), nodes: nodes.collect() }));
         let mut addresses = Addresses::default();
-        for node in keys.genesis.get_nodes() {
+        for node in keys.committee.get_nodes() {
             let client = start_listener(&keys, node, state.clone());
             let node_addresses = NodeAddresses { client, peer: String::new(), http: String::new() };
-            addresses.nodes.insert(keys.genesis.get_node(node).name.clone(), node_addresses);
+            addresses.nodes.insert(keys.committee.get_node(node).name.clone(), node_addresses);
         }
         Self { keys, addresses, state }
     }
@@ -140,7 +140,7 @@ impl MockCluster {
     }
 
     pub fn iter_untrusted_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
-        self.keys.genesis.get_nodes().filter(|node| !MAJORITY.contains(node))
+        self.keys.committee.get_nodes().filter(|node| !MAJORITY.contains(node))
     }
 
     pub fn set_accepting(&self, node: NodeIndex, is_accepting: bool) {

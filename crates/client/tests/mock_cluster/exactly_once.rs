@@ -21,7 +21,7 @@ async fn outcomes_keep_their_order_and_have_portable_receipts() {
     );
     for (position, (outcome, operation)) in (0..).zip(outcomes.iter().zip(operations)) {
         let receipt = outcome.get_receipt().unwrap().to_portable();
-        receipt.verify(&cluster.keys.genesis).unwrap();
+        receipt.verify(cluster.keys.genesis.get_first_committee()).unwrap();
         assert_eq!((receipt.get_first_position(), receipt.entries.len()), (position, 1));
         assert_eq!(receipt.entries[0].operation, operation);
     }

@@ -53,7 +53,7 @@ async fn read_moves_on_from_a_height_that_the_nodes_have_released() {
     let (cluster, id) = start_with_hold();
     let reader = cluster.create_reader().with_min_height(2);
     cluster.commit_operations(vec![Operation::new(generate_id(), Action::Void { hold_id: id })]);
-    cluster.set_query_handler(cluster.keys.genesis.get_nodes(), |chain, node, query| match query {
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), |chain, node, query| match query {
         Query::Fact { height: Some(2), .. } => Some(Err(QueryError::Unavailable("released".into()))),
         _ => Some(chain.answer_query(node, query)),
     });

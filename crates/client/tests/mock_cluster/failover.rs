@@ -27,7 +27,7 @@ async fn submit_across_handover(
     };
     let outcomes = tokio::join!(submitter.submit(vec![transfer]), hand_over).0.unwrap();
     let receipt = outcomes[0].get_receipt().expect("a final outcome");
-    receipt.to_portable().verify(&cluster.keys.genesis).unwrap();
+    receipt.to_portable().verify(cluster.keys.genesis.get_first_committee()).unwrap();
     let entries = cluster.lock_chain().list_entries();
     assert_eq!(
         entries.into_iter().find(|logged| logged.entry.operation == transfer),

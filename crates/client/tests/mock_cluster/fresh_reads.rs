@@ -117,7 +117,7 @@ async fn round_does_not_serve_a_read_that_arrived_after_it_started() {
     let (counter, release_flag) = (reply_count.clone(), is_released.clone());
     cluster.commit_operations(vec![create_transfer(5)]);
     // The first read's round gets every reply, and then waits for the certificate of block 2.
-    cluster.set_query_handler(cluster.keys.genesis.get_nodes(), move |chain, node, query| match query {
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| match query {
         Query::CommitHeight => {
             counter.fetch_add(1, Ordering::SeqCst);
             Some(chain.answer_query(node, query))

@@ -82,7 +82,7 @@ async fn unread_first_attempt_is_pending_and_a_pruned_one_is_unknown() {
     let cluster = MockCluster::start();
     cluster.commit_operations(create_attempt());
     let set_answer = |answer: Result<Answer, QueryError>| {
-        cluster.set_query_handler(cluster.keys.genesis.get_nodes(), move |chain, node, query| {
+        cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
             let reply = chain.answer_query(node, query);
             let Query::Entries { .. } = query else { return Some(reply) };
             Some(answer.clone().map(|answer| attestlog_types::wire::QueryReply { answer, ..reply.unwrap() }))

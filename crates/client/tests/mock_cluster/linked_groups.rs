@@ -63,7 +63,7 @@ async fn member_is_not_rejected_while_another_is_pending() {
     let cluster = MockCluster::start();
     let payment = link(create_transfer(100));
     cluster.commit_operations(vec![payment, create_transfer(1)]);
-    cluster.set_query_handler(cluster.keys.genesis.get_nodes(), |_, _, _| None);
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), |_, _, _| None);
     let config = SubmitterConfig { timeout: Duration::from_millis(500), ..SubmitterConfig::default() };
     let submitter = cluster.start_submitter_with(config).await;
     let outcomes = submitter.submit(vec![payment, create_transfer(1)]).await.unwrap();

@@ -22,7 +22,9 @@ async fn assert_balance(reader: &Reader, expected: i128) {
         let read = reader.read_account(1).await.unwrap();
         let proof = read.build_proof().expect("account 1 exists");
         assert_eq!(
-            proof.verify(reader.get_genesis()).map(|account| (account.id, account.balance)),
+            proof
+                .verify(reader.get_genesis().get_first_committee())
+                .map(|account| (account.id, account.balance)),
             Ok((1, expected))
         );
     }

@@ -19,7 +19,7 @@ fn append_blocks(cluster: &MockCluster, height: u64) {
 fn restore_cluster(cluster: &MockCluster, height: u64) {
     *cluster.lock_chain() = Chain::new(cluster.keys.clone());
     append_blocks(cluster, height);
-    cluster.keys.genesis.get_nodes().for_each(|node| cluster.restart_node(node));
+    cluster.keys.committee.get_nodes().for_each(|node| cluster.restart_node(node));
     cluster.set_accepting(FIRST_SEQUENCER, true);
 }
 

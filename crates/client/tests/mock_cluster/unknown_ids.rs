@@ -30,7 +30,7 @@ fn report_pruned(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeInde
 #[tokio::test]
 async fn pruned_id_is_unknown_only_if_no_node_holds_it() {
     let (cluster, payment) = start_with_old_payment();
-    let (nodes, reader) = (cluster.keys.genesis.get_nodes(), cluster.create_reader());
+    let (nodes, reader) = (cluster.keys.committee.get_nodes(), cluster.create_reader());
     report_pruned(&cluster, nodes.filter(|node| *node != OBSERVER), payment.id);
     for _ in 0..ROTATION_LENGTH {
         assert!(matches!(reader.lookup_id(payment.id).await, Ok(LookupResult::Found(_))));

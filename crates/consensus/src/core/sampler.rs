@@ -50,7 +50,7 @@ mod tests {
 
     #[test]
     fn adjacent_minority_is_never_drawn_twice_in_a_row() {
-        let committee = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).genesis;
+        let committee = TestCluster::new(&[[1; 30].as_slice(), &[20, 20, 21]].concat(), 1, 0).committee;
         let mut sampler = VerifierSampler::new(Hash::ZERO);
         let draws: Vec<_> = (0..1_000).map(|_| sampler.draw_verifier(&committee)).collect();
         assert!(draws.windows(2).all(|pair| pair.iter().any(|verifier| *verifier >= 30)));

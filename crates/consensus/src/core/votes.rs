@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn repeated_and_corrupt_copies_do_not_displace_a_vote() {
-        let TestCluster { genesis: committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let TestCluster { committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
         let sign_vote =
             |verifier: NodeIndex| (verifier, VOTE.sign(&committee, &node_keys[usize::from(verifier)]));
         let mut collector = VoteCollector::new(&committee);
@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn votes_for_distant_views_are_not_retained() {
-        let TestCluster { genesis: committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
+        let TestCluster { genesis, committee, node_keys, .. } = TestCluster::new(&[1; 4], 1, 0);
         let recovered = RecoveredState {
             disk: DiskCondition::Intact,
             safety: BTreeMap::new(),
@@ -154,7 +154,7 @@ mod tests {
         let (key, now) = (node_keys[4].clone(), Time { monotonic_us: 0, wall_us: 0 });
         let mut core = Core::new(
             CoreConfig::default(),
-            attestlog_types::Membership::from_genesis(committee.clone(), 4, key),
+            attestlog_types::Membership::from_genesis(genesis, 4, key),
             recovered,
             [0; 32],
             now,

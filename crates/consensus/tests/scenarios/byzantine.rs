@@ -31,9 +31,9 @@ fn build_valid_block(cluster: &mut Cluster, envelopes: &[Envelope], timestamp_of
 }
 
 fn send_proposal(cluster: &mut Cluster, view: u64, block: &Arc<Block>, to: NodeIndex) {
-    let from = cluster.genesis.get_view_sequencer(view);
+    let from = cluster.committee.get_view_sequencer(view);
     let key = &cluster.keys.node_keys[usize::from(from)];
-    let proposal = Proposal::sign(&cluster.genesis, key, view, block.get_height(), block.get_hash());
+    let proposal = Proposal::sign(&cluster.committee, key, view, block.get_height(), block.get_hash());
     cluster.apply_input(
         to,
         Input::Message { from, message: Message::Proposal { proposal, block: Some(block.clone()) } },
@@ -49,7 +49,7 @@ fn find_evidence(cluster: &Cluster, node: NodeIndex) -> Option<Evidence> {
 
 fn sign_timeout(cluster: &Cluster, verifier: NodeIndex, view: u64, lock_rank: Rank) -> TimeoutSignature {
     TimeoutSignature::sign(
-        &cluster.genesis,
+        &cluster.committee,
         verifier,
         &cluster.keys.node_keys[usize::from(verifier)],
         view,
@@ -67,10 +67,10 @@ fn proof_of_equivocation_ends_the_view_and_verifies_offline() {
     }
     cluster.wait_until(10 * MS, |cluster| cluster.get_view() > view);
     let evidence = find_evidence(&cluster, 3).unwrap();
-    assert_eq!(evidence.verify(&cluster.genesis), Ok(sequencer));
-    assert!(evidence.verify(&TestCluster::new(&[2; 4], 4, 1).genesis).is_err());
+    assert_eq!(evidence.verify(&cluster.committee), Ok(sequencer));
+    assert!(evidence.verify(TestCluster::new(&[2; 4], 4, 1).genesis.get_first_committee()).is_err());
     let Evidence::Proposals([first, _]) = evidence else { panic!("unexpected {evidence:?}") };
-    assert_eq!(Evidence::Proposals([first; 2]).verify(&cluster.genesis), Err(EvidenceError::NoConflict));
+    assert_eq!(Evidence::Proposals([first; 2]).verify(&cluster.committee), Err(EvidenceError::NoConflict));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn rival_blocks_for_different_verifiers_surface_in_the_reports() {
         .for_each(|verifier| send_proposal(&mut cluster, view, &blocks[usize::from(verifier % 2)], verifier));
     cluster.wait_until(SECOND, |cluster| cluster.get_height() as usize > height);
     assert!(blocks.iter().any(|block| *block.get_header() == cluster.final_headers[height + 1]));
-    assert_eq!(find_evidence(&cluster, 0).unwrap().verify(&cluster.genesis), Ok(sequencer));
+    assert_eq!(find_evidence(&cluster, 0).unwrap().verify(&cluster.committee), Ok(sequencer));
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn forged_envelope_and_wrong_state_root_get_no_vote() {
             assert!(!matches!(message, Message::Vote { vote, .. } if vote.block_hash == block_hash));
             true
         });
-        cluster.genesis.get_nodes().for_each(|node| send_proposal(&mut cluster, view, &block, node));
+        cluster.committee.get_nodes().for_each(|node| send_proposal(&mut cluster, view, &block, node));
         cluster.wait_until(SECOND, |cluster| cluster.get_height() > parent.height);
         assert!(!cluster.nodes[0].reports.is_empty());
     }
@@ -126,14 +126,14 @@ fn invalid_and_conflicting_votes_do_not_block_certificates() {
     let mut votes = vec![(vote, Signature([7; 64]))];
     for block_hash in [Hash([1; 32]), Hash([2; 32])] {
         let rival = Vote { phase: Phase::Commit, block_hash, ..vote };
-        votes.push((rival, rival.sign(&cluster.genesis, &cluster.keys.node_keys[0])));
+        votes.push((rival, rival.sign(&cluster.committee, &cluster.keys.node_keys[0])));
     }
     for (vote, signature) in votes {
         cluster
             .apply_input(sequencer, Input::Message { from: 0, message: Message::Vote { vote, signature } });
     }
     cluster.wait_until(10 * MS, |cluster| cluster.get_status(1).final_height == height);
-    assert_eq!(find_evidence(&cluster, sequencer).unwrap().verify(&cluster.genesis), Ok(0));
+    assert_eq!(find_evidence(&cluster, sequencer).unwrap().verify(&cluster.committee), Ok(0));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn timeout_with_an_unproven_lock_is_discarded() {
     cluster.pause_node(0);
     let signature = sign_timeout(&cluster, 0, view, Rank { view, height: u64::MAX });
     let timeout = Box::new(Timeout { view, signature, lock: None, handover: None, tips: Vec::new() });
-    for sequencer in cluster.genesis.get_sequencers() {
+    for sequencer in cluster.committee.get_sequencers() {
         cluster
             .apply_input(sequencer, Input::Message { from: 0, message: Message::Timeout(timeout.clone()) });
     }
@@ -217,9 +217,9 @@ fn endless_proposals_retain_a_bounded_number_of_blocks() {
 fn extreme_numbers_from_peers_cause_no_panic() {
     let mut cluster = Cluster::start_default(4);
     for number in [0, 1, u64::MAX - 1, u64::MAX] {
-        let sequencer = cluster.genesis.get_view_sequencer(number);
+        let sequencer = cluster.committee.get_view_sequencer(number);
         let proposal = Proposal::sign(
-            &cluster.genesis,
+            &cluster.committee,
             &cluster.keys.node_keys[usize::from(sequencer)],
             number,
             number,

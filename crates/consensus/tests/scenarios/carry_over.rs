@@ -96,7 +96,7 @@ fn old_block_is_passed_over_unless_it_is_the_base() {
     {
         let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
         let (height, block_hash) = kill_during_block(&mut cluster, last_message, 3);
-        let (view, nodes) = (cluster.get_view(), cluster.genesis.get_nodes());
+        let (view, nodes) = (cluster.get_view(), cluster.committee.get_nodes());
         advance_clocks(&mut cluster, nodes, 30 * SECOND);
         cluster.wait_until_healthy(300 * MS);
         assert_eq!(cluster.final_headers[height].compute_hash() == block_hash, is_kept);

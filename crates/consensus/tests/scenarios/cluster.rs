@@ -9,7 +9,7 @@ use attestlog_consensus::{
 use attestlog_types::record::Record;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use attestlog_types::{
-    Block, Certificate, Envelope, Genesis, Header, Membership, NodeIndex, Operation, TransferId,
+    Block, Certificate, Committee, Envelope, Genesis, Header, Membership, NodeIndex, Operation, TransferId,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -38,6 +38,7 @@ enum Event {
 pub struct Cluster {
     pub keys: TestCluster,
     pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
     pub config: CoreConfig,
     pub nodes: Vec<Node>,
     pub now_us: u64,
@@ -68,8 +69,9 @@ impl Cluster {
     pub fn new(keys: TestCluster, config: CoreConfig, seed: u64) -> Self {
         let genesis = keys.genesis.clone();
         Self {
-            nodes: genesis.get_nodes().map(|_| Node::default()).collect(),
+            nodes: genesis.get_first_committee().get_nodes().map(|_| Node::default()).collect(),
             final_headers: vec![*genesis.get_header()],
+            committee: keys.committee.clone(),
             keys,
             genesis,
             config,
@@ -99,7 +101,7 @@ impl Cluster {
 
     pub fn start_with(keys: TestCluster, config: CoreConfig, seed: u64) -> Self {
         let mut cluster = Self::new(keys, config, seed);
-        cluster.genesis.get_nodes().for_each(|node| cluster.start_node(node));
+        cluster.committee.get_nodes().for_each(|node| cluster.start_node(node));
         cluster.wait_until_healthy(SECOND);
         cluster
     }
@@ -149,7 +151,7 @@ impl Cluster {
     }
 
     pub fn list_running_nodes(&self) -> Vec<NodeIndex> {
-        self.genesis.get_nodes().filter(|node| self.is_running(*node)).collect()
+        self.committee.get_nodes().filter(|node| self.is_running(*node)).collect()
     }
 
     pub fn is_running(&self, index: NodeIndex) -> bool {
@@ -174,7 +176,7 @@ impl Cluster {
     }
 
     pub fn get_sequencer(&self, view_offset: u64) -> NodeIndex {
-        self.genesis.get_view_sequencer(self.get_view() + view_offset)
+        self.committee.get_view_sequencer(self.get_view() + view_offset)
     }
 
     pub fn get_height(&self) -> u64 {
@@ -222,7 +224,7 @@ impl Cluster {
                 let status = cluster.get_status(node);
                 status.ready
                     && status.final_height >= height
-                    && status.voting == cluster.genesis.is_verifier(node)
+                    && status.voting == cluster.committee.is_verifier(node)
             })
         });
     }
@@ -260,7 +262,7 @@ impl Cluster {
 
     /// A sequencer that stops accepting returns its pool to the clients.
     fn send_envelopes(&mut self) {
-        for sequencer in self.genesis.get_sequencers() {
+        for sequencer in self.committee.get_sequencers() {
             let Some(process) = &mut self.nodes[usize::from(sequencer)].process else { continue };
             if !process.core.get_status().accepting || process.paused_inputs.is_some() {
                 self.unsent_envelopes.extend(process.executor.pool.drain(..));
@@ -338,10 +340,10 @@ impl Cluster {
     fn perform_action(&mut self, index: NodeIndex, action: Action) {
         match action {
             Action::Send { to, message } => {
-                to.get_nodes(&self.genesis).for_each(|to| self.send_message(index, to, &message))
+                to.get_nodes(&self.committee).for_each(|to| self.send_message(index, to, &message))
             }
             Action::Disseminate(message) => {
-                self.genesis.get_nodes().for_each(|to| self.send_message(index, to, &message))
+                self.committee.get_nodes().for_each(|to| self.send_message(index, to, &message))
             }
             Action::Persist { records, sync_sequence } => {
                 let node = self.get_node(index);

@@ -15,9 +15,13 @@ fn get_commit_height(cluster: &Cluster, verifier: NodeIndex) -> Option<u64> {
 
 fn is_quorum(cluster: &Cluster, predicate: impl Fn(Option<u64>) -> bool) -> bool {
     let genesis = &cluster.genesis;
-    let verifiers =
-        genesis.get_verifiers().filter(|verifier| predicate(get_commit_height(cluster, *verifier)));
-    genesis.is_quorum(verifiers.map(|verifier| genesis.get_stake(verifier)).sum())
+    let verifiers = genesis
+        .get_first_committee()
+        .get_verifiers()
+        .filter(|verifier| predicate(get_commit_height(cluster, *verifier)));
+    genesis
+        .get_first_committee()
+        .is_quorum(verifiers.map(|verifier| genesis.get_first_committee().get_stake(verifier)).sum())
 }
 
 /// After every event, the signers of the highest final block report at least its height, or nothing. A caller's
@@ -48,7 +52,7 @@ fn commit_heights_cover_every_final_block_during_faults_and_become_final_after_t
         }
         cluster.filter = Box::new(|_, _, _| true);
         (cluster.loss_probability, cluster.max_delay_us, cluster.load_interval_us) = (0.0, 500, None);
-        for node in cluster.genesis.get_nodes() {
+        for node in cluster.committee.get_nodes() {
             if cluster.is_running(node) { cluster.resume_node(node) } else { cluster.start_node(node) }
         }
         run_checked(&mut cluster, 3 * SECOND);

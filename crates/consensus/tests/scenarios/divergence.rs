@@ -113,7 +113,7 @@ fn false_dissent_of_a_minority_quarantines_nothing() {
     for verifier in 0..2 {
         let trace = ExecutionTrace { roots: cluster.genesis.get_header().into(), entry_digests: Vec::new() };
         let key = &cluster.keys.node_keys[usize::from(verifier)];
-        let dissent = Dissent::sign(&cluster.genesis, key, header.height, header.compute_hash(), trace);
+        let dissent = Dissent::sign(&cluster.committee, key, header.height, header.compute_hash(), trace);
         // Verifier 2 relays what it did not sign.
         for from in [verifier, 2] {
             cluster.apply_input(
@@ -135,7 +135,7 @@ fn log_stops_and_says_why_when_a_third_has_damaged_state() {
     (0..3).for_each(|verifier| cluster.get_process(verifier).executor.state_salt = 1);
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_height(), height);
-    for node in cluster.genesis.get_sequencers().chain([0]) {
+    for node in cluster.committee.get_sequencers().chain([0]) {
         let reason = cluster.get_status(node).stall_reason;
         assert!(matches!(reason, Some(StallReason::Divergence { .. })), "node {node}: {reason:?}");
     }

@@ -33,7 +33,7 @@ fn send_message(
 /// Runs while the paused `liar` keeps sending heartbeats.
 pub fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64) {
     for _ in 0..duration_us.div_ceil(10 * MS) {
-        let nodes = cluster.genesis.get_nodes();
+        let nodes = cluster.committee.get_nodes();
         send_message(cluster, liar, nodes, Message::Heartbeat { view: 0, certified_height: 0 });
         cluster.run_for(10 * MS);
     }
@@ -51,13 +51,13 @@ pub fn build_block(
 }
 
 fn sign_proposal(cluster: &Cluster, view: u64, height: u64, block_hash: Hash) -> Proposal {
-    let key = &cluster.keys.node_keys[usize::from(cluster.genesis.get_view_sequencer(view))];
-    Proposal::sign(&cluster.genesis, key, view, height, block_hash)
+    let key = &cluster.keys.node_keys[usize::from(cluster.committee.get_view_sequencer(view))];
+    Proposal::sign(&cluster.committee, key, view, height, block_hash)
 }
 
 pub fn propose_block(cluster: &mut Cluster, view: u64, block: Arc<Block>) {
     let proposal = sign_proposal(cluster, view, block.get_height(), block.get_hash());
-    let (from, verifiers) = (cluster.genesis.get_view_sequencer(view), cluster.genesis.get_verifiers());
+    let (from, verifiers) = (cluster.committee.get_view_sequencer(view), cluster.committee.get_verifiers());
     send_message(cluster, from, verifiers, Message::Proposal { proposal, block: Some(block) });
 }
 
@@ -114,7 +114,7 @@ fn standby_that_is_shown_a_distant_certificate_catches_up_instead_of_declining()
     cluster.run_for(5 * MS);
     cluster.filter = Box::new(|_, _, _| true);
     let (lock, nodes) =
-        (cluster.get_process(liar).core.get_highest_finality().cloned(), cluster.genesis.get_nodes());
+        (cluster.get_process(liar).core.get_highest_finality().cloned(), cluster.committee.get_nodes());
     send_message(&mut cluster, liar, nodes, Message::EndTerm { view, lock });
     let height = cluster.get_height();
     cluster.wait_until(100 * MS, |cluster| cluster.get_height() > height + 3);
@@ -130,7 +130,7 @@ fn false_claim_of_pruning_starts_no_state_sync() {
         let mut cluster = Cluster::start_with(keys, CoreConfig::default(), seed);
         cluster.max_delay_us = 1_900;
         cluster.run_for((310 + 10 * seed) * MS);
-        let (liar, sequencers) = (cluster.get_sequencer(0), cluster.genesis.get_sequencers());
+        let (liar, sequencers) = (cluster.get_sequencer(0), cluster.committee.get_sequencers());
         let withheld = withhold_finality(&mut cluster, sequencers.as_slice()[0]);
         cluster.wait_until(SECOND, |_| withheld.borrow().len() >= 20);
         let certificate = withheld.borrow().values().next_back().cloned().unwrap();
@@ -158,9 +158,9 @@ fn log_resumes_after_a_hidden_lock_and_many_rivals() {
     let mut cluster = Cluster::start_default(4);
     cluster.load_interval_us = None;
     cluster.run_for(310 * MS);
-    let (liar, verifiers) = (cluster.get_sequencer(0), cluster.genesis.get_verifiers());
+    let (liar, verifiers) = (cluster.get_sequencer(0), cluster.committee.get_verifiers());
     cluster.pause_node(liar);
-    let honest: Vec<_> = cluster.genesis.get_sequencers().filter(|node| *node != liar).collect();
+    let honest: Vec<_> = cluster.committee.get_sequencers().filter(|node| *node != liar).collect();
     honest.iter().for_each(|node| cluster.kill_node(*node));
     let parent = *cluster.final_headers.last().unwrap();
     let base = cluster.get_process(0).core.get_highest_finality().cloned();
@@ -218,7 +218,7 @@ fn certificates_of_an_earlier_view_do_not_extend_a_view() {
         run_with_heartbeats(&mut cluster, second, 10 * MS);
     }
     cluster.pause_node(first);
-    let (amount, verifiers) = (cluster.get_next_amount(), cluster.genesis.get_verifiers());
+    let (amount, verifiers) = (cluster.get_next_amount(), cluster.committee.get_verifiers());
     cluster.submit_transfer();
     let certificates = withheld.borrow().clone();
     assert!(certificates.len() >= 10);
@@ -255,7 +255,7 @@ fn run_with_early_timeouts(
         cluster.run_for(10 * MS);
         if std::mem::replace(&mut view, cluster.get_view()) < view {
             let signature = TimeoutSignature::sign(
-                &cluster.genesis,
+                &cluster.committee,
                 0,
                 &cluster.keys.node_keys[0],
                 view,
@@ -263,7 +263,7 @@ fn run_with_early_timeouts(
             );
             let timeout =
                 Timeout { view, signature, lock: None, handover: None, tips: create_tips(cluster, view) };
-            send_message(cluster, 0, cluster.genesis.get_sequencers(), Message::Timeout(Box::new(timeout)));
+            send_message(cluster, 0, cluster.committee.get_sequencers(), Message::Timeout(Box::new(timeout)));
         }
     }
 }
@@ -309,7 +309,7 @@ fn blocks_of_an_ended_view_are_not_executed() {
         parent = *blocks.last().unwrap().get_header();
     }
     blocks.into_iter().rev().for_each(|block| propose_block(&mut cluster, view, block));
-    let nodes = cluster.genesis.get_nodes();
+    let nodes = cluster.committee.get_nodes();
     send_message(&mut cluster, liar, nodes, Message::EndTerm { view, lock: None });
     cluster.run_for(3 * SECOND);
     assert!(cluster.get_longest_gap_us(start_us) < 350 * MS, "{} us", cluster.get_longest_gap_us(start_us));

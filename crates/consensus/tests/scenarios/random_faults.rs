@@ -8,7 +8,7 @@ use rand::Rng;
 use crate::cluster::{Cluster, MS, SECOND};
 
 pub fn apply_random_fault(cluster: &mut Cluster) {
-    let node = cluster.genesis.get_nodes().choose_node(|indexes| cluster.random.random_range(indexes));
+    let node = cluster.committee.get_nodes().choose_node(|indexes| cluster.random.random_range(indexes));
     match (cluster.is_running(node), cluster.random.random_range(0..10)) {
         (false, _) => cluster.start_node(node),
         (true, 0) => cluster.kill_node(node),
@@ -38,7 +38,7 @@ fn run_seed(seed: u64) {
     }
     cluster.filter = Box::new(|_, _, _| true);
     (cluster.loss_probability, cluster.max_delay_us) = (0.0, 500);
-    for node in cluster.genesis.get_nodes() {
+    for node in cluster.committee.get_nodes() {
         if cluster.is_running(node) { cluster.resume_node(node) } else { cluster.start_node(node) }
     }
     cluster.wait_until_healthy(3 * SECOND);

@@ -147,14 +147,14 @@ fn skip_certificate_needs_a_quorum_of_valid_complaints_about_its_view() {
     for (claims, is_valid) in cases {
         let sign_complaint = |&(signer, view): &(NodeIndex, u64)| {
             let key = &cluster.keys.node_keys[usize::from(signer)];
-            (signer, Complaint::sign(&cluster.genesis, key, view, reason).signature)
+            (signer, Complaint::sign(&cluster.committee, key, view, reason).signature)
         };
         let signatures = claims.iter().map(sign_complaint).collect();
         cluster.apply_input(
             0,
             Input::Message { from: 4, message: Message::Skip(SkipCertificate { view, reason, signatures }) },
         );
-        let sequencer = cluster.genesis.get_view_sequencer(view);
+        let sequencer = cluster.committee.get_view_sequencer(view);
         assert_eq!(find_skip_reason(&mut cluster, sequencer).is_some(), is_valid, "claims {claims:?}");
     }
 }
@@ -165,7 +165,7 @@ fn run_with_false_reports(cluster: &mut Cluster, standby: NodeIndex, duration_us
     while cluster.now_us < end_us {
         cluster.run_for(30 * MS);
         let view = cluster.get_view();
-        for verifier in cluster.genesis.get_verifiers() {
+        for verifier in cluster.committee.get_verifiers() {
             let amount = cluster.reserve_amount();
             let envelope = cluster.keys.sign_envelope(vec![Operation::new_transfer(
                 TransferId::new(0, amount.into()),
@@ -220,6 +220,7 @@ fn only_live_sequencer_leads_although_it_is_listed() {
     let start_us = cluster.now_us;
     cluster
         .genesis
+        .get_first_committee()
         .get_sequencers()
         .filter(|node| *node != sequencer)
         .for_each(|node| cluster.kill_node(node));

@@ -31,8 +31,8 @@ fn whole_cluster_survives_repeated_power_loss() {
     let mut cluster = Cluster::start_default(4);
     for round in 0..40 {
         cluster.run_for(round * 700);
-        cluster.genesis.get_nodes().for_each(|node| cluster.kill_node(node));
-        cluster.genesis.get_nodes().for_each(|node| cluster.start_node(node));
+        cluster.committee.get_nodes().for_each(|node| cluster.kill_node(node));
+        cluster.committee.get_nodes().for_each(|node| cluster.start_node(node));
         cluster.wait_until_healthy(400 * MS);
     }
     assert!(cluster.nodes.iter().all(|node| node.reports.is_empty()));

@@ -28,7 +28,7 @@ fn create_hidden_lock(cluster: &mut Cluster, holder: NodeIndex, isolated: Option
     cluster.wait_until(3 * SECOND, |_| lock.get().is_some());
     let lock = lock.get().unwrap();
     cluster.run_for(MS);
-    cluster.kill_node(cluster.genesis.get_view_sequencer(lock.view));
+    cluster.kill_node(cluster.committee.get_view_sequencer(lock.view));
     lock
 }
 
@@ -66,7 +66,7 @@ fn log_continues_near_the_largest_view() {
     let view = attestlog_types::VIEWS_PER_EPOCH - 100;
     let sign_timeout = |verifier| {
         let key = &cluster.keys.node_keys[usize::from(verifier)];
-        TimeoutSignature::sign(&cluster.genesis, verifier, key, view, Rank::default())
+        TimeoutSignature::sign(&cluster.committee, verifier, key, view, Rank::default())
     };
     let timeouts = TimeoutSet { view, signatures: (0..3).map(sign_timeout).collect() };
     // A signer would take its own unrecorded timeout as proof of amnesia, so their records are advanced.
@@ -94,7 +94,7 @@ fn cluster_resumes_when_everyone_restarts_just_after_a_handover_certificate() {
         cluster.wait_until(SECOND, |cluster| cluster.get_view() > view);
         cluster.run_for(delay_us);
         cluster.list_running_nodes().into_iter().for_each(|node| cluster.kill_node(node));
-        cluster.genesis.get_nodes().for_each(|node| cluster.start_node(node));
+        cluster.committee.get_nodes().for_each(|node| cluster.start_node(node));
         cluster.wait_until_healthy(400 * MS);
     }
 }
@@ -109,6 +109,7 @@ fn only_remaining_sequencer_takes_over_from_far_behind() {
         cluster.wait_until(300 * SECOND, |cluster| cluster.get_height() >= height);
         cluster
             .genesis
+            .get_first_committee()
             .get_sequencers()
             .filter(|node| *node != successor)
             .for_each(|node| cluster.kill_node(node));

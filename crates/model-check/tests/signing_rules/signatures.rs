@@ -146,7 +146,7 @@ fn list_quorums((honest_stakes, byzantine_stake): (&[u64], u64)) -> Vec<Verifier
     let genesis = TestCluster::new(&stakes, 1, 0).genesis;
     let is_quorum = |set| {
         let honest_stake: u64 = iter_members(set).map(|member| honest_stakes[member]).sum();
-        genesis.is_quorum(honest_stake + byzantine_stake)
+        genesis.get_first_committee().is_quorum(honest_stake + byzantine_stake)
     };
     let is_minimal = |set: VerifierSet| iter_members(set).all(|member| !is_quorum(set ^ 1 << member));
     (0..1 << honest_stakes.len()).filter(|set| is_quorum(*set) && is_minimal(*set)).collect()

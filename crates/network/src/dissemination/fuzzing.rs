@@ -14,9 +14,9 @@ const SESSION: SessionId = SessionId(1);
 /// Returns the messages that the first sequencer sends for one payload.
 pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
     let (origin, relays) =
-        (cluster.genesis.get_view_sequencer(0), Vec::from_iter(cluster.genesis.get_verifiers()));
+        (cluster.committee.get_view_sequencer(0), Vec::from_iter(cluster.committee.get_verifiers()));
     let key = cluster.node_keys[usize::from(origin)].clone();
-    let mut sender = Disseminator::new(cluster.genesis.get_first_committee().clone(), origin, key, SESSION);
+    let mut sender = Disseminator::new(cluster.committee.clone(), origin, key, SESSION);
     let payload = Bytes::from_iter(0..=255);
     let transmission = sender.send_stripes(&payload, &relays);
     // Recovery shards come first, so that the receiver must decode.
@@ -28,19 +28,15 @@ pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
 
 /// Passes `frames` from the first sequencer to the first verifier. Returns whether a payload arrived.
 pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
-    let (origin, now, mut actions) = (cluster.genesis.get_view_sequencer(0), Instant::now(), Vec::new());
-    let mut receiver = Disseminator::new(
-        cluster.genesis.get_first_committee().clone(),
-        0,
-        cluster.node_keys[0].clone(),
-        SESSION,
-    );
+    let (origin, now, mut actions) = (cluster.committee.get_view_sequencer(0), Instant::now(), Vec::new());
+    let mut receiver = Disseminator::new(cluster.committee.clone(), 0, cluster.node_keys[0].clone(), SESSION);
     receiver.set_session(origin, SESSION);
     let messages: Vec<_> = frames.iter().filter_map(|frame| Message::decode(frame).ok()).collect();
     for (mut message, data) in frames.iter().filter_map(|frame| Message::decode(frame).ok()) {
         if let Message::Shard { signed, .. } = &mut message {
             correct_hashes(&mut signed.manifest.shard_hashes, &messages);
-            *signed = signed.manifest.clone().sign(&cluster.genesis, &cluster.node_keys[usize::from(origin)]);
+            *signed =
+                signed.manifest.clone().sign(&cluster.committee, &cluster.node_keys[usize::from(origin)]);
         }
         let _ = receiver.handle_message(origin, message.encode(&data), now, &mut actions);
     }

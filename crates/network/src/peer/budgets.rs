@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn each_resource_limits_a_flooding_verifier_and_no_other_peer_or_lane() {
-        let committee = TestCluster::new(&[1; 31], 4, 1).genesis;
+        let committee = TestCluster::new(&[1; 31], 4, 1).committee;
         for (usage, expected_count) in [
             (Usage::from_time(Duration::from_millis(1)), 5_250),
             (Usage { received_bytes: compute_max_message_bytes(&committee), ..Usage::default() }, 5_250),
@@ -244,7 +244,7 @@ mod tests {
 
     #[test]
     fn standby_gets_a_fifth_of_the_time_of_a_leader_except_for_forwarding() {
-        let committee = TestCluster::new(&[1], 3, 1).genesis;
+        let committee = TestCluster::new(&[1], 3, 1).committee;
         let count_seconds = |node, peer, lane| {
             let budgets = PeerBudgets::new(&committee, node);
             budgets.set_leader(1);
@@ -257,7 +257,7 @@ mod tests {
     #[test]
     fn bytes_of_a_million_operations_a_second_are_within_the_budgets() {
         for verifier_count in [4, 31, 301] {
-            let committee = TestCluster::new(&vec![1; verifier_count], 4, 1).genesis;
+            let committee = TestCluster::new(&vec![1; verifier_count], 4, 1).committee;
             let budgets = PeerBudgets::new(&committee, 1);
             // A relay at its own limit for every sequencer, and a leader that also repairs every block.
             let relay_bytes = 4 * compute_relay_bytes_per_second(&committee) as usize / 1_000;
@@ -270,7 +270,7 @@ mod tests {
 
     #[test]
     fn each_request_admits_one_reply_until_its_timeout() {
-        let budgets = PeerBudgets::new(&TestCluster::new(&[1; 2], 1, 1).genesis, 1);
+        let budgets = PeerBudgets::new(&TestCluster::new(&[1; 2], 1, 1).committee, 1);
         (0..3).for_each(|_| budgets.expect_reply(0, 0));
         assert!(!budgets.take_expected_reply(1, 0) && !budgets.take_expected_reply(0, REPLY_TIMEOUT_US));
         assert_eq!((0..9).filter(|_| budgets.take_expected_reply(0, SECOND_US)).count(), 3);

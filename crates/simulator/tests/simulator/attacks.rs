@@ -133,7 +133,8 @@ fn complaints_from_before_a_starvation_do_not_cost_the_honest_sequencer_another_
 fn payments_are_reported_as_overdue_after_a_long_outage() {
     let attack = create_attack(3, "term=never short_term=never proposal_delay=never false_proposals=yes");
     let mut simulation = Simulation::new(Setup { strategy_start_us: 0, ..attack.create_setup() });
-    let honest_sequencer = simulation.get_genesis().get_sequencers().next_back().unwrap();
+    let honest_sequencer =
+        simulation.get_genesis().get_first_committee().get_sequencers().next_back().unwrap();
     simulation.set_submitting(false);
     simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
     for _ in 0..5 {

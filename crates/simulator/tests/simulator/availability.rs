@@ -25,9 +25,11 @@ fn log_continues_with_three_dead_sequencers_and_just_under_a_third_byzantine() {
             setup.adversaries.extend([(0, behavior), (1, behavior)]);
             let mut simulation = start_cluster(setup);
             let genesis = simulation.get_genesis();
-            let survivor =
-                genesis.get_view_sequencer(simulation.get_status(2).unwrap().view + survivor_offset);
+            let survivor = genesis
+                .get_first_committee()
+                .get_view_sequencer(simulation.get_status(2).unwrap().view + survivor_offset);
             genesis
+                .get_first_committee()
                 .get_sequencers()
                 .filter(|node| *node != survivor)
                 .for_each(|node| simulation.crash_node(node, mode));

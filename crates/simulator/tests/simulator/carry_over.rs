@@ -25,7 +25,7 @@ fn kill_sequencer(stage: CrashStage, recipient_count: u16) -> Simulation {
     setup.core.faults.crash_point = Some(CrashPoint { height: HEIGHT, stage, recipient_count });
     let mut simulation = Simulation::new(setup);
     simulation.run_for(MILLISECOND).unwrap();
-    let sequencers = simulation.get_genesis().get_sequencers();
+    let sequencers = simulation.get_genesis().get_first_committee().get_sequencers();
     let has_died = |it: &Simulation| sequencers.clone().any(|node| it.get_status(node).is_none());
     simulation.run_until(RESUME_TIMEOUT_US, "the crash point", has_died).unwrap();
     simulation.run_for(30 * MILLISECOND).unwrap();
@@ -86,7 +86,7 @@ fn final_block_keeps_its_hash_if_only_an_isolated_node_saw_the_certificate() {
         let has_published =
             |node: &NodeIndex| simulation.get_status(*node).is_some_and(|it| it.final_height >= HEIGHT);
         assert_eq!(
-            simulation.get_genesis().get_nodes().filter(has_published).count(),
+            simulation.get_genesis().get_first_committee().get_nodes().filter(has_published).count(),
             usize::from(recipient_count)
         );
         let expected_hash = simulation.find_final_hash(HEIGHT).unwrap();

@@ -56,7 +56,7 @@ fn state_sync_survives_servers_that_restart_at_any_time() {
     for delay_ms in (0..12).step_by(2) {
         let mut simulation = begin_state_sync(create_setup(delay_ms, &[1; 4], CHUNK_ACCOUNTS + 1));
         simulation.run_for(delay_ms * MILLISECOND).unwrap();
-        for server in simulation.get_genesis().get_nodes().skip(1) {
+        for server in simulation.get_genesis().get_first_committee().get_nodes().skip(1) {
             simulation.crash_node(server, CrashMode::DropUnsynced);
             simulation.start_node(server, 100 * MILLISECOND);
         }

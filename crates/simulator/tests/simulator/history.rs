@@ -44,7 +44,7 @@ fn wipe_groups<'a>(
 
 fn require_recovery(mut simulation: Simulation) {
     simulation.wait_for_honest_nodes(TIMEOUT_US).unwrap();
-    let verifiers = simulation.get_genesis().get_verifiers();
+    let verifiers = simulation.get_genesis().get_first_committee().get_verifiers();
     let holder_count = verifiers.clone().filter(|node| simulation.count_missing_blocks(*node) == 0).count();
     assert!(2 * holder_count > verifiers.len(), "{holder_count} verifiers hold the log");
 }
@@ -78,7 +78,8 @@ fn lying_minority_neither_opens_nor_blocks_the_gate() {
         let mut setup = create_setup(seed, &[3, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
         setup.adversaries.insert(0, behavior);
         let mut simulation = start_with_history(setup);
-        let honest_nodes: Vec<_> = simulation.get_genesis().get_nodes().skip(1).rev().collect();
+        let honest_nodes: Vec<_> =
+            simulation.get_genesis().get_first_committee().get_nodes().skip(1).rev().collect();
         wipe_groups(&mut simulation, honest_nodes.chunks(1)).unwrap();
         simulation.wait_for_honest_nodes(TIMEOUT_US).unwrap();
     }
@@ -97,7 +98,7 @@ fn wiped_verifiers_vote_before_their_backfill_and_restart_without_the_gate() {
     [0, 1, 2, 7, 8].into_iter().for_each(|node| simulation.start_node(node, 0));
     let height = simulation.get_certifiable_height();
     let has_advanced = |it: &Simulation| {
-        assert!(!it.get_genesis().get_nodes().any(|node| is_gated(it, node)));
+        assert!(!it.get_genesis().get_first_committee().get_nodes().any(|node| is_gated(it, node)));
         it.get_published_height() > height + 2
     };
     simulation.run_until(RESUME_TIMEOUT_US, "new final blocks", has_advanced).unwrap();
@@ -145,7 +146,7 @@ fn upgrade_stops_no_verifier_that_lacks_blocks_and_gates_the_next_wipe() {
     assert_eq!(count_holders(&simulation), 1);
 
     simulation.enable_history_gate();
-    for node in simulation.get_genesis().get_nodes() {
+    for node in simulation.get_genesis().get_first_committee().get_nodes() {
         simulation.crash_node(node, CrashMode::KeepUnsynced);
         simulation.start_node(node, 0);
     }

@@ -12,7 +12,7 @@ const CENSORS: &str = "term=never short_term=never envelope_delay=never";
 /// Stops the honest sequencer for `outage_us` and a little more each time, so that it returns in different views.
 fn repeat_outages(setup: Setup, outage_us: u64, check: impl Fn(&mut Simulation)) {
     let mut simulation = Simulation::new(Setup { strategy_start_us: 0, ..setup });
-    let honest_sequencer = simulation.get_genesis().get_sequencers().last().unwrap();
+    let honest_sequencer = simulation.get_genesis().get_first_committee().get_sequencers().last().unwrap();
     for index in 0..5 {
         simulation.crash_node(honest_sequencer, CrashMode::KeepUnsynced);
         simulation.run_for(outage_us + index * 450 * MILLISECOND).unwrap();

@@ -52,7 +52,7 @@ fn repeated_power_cuts_lose_no_receipt() {
     let mut simulation =
         start_cluster(Setup { submission_interval_us: 5 * MILLISECOND, ..Setup::new(1, &[1; 4], 2) });
     for round in 0..40 {
-        for node in simulation.get_genesis().get_nodes() {
+        for node in simulation.get_genesis().get_first_committee().get_nodes() {
             simulation.crash_node(node, [CrashMode::DropUnsynced, CrashMode::TearUnsynced][round % 2]);
             simulation.start_node(node, MILLISECOND);
         }

@@ -165,7 +165,7 @@ pub fn assert_holds_blocks(reader: &LogReader, heights: RangeInclusive<u64>) {
         assert_eq!(reader.read_block_bytes(height).unwrap(), get_block(height).as_bytes());
         let proof = reader.read_finality_proof(height).unwrap();
         assert_eq!(proof.header, header);
-        proof.check_links(&CLUSTER.genesis).unwrap();
+        proof.check_links(&CLUSTER.committee).unwrap();
         assert_eq!(proof.certificate, Some(get_certificate(proof.get_certified_header().height)));
         assert_eq!(reader.find_height_by_time(header.timestamp_us - 1).unwrap(), Some(height));
         for position in header.first_position..header.get_end_position() {

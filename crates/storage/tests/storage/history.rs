@@ -69,7 +69,7 @@ fn checkpoint_leaves_a_gap_that_answers_nothing() {
         let reader = &store.reader;
         assert_eq!((reader.get_final_height(), reader.list_missing_ranges()), (final_height, vec![11..=99]));
         assert!(matches!(reader.read_block(99), Err(StorageError::NotHeld { height: 99 })));
-        reader.read_finality_proof(99).unwrap().verify(&get_genesis()).unwrap();
+        reader.read_finality_proof(99).unwrap().verify(get_genesis().get_first_committee()).unwrap();
         let position_result = reader.find_height_by_position(get_header(50).first_position);
         assert!(matches!(position_result, Err(StorageError::NotHeld { .. })));
         let id_result = reader.find_id(&get_block(50).get_body().get_operations()[0].id);

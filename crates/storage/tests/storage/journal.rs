@@ -16,7 +16,7 @@ fn first_disk_is_intact_at_the_genesis() {
     assert_eq!(store.recovered.final_header, *get_genesis().get_header());
     assert_eq!(store.recovered.final_certificate, None);
     assert_eq!(store.reader.get_ranges(), []);
-    store.reader.read_finality_proof(0).unwrap().verify(&get_genesis()).unwrap();
+    store.reader.read_finality_proof(0).unwrap().verify(get_genesis().get_first_committee()).unwrap();
     assert!(matches!(store.reader.read_block(1), Err(StorageError::NotHeld { height: 1 })));
     assert_eq!(store.reader.find_height_by_position(0).unwrap(), None);
 }

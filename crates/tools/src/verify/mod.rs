@@ -297,7 +297,7 @@ mod tests {
         let cluster = TestCluster::new(&[1, 1, 1, 1], 1, 2);
         let sign_vote = |byte| {
             let vote = Vote { phase: Phase::Attest, view: 3, height: 9, block_hash: Hash([byte; 32]) };
-            (vote, vote.sign(&cluster.genesis, &cluster.node_keys[2]))
+            (vote, vote.sign(&cluster.committee, &cluster.node_keys[2]))
         };
         let verify_evidence = |verifier, votes| {
             let text = const_hex::encode(Evidence::Votes { verifier, votes }.encode());
