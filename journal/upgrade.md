@@ -32,6 +32,10 @@ crash modes. The process tests start from a 0.1.0 cluster that was killed under 
 and format 2 follows them. With `ATTESTLOG_PREVIOUS_BIN`, the released binary paid again on disks that the new one had run on
 without a quorum, and refused all four disks after the upgrade.
 
+I feared that a sequencer with a handover certificate from a clean stop would build a block without asking anyone. It does not.
+With 4 sequencers, an observer and 4 of 7 verifiers on the new binary for 8 s, all disks stayed at version 1, after a clean stop, a
+`kill -9` under load and a cluster that had never paid. Each went back, paid, and upgraded again.
+
 From the stop to the first committed payment, with 40 million accounts, 4 verifiers and 2 sequencers on one 32-core machine
 (load average 70 to 110), after 15 s or more at 25,000/s. One run each:
 
