@@ -68,7 +68,7 @@ pub const STATE_SYNC: Target = Target {
         let Ok(message) = SyncMessage::decode(input) else { return false };
         assert_eq!(encode_value(&message), input);
         if let SyncMessage::Reply(_, SyncReply::Manifest(manifest)) = message
-            && manifest.matches_state_root(&LOG.1.get_tip().state_root)
+            && manifest.matches_header(LOG.1.get_tip())
         {
             assert_eq!(Ok(manifest), LOG.1.read_manifest(LOG.1.get_final_height()));
         }
