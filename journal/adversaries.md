@@ -41,19 +41,42 @@ was still waiting when the run ended. "Reading" means that the attack was guesse
 
 Findings 1 to 4 and 9 to 12 are tests in `crates/simulator/tests/simulator/attacks.rs`.
 
+## The 5 s bound without a condition
+
+After those fixes three liars with a signer and a minority still reached 5.6 s. Reading showed two more ways: busy verifiers relayed
+nothing, and liars could refuse everything as `Overloaded` and include just the probes, which the client sent ever more rarely.
+
+| Attack | Fix | What was rejected |
+| --- | --- | --- |
+| A signer keeps the verifiers busy | A starved envelope shortens the term under any load, to 600 ms instead of 400. With 900 ms the search found 5.4 s, and with 700 ms 5.1 s across sites. Both were payments that missed the honest term in a lying standby. | Letting a standby judge overload by its own last term: a signer can flood that too. |
+| Leaders include just what the honest standby sees | Rounds of starved envelopes that grow fourfold while they are served, and a starvation that lasts 2 s. | A flag by which the client declares starvation: any client could then suspend the lists. Sending the backlog to every standby: it triples an overload. |
+| The next liar withholds the handover certificate, for 100 ms a term | A standby that has reported lately broadcasts it. | |
+| Heavy blocks lengthen the grace | At most 100 ms of it depends on blocks. The rest follows the verifier's own disk. | |
+| Three failed views and a skip start the backoff | It starts a cycle later. | |
+
+The strategy that had led to 5.6 s, searched again, gave 4.6 s after the first of these commits (d8ff4bc). The same strategy now takes 2.6 s.
+
+## Honest leaders that were skipped
+
+One lying sequencer and two lying verifiers, which withhold their votes from honest leaders, so that these need every honest verifier.
+The figure is the share of the time in which an honest sequencer was skipped.
+
+| Attack | Before | Fix | After |
+| --- | --- | --- | --- |
+| The liar leaves one honest verifier without its blocks. That one waited 200 ms before it asked, and then asked liars. | 96% | It asks at once when a lock or finality is late, and asks the new leader too. A term's first blocks are no samples of its pace. | 0% |
+| The same across sites | 95% | Doubling the first blocks' stall limit alone gave 0% in three seeds of four, and raised p99 to 357 to 488 ms: the stalls stayed. The urgency had ended with the view's first lock. | 0% in six seeds, p99 162 to 202 ms |
+| A false report that only one verifier believes makes it time out alone. | 98% | The leader ends a term that stalls after a timeout. | 0% |
+
+Each fix was followed by a new search, and the last was not. A minority can still make one leader really slow if some honest verifier is slow.
+
 ## What is not met
 
 | Case | Measured | Cause |
 | --- | --- | --- |
-| Three sequencers, two verifiers and a signer, after all fixes | 5.6 s for one payment, 4.7 s for the next | Liars get 0.8 s each. The honest sequencer can be skipped once before an envelope starves, which makes 4.7 s. An envelope that was refused as `Overloaded` goes to a leader only at 1 s, and missed a term of 200 ms. |
-| One sequencer holds each envelope for 40 or 90 ms, or each receipt for 40 ms | p99 of 52, 100 and 57 ms | Below the overdue timeout of 100 ms nothing is reported. Catching it needs the standbys to compare the leaders' latencies. |
-| One censor whose terms last 10 ms | p99 of 75 ms | It ends each term before a report is due, and is not listed. |
+| One sequencer holds each envelope for 40 or 90 ms, or each receipt for 40 ms | p99 of 52, 100 and 53 ms | Below the overdue timeout of 100 ms nothing is reported. Standbys could compare the leaders' median latencies. That was not built: a liar would delay one envelope in 16, and a quantile that high is noise on real machines. |
 | One censor and a signer that fills all its blocks | 1.2 s, in every rotation | Full blocks look like overload, so only starvation shortens the term. |
-| One sequencer, its signer and two verifiers, searching for the time in which an honest sequencer is skipped | 94% of the time, p99 of 220 to 330 ms | Probably, and not confirmed: the liar locks a block without two honest verifiers. The next leader needs their votes, and faulty peers answer their fetches late. Hedging those fetches could load large clusters, and was not measured. |
+| One censor that accuses the others with a signer's key | p99 of 0.6 s; 0.8 s across sites | See [censorship.md](censorship.md#what-cannot-be-had). |
 | One sequencer with a signer reports envelopes that it never forwarded | 130 views in 50 s instead of 25 | One standby's word shortens a term. The p99 stayed at 15 ms on this network. |
-
-The fix for 10 raises the cost and does not remove the attack: liars that leave a sixteenth of the pool outstanding at the standby can
-still throttle it. No run has enough load for that.
 
 ## Memory and work
 
@@ -74,21 +97,21 @@ in the random seeds are loose, because they include catching up. Only the one on
 - A backoff that applies only while the verifier itself is slow was rejected by reasoning: the last measurement stays until the next
   lock, which liars can avoid. With one long view in n + 1, a cluster that needs it can wait up to n more views for each block.
 
-## Seeds that fail
+## The 35 seeds
 
-8,000 seeds passed at `685a7a0`, which was too few. At `2151c6f`, 320 processes started 313 seeds apart from 1,000,000 and ran for 330 s each. Their ranges
-overlapped, since one failure appears in up to 4 logs, but a timeout ended them and the exact coverage is unknown. These 35 failed, all with `NoProgress`:
+8,000 seeds passed at `685a7a0`, which was too few. At `2151c6f`, 35 of about 100,000 from 1,000,000 on failed, all with `NoProgress`. A script that
+prints one line for each view of a trace (leader, length, blocks, receipts, refusals) showed four causes, and several seeds had two.
 
-    1009115 1011718 1012050 1013941 1015941 1017491 1018809 1020392 1021085 1025179 1026123 1027334 1032183 1034282
-    1036413 1036749 1040515 1042410 1043465 1060570 1062695 1064022 1064443 1068095 1068162 1075314 1077204 1078257
-    1078968 1079119 1079139 1083782 1087949 1089609 1092919
+| Cause | Examples | Fix |
+| --- | --- | --- |
+| After an outage the client sent its backlog at the pace of its receipts, from 8 envelopes on. Envelopes that were final already took those 8. The honest term ended with most still queued. This was most of the 30 late receipts. | 1036413, 1060570, 1068162 | Only a sequencer's own refusals limit what it gets (8e31861). |
+| The restarted honest sequencer declined its first view. It had nothing to report, because the client's probes had backed off for seconds. Each liar then took 1.5 s, and one 2 s. | 1026123, 1089609, 1017491 | Rounds of starved envelopes. After two failed views, activity extends a view by half a timeout. |
+| A node that was needed had to replay 350 to 1,600 blocks, at the simulator's 100 to 180 blocks a second, while a liar added as many. | 1009115, 1036749, 1064443, 1079139 | A standby that reports does not decline for being behind. **The rest is a change of the simulator:** once the faults end, blocks more than 80 below the head replay 20 times as fast. |
+| A node that got no proposals trailed by its fetch delay, which exceeded the seed's tiny threshold. It synced its state 90 times. | 1092919 | A further sync needs a backlog that spans a second. |
 
-| Waited for | Seeds |
-| --- | --- |
-| A payment's receipt | 30 |
-| A new final block, for 5 s | 1026123, 1064443, 1079139, 1089609 |
-| Every node to be ready, for 30 s; a sequencer and an observer are still in a state sync | 1092919 |
+The simulator had charged a replayed block as much as a live one, so 1,600 blocks took 9 s with the log stopped. No policy meets 5 s then, and the
+seeds turn off the state sync that production would use. Limiting the rate of empty blocks was considered, and would not have helped 1079139.
 
-None is diagnosed. The client's [backoff](client-paths.md#hedges-caused-a-congestive-collapse) is a suspect: 12 of them pass with it capped at 1 s, 15 at 0.5 s, and 29
-with the client before it. But any change moves a seed's schedule, so only a comparison of failure rates can tell. The cap was not applied, because its
-effect on the collapse was not measured.
+The suspect had been the client's backoff of hedges, because 12 seeds passed with it capped. That was mostly the effect of moving each seed's
+schedule. `run` now prints near misses and has `--timed-liars`, because 4 cores run too few seeds to see a rate of 1 in 3,000. Of the 2,332 such seeds among
+1,000,000 to 1,019,999, where 7 had failed, none failed after the fixes and one waited over 4 s.

@@ -30,7 +30,9 @@ instead of clearing them, so real offenders are skipped again as soon as payment
 
 One liar that accuses three honest leaders looks exactly like one honest sequencer that accuses three liars. The second must get its
 turn, so the first does. Requiring ids a second old denies it the envelopes of real clients, which hedge long before that. With a
-client's key it keeps a short term in each cycle: p99 614 ms, slowest 645 ms.
+client's key it keeps a short term in each cycle: p99 614 ms, slowest 645 ms. A turn in every 5 s that may last 50 ms is already 1% of the
+payments, and is too short for an honest sequencer to clear 5 s of backlog. Only blocks that must include every standby's envelopes
+would make the turn unnecessary.
 
 ## Overload
 
@@ -43,7 +45,9 @@ shortened the term, and starved envelopes ignore excuses on purpose. 4 verifiers
 | At first, 6 s of load | 13,958 | 7,279 | 2,395 |
 | Verifiers that work over 40% of the time relay nothing, 5 s of load | 23,132 | 14,025 | 13,383 |
 
-A leader can raise a verifier's utilization only with real load. The gap to the release that remained in those runs is there without
+A leader can raise a verifier's utilization only with real load, but a colluding signer supplies that. So busy verifiers now
+[end a term with a starved envelope at 600 ms](adversaries.md#the-5-s-bound-without-a-condition), whose cost in overload was not measured by itself.
+They no longer count late heartbeats, which had cost an honest sequencer its turns at 1,000,000/s. The gap to the release that remained in those runs is there without
 reports too, and came with four times as many resent transfers.
 
 ## The length of a short term
@@ -60,4 +64,5 @@ that lasted up to 15 s longer, and with syncs slowed by 10 to 150 ms.
 Syncs of 20 to 60 ms did expose a defect on that path. Views then fail without any finality, a client resends its envelope in each
 term, and each copy counted as a waiter. From the ninth on, a sequencer with an empty pool answered `Overloaded`, up to 2,118 times in a
 run, and the client cut its window to what was outstanding. Only receipts widen it again, and expired envelopes earn none. That could
-leave a backlog at the deadline, but it is a hypothesis. A repeated request now counts once.
+leave a backlog at the deadline, but it is a hypothesis. A repeated request now counts once. With that change, 40 consecutive runs at
+d8ff4bc passed on 32 cores at a load average of 35 and more.
