@@ -83,3 +83,17 @@ Three things keep a boundary as short as a handover:
 - A message of the next epoch that overtakes the certificate is kept and handled again. Its retransmission would take 100 ms.
 
 Their separate gains were not measured.
+
+## Results
+
+| Measurement | Result |
+| --- | --- |
+| `simulate run --epochs`, 1,500 seeds | No failure in 6,618 changes of the epoch and 751 cancelled ones |
+| Real processes: a verifier that slept through 50 epochs, each of which changed every other key, and a wiped one | Both voted after 2.8 s |
+| Real processes: longest payment while 6 of 7 nodes restarted one by one, and during the switch of the protocol version | 60 and 40 ms |
+
+The last two rows are one run of `tests/test_epoch_nodes.py` with `ATTESTLOG_FULL_SCALE=1`, on loopback and a busy machine, with a small
+ledger and one payment at a time. They say nothing about a state sync of 40 million accounts.
+
+`Genesis` dereferenced to its first committee during the refactoring, which kept that commit small. It was removed afterwards, because it let
+code that ignores epochs compile. That revealed one such function, `BalanceProof::verify`, which only tests called.
