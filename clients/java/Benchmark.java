@@ -16,16 +16,19 @@ import java.util.concurrent.locks.LockSupport;
  * <p>Usage: java -cp attestlog.jar Benchmark.java CLUSTER_DIRECTORY GATEWAY_URL ACCOUNT_COUNT RATE SECONDS
  */
 public final class Benchmark {
-    private static final int WARM_UP_SECONDS = 5;
+    private static final int WARM_UP_SECONDS = 3;
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
         String token = Files.readString(directory.resolve("client/token")).strip();
         Genesis genesis = Genesis.loadFile(directory.resolve("genesis.json"));
         try (Client client = Client.builder(genesis).gateways(List.of(arguments[1]), token).build()) {
+            long accountCount = Long.parseLong(arguments[2]);
+            int rate = Integer.parseInt(arguments[3]);
+            // Interpreted code cannot keep the full rate, and would start the measurement with a backlog.
+            measurePayments(client, accountCount, rate / 4, 1);
             long firstPosition = client.readHead().endPosition();
-            String figures = measurePayments(
-                    client, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+            String figures = measurePayments(client, accountCount, rate, Integer.parseInt(arguments[4]));
             System.out.printf("{%s, \"followed_per_second\": %d}%n", figures, measureFollowing(client, firstPosition));
         }
     }

@@ -14,7 +14,7 @@ use super::server::Server;
 /// The shortest time between two requests, unless all earlier ones have their reply.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// HTTP/1.1 needs a connection for each request in flight, so the interval grows by itself for each this many.
-const REQUESTS_PER_INTERVAL: usize = 16;
+const REQUESTS_PER_INTERVAL: usize = 32;
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
 
 /// A kind of request whose items can come from several calls.
