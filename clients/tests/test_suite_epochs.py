@@ -81,3 +81,16 @@ def test_retired_keys_prove_nothing(cluster, history, connect, start_server, for
     assert get_statuses(connect(liar).look_up(transfer)) == [deceived_status]
     for trust in ((proofs, ""), ("", checkpoint)):
         assert get_statuses(connect(liar, trust=trust).look_up(transfer)) == ["pending"]
+
+
+def test_current_verifiers_confirm_an_old_block_that_has_no_link(cluster, history, connect, start_server):
+    def get_reply(request):
+        # A gateway would add the link itself.
+        server = "verifier-2" if request.query == "Lookup" else "gateway"
+        return 503 if request.query == "BoundaryLink" else forward_request(cluster, request, server)
+
+    gateway = start_server(get_reply=get_reply)
+    client = connect(gateway)
+    client.read_balance(1)
+    assert client.look_up(history.transfer)[0].position == history.outcome.entry.position
+    assert "HeaderConfirmations" in [request.query for request in gateway.requests]

@@ -106,6 +106,9 @@ impl VerifiedReads {
                     finality: batch.map(|batch| Box::new(batch.finality)),
                 }
             }
+            Query::HeaderConfirmations { height } => {
+                Answer::HeaderConfirmations(reader.collect_header_confirmations(height).await?)
+            }
             Query::AccountDenials(request) => {
                 Answer::AccountDenials(reader.collect_account_denials(request).await?)
             }

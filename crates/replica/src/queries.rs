@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
+use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
@@ -45,6 +46,7 @@ impl Replica {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
             Query::Accounts { ids, certificate } => return self.prove_accounts(ids, certificate.as_deref()),
+            Query::HeaderConfirmations { height } => (self.chain.get_head(), self.confirm_header(*height)?),
             Query::AccountDenials(request) => self.deny_account(request)?,
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
@@ -160,6 +162,15 @@ impl Replica {
         };
         let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)), terms_proof }))
+    }
+
+    fn confirm_header(&self, height: u64) -> Result<Answer, QueryError> {
+        let header = self.read_finality_proof(self.resolve_selector(BlockSelector::Height(height))?)?.header;
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
+        let confirmation = committee
+            .is_verifier(self.node)
+            .then(|| HeaderConfirmation::sign(committee, self.node, key, &header));
+        Ok(Answer::HeaderConfirmations(Vec::from_iter(confirmation)))
     }
 
     fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {

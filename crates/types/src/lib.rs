@@ -27,6 +27,7 @@ pub mod error;
 pub mod genesis;
 pub mod hash;
 pub mod header;
+pub mod header_confirmation;
 pub mod health;
 pub mod holdings;
 pub mod manifest;

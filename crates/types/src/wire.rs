@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::account_denial::{AccountDenial, DenialRequest};
 use crate::epoch::{EpochProof, Readiness};
+use crate::header_confirmation::HeaderConfirmation;
 use crate::health::HealthProblem;
 use crate::state::{BalanceProof, StateManifest};
 use crate::statement::{Claim, Subject};
@@ -196,6 +197,10 @@ pub enum Query {
     CommitHeight,
     /// Signed statements that an account does not exist.
     AccountDenials(DenialRequest),
+    /// Signed statements that the log holds the header at `height`.
+    HeaderConfirmations {
+        height: u64,
+    },
     /// What the state at a recent `height`, or at the head, says about `subject`.
     Fact {
         subject: Subject,
@@ -283,6 +288,8 @@ pub enum Answer {
     CommitHeight(u64),
     /// A verifier's own if the account does not exist, and from a gateway those of a blocking set.
     AccountDenials(Vec<AccountDenial>),
+    /// A verifier's own, and from a gateway those of a blocking set.
+    HeaderConfirmations(Vec<HeaderConfirmation>),
     /// Only a verifier of the claim's epoch signs.
     Fact {
         claim: Box<Claim>,

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::wire::{Answer, Query};
-use attestlog_types::{Committee, FinalityProof, VerifyError};
+use attestlog_types::{Committee, FinalityProof, Header, VerifyError};
 
 use super::error::ServerError;
 use super::server::Server;
+use super::verifier::is_blocking_set;
 
 impl Server {
     /// Verifies `proof`, which this server sent, and raises the verified height to its header. For a block of an
@@ -84,9 +86,29 @@ impl Server {
                     return Err(ServerError::InvalidReply(message));
                 }
                 // Headers of format 1 have no skip links.
-                Err(error) => return Err(error),
+                Err(_) => self.confirm_header(&header).await.map(|()| true)?,
             };
         Ok(self.trust.verifier.verify_finality(proof, is_confirmed)?)
+    }
+
+    /// Fails unless a blocking set of the latest committee has signed that `header` is final.
+    async fn confirm_header(&self, header: &Header) -> Result<(), ServerError> {
+        let query = Query::HeaderConfirmations { height: header.height };
+        let Answer::HeaderConfirmations(confirmations) = self.send_query(0, false, query).await? else {
+            return Err(ServerError::new_mismatch());
+        };
+        check_statement_count(confirmations.len(), 1)?;
+        let verify_all = |committee: &Committee| {
+            confirmations.iter().try_for_each(|it: &HeaderConfirmation| it.verify(committee, header))
+        };
+        let committee = self.verify_statements(verify_all).await?;
+        if is_blocking_set(&committee, confirmations.iter().map(|confirmation| confirmation.verifier)) {
+            return Ok(());
+        }
+        Err(ServerError::Inconclusive(format!(
+            "height {} is of the retired epoch {}, and less than a third of the current stake confirms it",
+            header.height, header.epoch
+        )))
     }
 }
 

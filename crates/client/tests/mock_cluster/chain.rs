@@ -169,6 +169,7 @@ impl Chain {
                     .then(|| self.prove_finality(height)),
             },
             Query::CommitHeight => Answer::CommitHeight(height),
+            Query::HeaderConfirmations { .. } => Answer::HeaderConfirmations(Vec::new()),
             Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Fact { subject, height: requested, with_signature } => {
