@@ -209,3 +209,12 @@ def test_only_min_height_reads_answer_without_a_quorum(cluster):
         assert get_statuses(client.look_up_outcomes([transfer])) == ["committed"]
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def test_reference_takes_the_spellings_of_the_gateway():
+    expected = b"ORDER-17".ljust(16, b"\0")
+    for text in ("ORDER-17", expected.hex(), "4f524445-522d-3137-0000-000000000000"):
+        assert create_transfer(1, 2, 3, reference=text).reference == expected
+        assert attestlog.create_hold(1, 2, 3, 4, reference=text).reference == expected
+    with pytest.raises(ValueError, match="neither up to 16"):
+        create_transfer(1, 2, 3, reference="seventeen letters")

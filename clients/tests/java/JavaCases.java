@@ -61,6 +61,7 @@ public final class JavaCases {
         assertEqual(operations, deserializeOperations(serializeOperations(operations)));
         assertEqual(Optional.of(new Entry.Movement(issuer, 0, 927)), entries.get(8).movement());
         assertEqual(Map.of("account", "0", "min_balance", "-5", "max_balance", "1000"), operations.get(2).parameters());
+        assertEqual(UUID.fromString("4f524445-522d-3137-0000-000000000000"), voided.withReference("ORDER-17").reference());
         assertEqual("17", operations.get(11).parameters().get("permissions"));
         Account wallet = client.readAccountAsync(0).get().orElseThrow();
         assertEqual("997 true false -5 1000", "%s %s %s %s %s".formatted(wallet.balance(), wallet.isFrozenForDebits(),

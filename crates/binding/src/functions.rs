@@ -24,6 +24,13 @@ fn run_function(request: &[u8]) -> Response {
             action.check_values().map_err(create_invalid_error)?;
             respond_with(OperationRecord::new(&Operation::new(generate_fork_safe_id(), action)))
         }
+        "parse_reference" => {
+            let text = arguments.decode::<String>()?;
+            let reference = attestlog_types::parse_reference(&text);
+            respond_with(
+                reference.map_err(|cause| create_invalid_error(format!("reference {text:?} {cause}")))?,
+            )
+        }
         "describe_operation" => respond_with(describe_action(
             arguments.decode::<OperationRecord>()?.into_operation()?.get_action(),
         )),

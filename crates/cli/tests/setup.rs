@@ -164,7 +164,7 @@ fn separate_operator_writes_the_first_disk_exactly_once() {
     assert!(!workspace.get_path("operator/data/verifier-0").exists());
 
     workspace.expect_success("keygen --dir operator --name sequencer-0");
-    workspace.expect_error("init-node --dir operator --name sequencer-0", "but the genesis lists");
+    workspace.expect_error("init-node --dir operator --name sequencer-0", "but the cluster lists");
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn token_commands_change_an_open_store() {
     workspace.expect_error("token create audit --scopes submit --dir cluster", "exists");
     let listing = workspace.expect_success("token list --dir cluster --json");
     assert!(
-        listing.contains(r#"{"name":"audit","scopes":["read"]}"#) && !listing.contains(&token),
+        listing.contains(r#"{"name":"audit","scopes":["read"],"origin":""#) && !listing.contains(&token),
         "{listing}"
     );
 

@@ -92,10 +92,11 @@ def create_transfer(
     *,
     linked: bool = False,
     code: int = 0,
-    reference: bytes = NO_REFERENCE,
+    reference: bytes | str = NO_REFERENCE,
     up_to: bool = False,
 ) -> Operation:
     """`amount` is in minor units, and with `up_to` the most that may move. `linked` ties it to the next operation."""
+    reference = _parse_reference(reference) if isinstance(reference, str) else reference
     fields = (generate_id(), debit, credit, amount, reference, code, _TRANSFER, linked, up_to, NO_REFERENCE)
     return tuple.__new__(Operation, fields)
 
@@ -108,13 +109,13 @@ def create_hold(
     *,
     linked: bool = False,
     code: int = 0,
-    reference: bytes = NO_REFERENCE,
+    reference: bytes | str = NO_REFERENCE,
 ) -> Operation:
     """Reserves `amount` and moves nothing. The id of the logged operation is the hold's."""
     hold = _create_operation(
         Kind.HOLD, linked, debit=debit, credit=credit, amount=amount, timeout_seconds=timeout_seconds
     )
-    return hold._replace(code=code, reference=reference)
+    return hold._replace(code=code, reference=_parse_reference(reference) if isinstance(reference, str) else reference)
 
 
 def create_capture(hold_id: UUID, amount: int | None = None, *, linked: bool = False) -> Operation:
@@ -162,6 +163,11 @@ def create_set_permissions(signer_index: int, permissions: Permissions, *, linke
 
 def create_revoke_signer(signer_index: int, *, linked: bool = False) -> Operation:
     return _create_operation(Kind.REVOKE_SIGNER, linked, signer=signer_index)
+
+
+def _parse_reference(text: str) -> bytes:
+    """Takes up to 16 printable ASCII characters, 32 hexadecimal digits or a UUID, as the gateway does."""
+    return call_function("parse_reference", encode_text(text)).read_array(16)
 
 
 def _create_operation(

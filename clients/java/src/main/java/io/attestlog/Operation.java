@@ -147,6 +147,11 @@ public record Operation(
         return new Operation(id, debit, credit, amount, reference, code, kind, linked, upTo, argument);
     }
 
+    /** Takes up to 16 printable ASCII characters, 32 hexadecimal digits or a UUID, as the gateway does. */
+    public Operation withReference(String reference) {
+        return withReference(new RequestWriter("parse_reference").writeText(reference).callFunction().readUuid());
+    }
+
     /** Returns what the operation asks for, as text, under the names of the HTTP API. */
     public Map<String, String> parameters() {
         RequestWriter request = new RequestWriter("describe_operation");
