@@ -1,5 +1,7 @@
 # The Python client, written from the documentation alone
 
+The package is now a [binding of the Rust core](client-bindings.md), and commit 3e4c9ac holds this one.
+
 A second implementation shows whether the format pages are enough to verify the log. This one was written from
 `formats.md`, `http-api.md`, `ledger.md`, the test vectors, `/openapi.json` and the replies of a running cluster, without
 reading the Rust source. All figures are from one 32-core AMD EPYC machine that was shared with other load (load average
