@@ -6,7 +6,7 @@ use attestlog_types::epoch::{
     SignedProposal,
 };
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
-use attestlog_types::{Hash, Header, Phase, Role, VerifyError};
+use attestlog_types::{FinalityProof, Hash, Header, Phase, Role, VerifyError};
 
 const NOW_US: u64 = 1_000_000_000;
 
@@ -233,4 +233,22 @@ fn checkpoint_excludes_a_second_history() {
     start.append_proofs(real.get_proofs(0).iter().cloned()).unwrap();
     assert_eq!(start.check_checkpoint_reached(), Ok(()));
     assert!(start.require_checkpoint(Checkpoint { block_hash: Hash::ZERO, ..checkpoint }).is_err());
+}
+
+#[test]
+fn retired_keys_cannot_pass_a_header_off_as_the_genesis() {
+    let mut fixture = Fixture::new();
+    let (mut chain, keys, genesis) = (fixture.build_chain(1), &fixture.keys, &fixture.cluster.genesis);
+    chain.require_checkpoint(chain.get_checkpoint()).unwrap();
+    assert_eq!(chain.verify_anchored_finality(&FinalityProof::new_genesis(genesis)), Ok(()));
+
+    let target = build_child(chain.get_latest().get_base_header(), 1);
+    let forged = Header { height: 0, ..build_child(genesis.get_header(), 1) };
+    let link = Header { skip_hash: Some(target.compute_hash()), ..forged };
+    let prove_header = |header| keys.prove_header(genesis.get_first_committee(), header);
+    let linked_proof = FinalityProof { header: target, descendants: vec![link], ..prove_header(link) };
+    for proof in [prove_header(forged), linked_proof] {
+        let expected = VerifyError::RetiredEpoch { epoch: 0, height: 0 };
+        assert_eq!(chain.verify_anchored_finality(&proof), Err(expected));
+    }
 }

@@ -183,7 +183,7 @@ impl EpochChain {
     pub fn check_anchor(&self, header: &Header) -> Result<(), VerifyError> {
         let (epoch, height) = (header.epoch, header.height);
         match self.get_proof(epoch) {
-            Some(proof) if proof.boundary != *header && height > 0 => {
+            Some(proof) if proof.boundary != *header && header != self.genesis.get_header() => {
                 Err(VerifyError::RetiredEpoch { epoch, height })
             }
             _ => Ok(()),
