@@ -1,8 +1,8 @@
 //! A blocking set makes a history complete, and one honest observer that of a pruned period.
 
-use attestlog_client::Reader;
+use attestlog_client::{Reader, generate_id};
 use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryError, QueryReply};
-use attestlog_types::{NodeIndex, ResultCode};
+use attestlog_types::{Action, NodeIndex, Operation, OperationKind, ResultCode};
 
 use crate::cluster::*;
 
@@ -88,5 +88,21 @@ async fn silent_observer_does_not_fail_the_history_of_a_pruned_period() {
     let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
     cluster.set_query_handler([OBSERVER], |_, _, _| None);
     let expected = cluster.lock_chain().list_entries();
+    assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
+}
+
+#[tokio::test]
+async fn history_of_a_pruned_period_holds_captures_and_voids() {
+    let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
+    let Operation { debit, credit, .. } = create_transfer(1);
+    let hold = Action::Hold { debit, credit, amount: 1, timeout_seconds: 86_400 };
+    let hold_ids = [generate_id(), generate_id()];
+    cluster.commit_operations(hold_ids.map(|id| Operation::new(id, hold)).into());
+    let resolutions =
+        [Action::Capture { hold_id: hold_ids[0], amount: None }, Action::Void { hold_id: hold_ids[1] }];
+    cluster.commit_operations(resolutions.map(|action| Operation::new(generate_id(), action)).into());
+    let expected = cluster.lock_chain().list_entries();
+    assert!(expected.iter().all(|logged| logged.entry.result == ResultCode::Committed));
+    assert_eq!(expected.last().unwrap().entry.operation.kind, OperationKind::Void);
     assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
 }

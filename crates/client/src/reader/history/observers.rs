@@ -26,8 +26,7 @@ impl Reader {
                 return Err(make_mismatch_error());
             };
             let is_requested = |logged: &LoggedEntry| {
-                let operation = &logged.entry.operation;
-                (operation.debit == account || operation.credit == account)
+                logged.entry.iter_accounts().any(|named| named == account)
                     && logged.position >= from_position
                     && (from_us..to_us).contains(&logged.timestamp_us)
             };
