@@ -231,7 +231,9 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                     }
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, committee.get_stake(verifier), reply);
-                    quorum_height = find_quorum_bound(committee, &replies.heights);
+                    // The previous committee signed the boundary, so a quorum of this one may report less.
+                    quorum_height = find_quorum_bound(committee, &replies.heights)
+                        .map(|height| height.max(committee.get_base_header().height));
                 }
                 () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
                     if transport.get_committee().epoch != committee.epoch {

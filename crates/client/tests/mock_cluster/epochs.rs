@@ -134,3 +134,19 @@ async fn submitter_learns_an_epoch_from_a_receipt() {
     assert!(matches!(outcomes[..], [Outcome::Committed(_)]));
     assert_eq!(reader.get_committee().epoch, 1);
 }
+
+#[tokio::test]
+async fn fresh_read_covers_the_boundary_that_the_new_verifiers_have_not_signed() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.nodes.retain(|node| !MAJORITY.contains(&node.id)));
+    let boundary_height = cluster.lock_chain().get_height();
+    cluster.set_query_handler(MINORITY, move |chain, node, query| {
+        let is_lagging = matches!(query, Query::CommitHeight);
+        Some(chain.answer_query_at(node, boundary_height - u64::from(is_lagging), query))
+    });
+    let reader = cluster.create_reader();
+    assert_eq!(reader.search_epochs().await.get_latest().epoch, 1);
+    for _ in 0..2 {
+        assert_eq!(reader.confirm_fresh_height().await.unwrap(), boundary_height);
+    }
+}
