@@ -13,6 +13,8 @@ pub type ClientId = u64;
 
 /// What one envelope counts for, in operations, so that the pool holds about as many blocks of either kind.
 const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
+/// The bytes of an attachment that take the same share of a block as one operation.
+const BYTES_PER_WEIGHT: usize = MAX_BLOCK_BODY_BYTES / MAX_BLOCK_ENTRIES;
 
 /// The connection that submitted an envelope. Each has its own queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +56,8 @@ impl PooledEnvelope {
     }
 
     pub(crate) fn get_weight(&self) -> usize {
-        self.envelope.get_operations().len().max(MIN_ENVELOPE_WEIGHT)
+        let attachment_weight = self.envelope.get_attachment().map_or(0, <[u8]>::len) / BYTES_PER_WEIGHT;
+        self.envelope.get_operations().len().max(MIN_ENVELOPE_WEIGHT).max(attachment_weight)
     }
 }
 
@@ -237,7 +240,7 @@ impl EnvelopePool {
 #[cfg(test)]
 mod tests {
     use attestlog_types::testing::TestCluster;
-    use attestlog_types::{Operation, TransferId};
+    use attestlog_types::{Action, MAX_ATTACHMENT_BYTES, Operation, TransferId, compute_attachment_hash};
 
     use super::*;
 
@@ -264,6 +267,22 @@ mod tests {
             pool.push_envelope(FIRST_CLIENT, PooledEnvelope::new(envelope));
         }
         assert_eq!(list_debits(&pool.take_block(&[], 2, 10)), [2, 4, 0, 1, 3]);
+    }
+
+    #[test]
+    fn attachments_count_towards_the_capacity() {
+        let cluster = TestCluster::new(&[1], 1, 0);
+        let attachment = vec![0; MAX_ATTACHMENT_BYTES];
+        let action = Action::ActivateEpoch { attachment_hash: compute_attachment_hash(&attachment) };
+        let operation = Operation::new(TransferId::new(1, 1), action);
+        let envelope =
+            Envelope::sign_with_attachment(&cluster.genesis, 0, &cluster.signer_key, operation, &attachment);
+        let (mut pool, pooled) =
+            (EnvelopePool::new(MAX_BLOCK_ENTRIES), PooledEnvelope::new(envelope.unwrap()));
+        while pool.has_capacity_for(FIRST_CLIENT) {
+            pool.push_envelope(FIRST_CLIENT, pooled.clone());
+        }
+        assert_eq!(pool.get_operation_count() * MAX_ATTACHMENT_BYTES, MAX_BLOCK_BODY_BYTES);
     }
 
     #[test]
