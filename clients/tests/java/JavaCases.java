@@ -132,6 +132,7 @@ public final class JavaCases {
             client.close();
             assertEqual(Outcome.Status.PENDING, inProgress.get().status());
             assertThrows(IllegalStateException.class, client::readHead);
+            assertThrows(IllegalStateException.class, client::verifiedHeight);
             client.close();
         }
     }

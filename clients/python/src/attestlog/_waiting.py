@@ -10,6 +10,8 @@ from ._messages import Reader, open_response
 from ._native import CompletionQueue, Session
 
 _LOG_RECORD_ID = 0
+# A signal that arrives just before `poll`, or on another thread, does not interrupt it.
+_SIGNAL_CHECK_INTERVAL_MS = 250
 _logger = logging.getLogger("attestlog")
 
 
@@ -19,13 +21,13 @@ def _log_record(record: bytes) -> None:
 
 
 def run_call(session: Session, request: bytes) -> Reader:
-    """Blocks in `select`, so that signal handlers run and gevent can switch."""
+    """Blocks in `select`, so that signal handlers run."""
     queue, poller = CompletionQueue(), select.poll()
     poller.register(queue, select.POLLIN)
     try:
         session.start_call(queue, 1, request)
         while True:
-            poller.poll()
+            poller.poll(_SIGNAL_CHECK_INTERVAL_MS)
             for call_id, response in queue.take_completions():
                 if call_id != _LOG_RECORD_ID:
                     return open_response(response)

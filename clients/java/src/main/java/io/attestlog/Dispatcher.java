@@ -108,6 +108,7 @@ final class Dispatcher {
                 }
                 executor.startTasks();
             }
+            session.releaseHandle();
         } catch (RuntimeException | Error failure) {
             synchronized (this) {
                 isClosed = true;

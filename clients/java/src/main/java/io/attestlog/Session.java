@@ -3,12 +3,13 @@ package io.attestlog;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 
-/** A native session, which lives until this object is unreachable. */
+/** A native session, which lives until it is released or this object is unreachable. */
 final class Session {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final long handle;
     private final Cleaner.Cleanable cleanable;
+    private volatile boolean isReleased;
 
     Session(RequestWriter settings) {
         long handle = ResponseReader.openResponse(Native.openSession(settings.toBytes())).readLong();
@@ -17,6 +18,9 @@ final class Session {
     }
 
     ResponseReader callMethod(RequestWriter request) {
+        if (isReleased) {
+            throw new IllegalStateException("the client is closed");
+        }
         try {
             return ResponseReader.openResponse(Native.callMethod(handle, request.toBytes()));
         } finally {
@@ -25,6 +29,7 @@ final class Session {
     }
 
     void releaseHandle() {
+        isReleased = true;
         cleanable.clean();
     }
 }
