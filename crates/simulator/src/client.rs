@@ -246,9 +246,9 @@ impl Client {
         }
     }
 
-    /// "Unavailable" is a final answer only from a node that has pruned, for an id older than the retention.
+    /// "Unavailable" is a final answer only from a node that has pruned or says so, for an id older than the retention.
     fn record_pruned_ids(&mut self, world: &World, replica: &Replica, answer: &LookupAnswer) {
-        let has_pruned = replica.chain.get_reader().get_pruned_height() > 0;
+        let has_pruned = replica.chain.get_reader().get_pruned_height() > 0 || !answer.pruned.is_empty();
         let Some(retention_us) = world.setup.retention_us.filter(|_| has_pruned) else { return };
         let head_us = replica.chain.get_head().timestamp_us;
         let is_old = |id: &&TransferId| replica.genesis.get_id_window_us(id).start() + retention_us < head_us;

@@ -92,13 +92,22 @@ impl LogReader {
         count_heights(&subtract_ranges(ranges, self.log.state.read().policy.accepted_losses.clone()))
     }
 
-    /// Returns whether `error` is for a block that was pruned or accepted as lost, so that no retry will succeed.
+    /// Returns whether `error` is for a block that was pruned, has expired or was accepted as lost, so that no retry
+    /// will succeed. A wiped node never fetches the expired blocks, and so may never have pruned.
     pub fn is_permanent_absence(&self, error: &StorageError) -> bool {
         let (StorageError::NotHeld { height } | StorageError::Damaged { height, .. }) = *error else {
             return false;
         };
         let state = self.log.state.read();
-        height <= state.pruned_height || has_overlap(&state.policy.accepted_losses, &(height..=height))
+        let is_expired = |expiry_us| {
+            state
+                .compute_ranges()
+                .iter()
+                .any(|range| range.first_height > height && range.first_timestamp_us < expiry_us)
+        };
+        height <= state.pruned_height
+            || state.compute_expiry_us().is_some_and(is_expired)
+            || has_overlap(&state.policy.accepted_losses, &(height..=height))
     }
 
     /// Replaces the heights whose loss the operator has accepted. The log does not store them, because they
