@@ -19,8 +19,8 @@ use self::epochs::add_spare_nodes;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
-    Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, Parameter, SECOND, Setup, Simulation,
+    Strategy, Usage, Violation, ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, and from then on for each payment.
@@ -140,6 +140,14 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
         setup.core.max_block_operations *= 8;
     }
     choose_adversaries(&mut setup, rng);
+    // Valid payments have no quota, so a coalition's signer can fill every block.
+    if setup.strategy.is_set(Parameter::Padding)
+        && setup.adversaries.values().any(|it| *it == Behavior::Coalition)
+    {
+        let capacity = setup.core.max_block_operations as u64 * SECOND / setup.core.min_block_spacing_us;
+        setup.max_usage.executed_entries =
+            capacity.clamp(MAX_USAGE.executed_entries, 2 * MAX_USAGE.executed_entries);
+    }
     // These can keep a standby 20 blocks or entries behind, and each state sync would leave a new gap in its log.
     if setup.adversaries.values().any(|it| matches!(it, Behavior::Coalition | Behavior::StarveStandbys)) {
         setup.core.state_sync_threshold.iter_mut().for_each(|threshold| threshold.fixed_cost *= 100);

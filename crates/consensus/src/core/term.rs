@@ -252,7 +252,14 @@ impl Core {
             return true;
         }
         let end_us = self.view.entered_us.saturating_add(self.config.term_us);
-        self.clock.poll_deadline(end_us.min(self.find_short_term_end_us().unwrap_or(u64::MAX)))
+        // A configured term below the short one would give the honest sequencer less time than each liar takes.
+        let end_us = match self.find_short_term_end_us() {
+            Some(short_end_us) => {
+                short_end_us.min(end_us.max(self.view.entered_us + self.config.short_term_us))
+            }
+            None => end_us,
+        };
+        self.clock.poll_deadline(end_us)
     }
 
     fn end_term(&mut self, term: &mut Term) {

@@ -101,18 +101,22 @@ fn state_sync_resumes_soon_after_its_requests_were_lost() {
 /// It follows the log by replay, and each fetch delay leaves it a backlog above the tiny threshold.
 #[test]
 fn node_that_gets_no_proposals_does_not_repeat_its_state_sync() {
+    const OBSERVER: NodeIndex = 6;
+    let is_syncing = |it: &Simulation| {
+        it.get_status(OBSERVER).is_some_and(|it| matches!(it.stall_reason, Some(StallReason::StateSync(_))))
+    };
     let mut setup = create_setup(1, &[1; 4], 12);
     (setup.submitter_count, setup.payment_interval_us) = (2, 10 * MILLISECOND);
-    setup.core.term_us = 3_600 * SECOND;
+    (setup.observer_count, setup.core.term_us) = (1, 3_600 * SECOND);
     let mut simulation = start_cluster(setup);
-    let leader = simulation.get_status(NODE).unwrap().sequencer;
-    simulation.block_link(leader, NODE);
-    simulation.pause_node(NODE, 2 * SECOND);
+    let leader = simulation.get_status(OBSERVER).unwrap().sequencer;
+    simulation.block_link(leader, OBSERVER);
+    simulation.pause_node(OBSERVER, 2 * SECOND);
     simulation.run_until(TIMEOUT_US, "the state sync to begin", is_syncing).unwrap();
     simulation.run_for(3 * SECOND).unwrap();
     for _ in 0..300 {
         simulation.run_for(10 * MILLISECOND).unwrap();
         assert!(!is_syncing(&simulation));
     }
-    assert!(simulation.get_status(NODE).unwrap().final_height + 200 > simulation.get_published_height());
+    assert!(simulation.get_status(OBSERVER).unwrap().final_height + 200 > simulation.get_published_height());
 }
