@@ -58,6 +58,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         .find_member(&directory.load_epoch_chain()?, name)
         .map(drop)
         .or_else(|error| directory.get_node_key_path(name).exists().then_some(()).ok_or(error))?;
+    // Neither must an unusable key. Which key signs is known only once the log is open.
+    directory.load_node_key(name)?;
     let config = directory.load_node_config(name)?;
     check_address_space()?;
     let data_directory = directory.get_data_directory(name)?;
