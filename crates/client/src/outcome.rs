@@ -166,6 +166,10 @@ pub enum PendingCause {
     FirstAttemptUnread { position: u64 },
     #[error("the ids cannot enter the log; sign the group again with new ids and the same idempotency key")]
     UnusableIds,
+    #[error(
+        "the ledger's capacity for idempotency keys is full; repeat the request later under the same key"
+    )]
+    KeyCapacityExceeded,
 }
 
 /// What the log says about an id.

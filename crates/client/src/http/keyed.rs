@@ -37,6 +37,11 @@ impl Client {
             let reports = Vec::from_iter(collector.into_reports());
             match find_next_step(&Vec::from_iter(reports.iter().map(|report| report.outcome.clone()))) {
                 None => return Ok(reports),
+                Some(Step::ProbeKey) if matches!(cause, PendingCause::KeyCapacityExceeded) => break,
+                Some(Step::ProbeKey) => {
+                    cause = PendingCause::KeyCapacityExceeded;
+                    replace_ids(&mut group, std::iter::repeat_with(generate_fork_safe_id));
+                }
                 Some(Step::RenewIds) => {
                     cause = PendingCause::UnusableIds;
                     replace_ids(&mut group, std::iter::repeat_with(generate_fork_safe_id));

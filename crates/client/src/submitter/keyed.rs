@@ -72,6 +72,9 @@ fn report_outcomes(on_outcome: &Callback, range: Range<usize>, outcomes: impl It
 pub(crate) enum Step {
     /// The attempt bound no key and changed nothing. Another attempt may have paid, so `Expired` would be false.
     RenewIds,
+    /// The first member got `capacity_exceeded`. If that capacity is the one for keys, the key is not bound and another
+    /// attempt may still pay. New ids tell the cases apart, since a bound key gives them `duplicate_key`.
+    ProbeKey,
     /// The key belongs to the group at this log position.
     ReadFirstAttempt(u64),
 }
@@ -84,6 +87,9 @@ pub(crate) fn find_next_step(outcomes: &[Outcome]) -> Option<Step> {
         if let Some(Effect::DuplicateKey { first_position }) = receipt.get_entry().effect {
             return Some(Step::ReadFirstAttempt(first_position));
         }
+    }
+    if let Some(Outcome::Rejected { reason: ResultCode::CapacityExceeded, .. }) = outcomes.first() {
+        return Some(Step::ProbeKey);
     }
     let has_unusable_id = outcomes
         .iter()
@@ -131,11 +137,11 @@ impl OpenGroup {
                         Err(error) => tracing::debug!(position, "cannot read a first attempt: {error}"),
                     }
                 }
-                Step::RenewIds if !self.can_renew_ids => {
+                Step::RenewIds | Step::ProbeKey if !self.can_renew_ids => {
                     self.cause = PendingCause::UnusableIds;
                     return None;
                 }
-                Step::RenewIds => {
+                Step::RenewIds | Step::ProbeKey => {
                     renew_ids(&shared.reader, &mut self.operations);
                     let content = Content::Unsigned(self.operations.clone().into());
                     let queue = |on_outcome| shared.queue_content(content, on_outcome);
@@ -145,7 +151,11 @@ impl OpenGroup {
                                 step = next_step;
                                 continue;
                             }
-                            Some(Step::RenewIds) => {}
+                            Some(Step::ProbeKey) if matches!(step, Step::ProbeKey) => {
+                                self.cause = PendingCause::KeyCapacityExceeded;
+                                return None;
+                            }
+                            Some(next_step) => step = next_step,
                             None => return Some(outcomes),
                         },
                         Err(SubmitError::Overloaded { .. }) => {}

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use attestlog_client::{Outcome, PendingCause, SubmitterConfig};
+use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id};
 use attestlog_types::wire::{Answer, Query, QueryError};
-use attestlog_types::{KeyHash, Operation, ResultCode};
+use attestlog_types::{Action, KeyHash, Operation, ResultCode};
 
 use crate::cluster::*;
 
@@ -135,4 +135,37 @@ async fn concurrent_retries_get_their_own_first_attempts_across_blocks() {
     assert_eq!(describe_outcomes(&outcomes), ["committed"; 32]);
     let expected_positions = indexes.iter().flat_map(|index| [0, 3, 4, 5].map(|offset| 2 * index + offset));
     assert_eq!(list_positions(&outcomes), Vec::from_iter(expected_positions));
+}
+
+/// The first attempt may be delayed and pay later, so a final rejection would invite a second payment under a new key.
+#[tokio::test]
+async fn group_is_pending_while_the_capacity_for_keys_is_full() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.limits.max_keys = 1);
+    let other_key = Some(KeyHash::new("default", "order-16").unwrap());
+    cluster.commit_operations(vec![Operation { idempotency_key: other_key, ..create_transfer(7) }]);
+    let submitter = cluster.start_submitter().await;
+    let outcomes = submitter.submit(create_attempt()).await.unwrap();
+    let is_pending =
+        |outcome: &Outcome| matches!(outcome, Outcome::Pending(PendingCause::KeyCapacityExceeded));
+    assert!(outcomes.iter().all(is_pending), "{outcomes:?}");
+
+    cluster.lock_chain().end_epoch(|config| config.limits.max_keys = 100);
+    assert_eq!(describe_outcomes(&submitter.submit(create_attempt()).await.unwrap()), ["committed"; 2]);
+    assert_eq!(count_payments(&cluster), 3);
+}
+
+#[tokio::test]
+async fn rejection_for_another_capacity_is_final() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.limits.max_holds = 1);
+    let create_hold = || {
+        Operation::new(generate_id(), Action::Hold { debit: 1, credit: 2, amount: 5, timeout_seconds: 900 })
+    };
+    cluster.commit_operations(vec![create_hold()]);
+    let outcomes = cluster.start_submitter().await.submit(vec![add_key(create_hold())]).await.unwrap();
+    assert!(
+        matches!(outcomes[..], [Outcome::Rejected { reason: ResultCode::CapacityExceeded, .. }]),
+        "{outcomes:?}"
+    );
 }
