@@ -1,4 +1,4 @@
-//! One filter over all runs: it maps a key to the few pages that may hold it, in about 7.5 bytes a key.
+//! One filter over all runs: it maps a key to the few pages that may hold it, in about 8 bytes a key.
 //!
 //! 16 bits of a keyed hash select a shard, and 24 more are stored as a tag beside the page's number. A shard is a small
 //! hash table addressed by tag, so it can be rebuilt from its own cells, without reading a run. All shards lie in one
@@ -22,6 +22,8 @@ const TAG_MASK: u32 = (1 << TAG_BITS) - 1;
 const PAGE_BITS: u32 = 24;
 const PAGE_MASK: u64 = (1 << PAGE_BITS) - 1;
 const BUCKET_CELLS: usize = 10;
+/// The `len` of a full bucket that is the first home of an entry in the overflow set.
+const OVERFLOWED: u32 = BUCKET_CELLS as u32 + 1;
 /// Holds the keys of all page numbers.
 const MAX_SHARD_BUCKETS: usize = 8192;
 /// A sweep begins at the first load, aims at the second, and ends before the load has risen by the third.
@@ -130,6 +132,7 @@ impl Shards {
         let ([first, second], buckets) = (self.get_homes(entry), &mut self.buckets[..]);
         let bucket = &mut buckets[if buckets[first].len <= buckets[second].len { first } else { second }];
         if bucket.is_full() {
+            buckets[first].len = OVERFLOWED;
             self.entry_count += usize::from(self.overflow.insert(entry));
             return;
         }
@@ -243,7 +246,7 @@ impl KeyFilter {
                 .iter()
                 .fold(false, |is_found, low_tag| is_found | (*low_tag == first_entry.get_tag() as u16))
         };
-        let may_overflow = buckets[0].is_full() & buckets[1].is_full();
+        let may_overflow = buckets[0].len == OVERFLOWED;
         if !(has_low_tag(buckets[0]) | has_low_tag(buckets[1]) | may_overflow) {
             return Vec::new();
         }
