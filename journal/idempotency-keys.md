@@ -59,6 +59,6 @@ figure from before that. On one machine with a load average of about 100 and two
 [performance.md](../docs/performance.md#holds-and-keys) has the figures, for 7481f2b. Latency and the wiped verifier's time meet their aims, at 93 million keys: the preload reached 320,000/s and not the 600,000/s that I had planned for. Two aims are missed.
 
 - Memory. The two verifiers that were wiped after the preload held 3.8 GiB. The others held 4.1 to 4.2 GiB, three minutes after that overload. The mappings are the same in both, so the difference should be heap. A cluster that reaches the
-  same state at 25,000/s was not measured. Packing the account index tighter (7481f2b) had saved about 110 MB.
+  same state at 25,000/s was not measured. Packing the account index tighter (7481f2b) made it 110 MB smaller, by calculation.
 - The highest rate with keys and holds is 32% and 43% of the plain one, against an aim of half. On one machine the executor thread is the limit, at 0.96 µs an operation against 0.48, spread over the filter, the
   holds' indexes and four more trees.
