@@ -51,11 +51,9 @@ fn four_sites_skip_a_delayed_or_censoring_sequencer_and_no_healthy_one() {
     assert!(healthy.skip_reason.is_none() && !healthy.skips_honest_sequencer);
     // A payment crosses between sites four times, at about 16 ms each, and not six.
     assert!(healthy.p50_us < 90 * MILLISECOND && healthy.p99_us <= 140 * MILLISECOND, "{healthy:?}");
-    // The faulty sequencer's site loses its collector, so its clients cross six times again.
-    let without_collector = FaultOutcome { p99_us: healthy.p99_us + 2 * 15 * MILLISECOND, ..healthy };
     let uplink = Uplink { delay_us: 100 * MILLISECOND, ..Uplink::default() };
     for fault in [SequencerFault::Link(uplink), SequencerFault::OneLiar(Behavior::Censor)] {
-        assert!(require_bounds(create_setup(4), fault, &without_collector).is_some());
+        assert!(require_bounds(create_setup(4), fault, &healthy).is_some());
     }
 }
 
