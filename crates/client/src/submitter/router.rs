@@ -285,6 +285,9 @@ impl Router {
                 self.awaiting_leader.insert(request_id);
             }
         }
+        if self.congestion.is_congested(now) {
+            self.restart_windows(index);
+        }
         // A liar's claim to accept can have emptied `awaiting_leader`, and a timer can miss a short term.
         let is_old = |route: &Route| route.was_overloaded || now >= route.start_time + RESEND_INTERVAL / 2;
         let old_routes = self.routes.iter().filter(|(_, route)| is_old(route));
@@ -377,6 +380,7 @@ impl Router {
     }
 
     fn run_timers(&mut self, now: Instant) {
+        self.detect_backlog(now);
         for index in 0..self.sequencers.len() {
             if self.sequencers[index].superseded_at.take_if(|time| *time <= now).is_some() {
                 self.suspect_sequencer(index);

@@ -16,6 +16,8 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 const RESTART_WINDOW: usize = 1024;
 /// The same at a sequencer that offers forwarding, whose pool hundreds of clients share.
 const SHARED_RESTART_WINDOW: usize = 32;
+/// A few old envelopes may be censored, or be ones that no block can hold.
+const MIN_BACKLOG_ROUTE_COUNT: usize = 128;
 /// A client with fewer unresolved envelopes sends the leader few packets.
 const MIN_BUSY_ROUTE_COUNT: usize = 8;
 
@@ -39,7 +41,11 @@ impl Congestion {
     /// Returns whether refusals and receipts both arrive, as in a real overload. Further copies then only add to it.
     pub fn is_congested(&self, now: Instant) -> bool {
         self.last_overload_time.is_some_and(|time| now < time + OVERLOAD_DURATION)
-            && self.last_receipt.is_some_and(|(time, _)| now < time + RECEIPT_DURATION)
+            && self.has_recent_receipt(now)
+    }
+
+    fn has_recent_receipt(&self, now: Instant) -> bool {
+        self.last_receipt.is_some_and(|(time, _)| now < time + RECEIPT_DURATION)
     }
 }
 
@@ -47,11 +53,24 @@ impl Router {
     pub(super) fn record_overload(&mut self, now: Instant) {
         let is_new = !self.congestion.is_congested(now);
         self.congestion.last_overload_time = Some(now);
-        for (index, sequencer) in self.sequencers.iter_mut().enumerate().filter(|_| is_new) {
-            let window =
-                if self.selector.is_offering(index) { SHARED_RESTART_WINDOW } else { RESTART_WINDOW };
-            sequencer.channels.iter_mut().for_each(|channel| channel.limit_window(window));
+        if is_new {
+            (0..self.sequencers.len()).for_each(|index| self.restart_windows(index));
         }
+    }
+
+    /// A sequencer that lacks the time to read its connections refuses nothing, so a backlog counts as a refusal.
+    pub(super) fn detect_backlog(&mut self, now: Instant) {
+        if self.routes.len() >= MIN_BACKLOG_ROUTE_COUNT
+            && !self.compute_backoff(now).is_zero()
+            && self.congestion.has_recent_receipt(now)
+        {
+            self.record_overload(now);
+        }
+    }
+
+    pub(super) fn restart_windows(&mut self, index: usize) {
+        let window = if self.selector.is_offering(index) { SHARED_RESTART_WINDOW } else { RESTART_WINDOW };
+        self.sequencers[index].channels.iter_mut().for_each(|channel| channel.limit_window(window));
     }
 
     /// Returns whether some sequencer has so many clients that it offers forwarding.

@@ -402,3 +402,20 @@ fn after_an_overload_a_shared_leader_gets_a_backlog_in_doubling_steps() {
     let counts: Vec<_> = (0..4).map(serve_window).collect();
     assert!(counts[0] == 32 && counts.windows(2).all(|pair| pair[1] >= pair[0] * 3 / 2), "{counts:?}");
 }
+
+#[test]
+fn backlog_without_refusals_is_neither_sent_again_whole_nor_looked_up() {
+    let mut fixture = Fixture::with_standbys(false);
+    (1..=5000).for_each(|request_id| fixture.add_envelope(request_id));
+    fixture.advance_ms(0);
+    fixture.receive_receipt_after_ms(1100, 0, 1);
+    fixture.advance_ms(0);
+    fixture.router.handle_found_envelopes(&[2], fixture.now);
+    assert!(fixture.router.take_probes().len() <= 2);
+    for (previous, next) in [(0, 1), (1, 0)] {
+        fixture.set_accepting(previous, false);
+        fixture.set_accepting(next, true);
+        let copy_count = fixture.advance_ms(0).len();
+        assert!((1024..1030).contains(&copy_count), "{copy_count} copies for sequencer {next}");
+    }
+}
