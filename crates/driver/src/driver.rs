@@ -146,7 +146,7 @@ impl Driver {
     }
 
     fn report_pool_size<H: Host>(&mut self, host: &mut H) -> Result<(), H::Error> {
-        let operation_count = self.replica.submissions.lock().get_pending_operation_count();
+        let operation_count = self.replica.submissions.lock().estimate_backlog();
         self.handle_input(host, Input::PendingOperations(operation_count))
     }
 

@@ -16,6 +16,9 @@ const MIN_ENVELOPE_WEIGHT: usize = MAX_BLOCK_ENTRIES / MAX_BLOCK_ENVELOPES;
 /// The bytes of an attachment that take the same share of a block as one operation.
 const BYTES_PER_WEIGHT: usize = MAX_BLOCK_BODY_BYTES / MAX_BLOCK_ENTRIES;
 
+/// A quarter of the envelopes of a block.
+const MIN_BACKLOG_WEIGHT: usize = MAX_BLOCK_ENTRIES / 4;
+
 /// The connection that submitted an envelope. Each has its own queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Origin {
@@ -105,6 +108,11 @@ impl EnvelopePool {
 
     pub fn get_operation_count(&self) -> usize {
         self.operation_count
+    }
+
+    /// Returns the operation count, or more once hundreds of small envelopes fill a good part of a block.
+    pub fn estimate_backlog(&self) -> usize {
+        self.operation_count.max(if self.weight >= MIN_BACKLOG_WEIGHT { self.weight / 2 } else { 0 })
     }
 
     /// A full pool still admits a client that holds less than an equal part of its source's share, until
@@ -296,6 +304,16 @@ mod tests {
         assert!(pool.take_block(&included, MAX_BLOCK_ENTRIES, 0).is_empty());
         assert!(pool.take_block(&included[..1], 100, 0).is_empty());
         assert_eq!(list_debits(&pool.take_block(&included[..1], 300, 0)), [0, 1]);
+    }
+
+    #[test]
+    fn thousand_single_transfers_are_a_backlog() {
+        let (pooled, mut pool) = (create_envelope(&TestCluster::new(&[1], 1, 0), 1, 1), EnvelopePool::new(0));
+        let estimates = [1023, 1].map(|count| {
+            (0..count).for_each(|_| _ = pool.push_envelope(FIRST_CLIENT, pooled.clone()));
+            pool.estimate_backlog()
+        });
+        assert_eq!(estimates, [1023, 8192]);
     }
 
     #[test]

@@ -118,6 +118,11 @@ impl Submissions {
         self.pool.get_operation_count()
     }
 
+    /// What the core gets as its pending operations. A full pool of single transfers would hardly count as a backlog.
+    pub fn estimate_backlog(&self) -> usize {
+        self.pool.estimate_backlog()
+    }
+
     /// Pools an envelope, whose signature need not be verified yet. Returns whether the core should be
     /// told the pool's size: it was empty, or has passed a multiple of `REPORT_STEP_OPERATIONS`.
     pub fn submit_envelope(
@@ -196,7 +201,7 @@ impl Submissions {
         if !self.pool.has_capacity_for(origin) {
             return Err(OVERLOADED);
         }
-        let count_steps = |pool: &EnvelopePool| pool.get_operation_count().div_ceil(REPORT_STEP_OPERATIONS);
+        let count_steps = |pool: &EnvelopePool| pool.estimate_backlog().div_ceil(REPORT_STEP_OPERATIONS);
         let previous_steps = count_steps(&self.pool);
         let source = self.describe_source(origin, &pooled);
         let key = self.pool.push_envelope(origin, pooled);
