@@ -174,15 +174,8 @@ impl Router {
 
     /// Removes an envelope whose valid receipt sequencer `index` sent, and judges the paths that it took.
     pub fn handle_receipt(&mut self, index: usize, request_id: RequestId, now: Instant) {
-        let Some(&Route {
-            operation_count,
-            start_time,
-            selection,
-            first_hedge_time,
-            was_overloaded,
-            tests_fallback,
-            ..
-        }) = self.routes.get(&request_id)
+        let Some(&Route { start_time, selection, first_hedge_time, was_overloaded, tests_fallback, .. }) =
+            self.routes.get(&request_id)
         else {
             return;
         };
@@ -204,7 +197,7 @@ impl Router {
             }
         }
         self.latency.record_receipt(start_time, now);
-        self.congestion.record_receipt(start_time, operation_count, now);
+        self.congestion.record_receipt(start_time, now);
         let was_overtaken = |sequencer: &Sequencer| {
             sequencer.is_accepting
                 && !sequencer.is_suspect
@@ -297,10 +290,8 @@ impl Router {
         }
         // A liar's claim to accept can have emptied `awaiting_leader`, and a timer can miss a short term.
         let is_old = |route: &Route| route.was_overloaded || now >= route.start_time + RESEND_INTERVAL / 2;
-        let old_routes =
-            self.routes.iter().filter(|(id, route)| is_old(route) && !self.is_in_moving_queue(**id, now));
-        let old_ids: Vec<_> = old_routes.map(|(request_id, _)| *request_id).collect();
-        self.awaiting_leader.extend(old_ids);
+        let old_routes = self.routes.iter().filter(|(_, route)| is_old(route));
+        self.awaiting_leader.extend(old_routes.map(|(request_id, _)| *request_id));
         let request_ids = mem::take(&mut self.awaiting_leader);
         self.route_envelopes(request_ids);
     }
@@ -406,7 +397,6 @@ impl Router {
     fn handle_late_envelope(&mut self, request_id: RequestId, now: Instant) {
         let is_held = (0..self.sequencers.len()).any(|index| self.is_held(index, request_id));
         let (backoff, is_queued) = (self.compute_backoff(now), self.is_queued(request_id, now));
-        let is_moving = is_queued && self.is_in_moving_queue(request_id, now);
         let min_hedge_operations = if self.is_cluster_shared() { MIN_SHARED_HEDGE_OPERATIONS } else { 0 };
         let route = self.routes.get_mut(&request_id).expect("a timer has a route");
         let (age, hedge_delay) = (now - route.start_time, self.latency.get_hedge_delay());
@@ -420,7 +410,7 @@ impl Router {
         let is_permitted = (!is_rationed || self.next_rationed_hedge_time.is_none_or(|time| time <= now))
             && (route.first_hedge_time.is_some() || self.hedged_operation_count < MAX_HEDGED_OPERATIONS);
         if !is_permitted {
-            if (age >= RESEND_INTERVAL && !is_moving)
+            if age >= RESEND_INTERVAL
                 || (!route.was_overloaded && !is_queued && is_held && age >= 4 * hedge_delay)
             {
                 self.route_to_leader(request_id);

@@ -47,10 +47,6 @@ impl Channel {
         self.held.contains(&request_id)
     }
 
-    pub fn has_envelope(&self, request_id: RequestId) -> bool {
-        self.is_holding(request_id) || self.queued.contains(&request_id)
-    }
-
     /// Returns the held and the queued envelopes.
     pub fn list_envelopes(&self) -> BTreeSet<RequestId> {
         &self.held | &self.queued

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Path, RequestId, Router};
+use super::{RequestId, Router};
 
 const RECEIPT_DURATION: Duration = Duration::from_secs(1);
 /// A client that keeps to its window is refused only about once in a term.
@@ -16,8 +16,6 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 const RESTART_WINDOW: usize = 1024;
 /// The same at a sequencer that offers forwarding, whose pool hundreds of clients share.
 const SHARED_RESTART_WINDOW: usize = 32;
-/// Liars who serve a client at this many operations a second are not stalling it.
-const MIN_SERVED_OPERATIONS: f64 = 64.0;
 /// A few old envelopes may be censored, or be ones that no block can hold.
 const MIN_BACKLOG_ROUTE_COUNT: usize = 128;
 /// A client with fewer unresolved envelopes sends the leader few packets.
@@ -28,15 +26,10 @@ pub(super) struct Congestion {
     /// The time of the last receipt, and the start time of its envelope.
     last_receipt: Option<(Instant, Instant)>,
     last_overload_time: Option<Instant>,
-    /// Operations with a receipt. The count decays with the time constant `RECEIPT_DURATION`.
-    served_operations: f64,
 }
 
 impl Congestion {
-    pub fn record_receipt(&mut self, start_time: Instant, operation_count: usize, now: Instant) {
-        let elapsed = self.last_receipt.map_or(Duration::ZERO, |(time, _)| now - time);
-        self.served_operations *= (-elapsed.div_duration_f64(RECEIPT_DURATION)).exp();
-        self.served_operations += operation_count as f64;
+    pub fn record_receipt(&mut self, start_time: Instant, now: Instant) {
         self.last_receipt = Some((now, start_time));
     }
 
@@ -98,23 +91,7 @@ impl Router {
         };
         let mut channels = self.sequencers.iter().flat_map(|sequencer| &sequencer.channels);
         self.congestion.is_serving_until(self.routes[&request_id].start_time, timeout, now)
-            && channels.any(|channel| channel.has_envelope(request_id))
-    }
-
-    /// Returns whether an old envelope needs no direct copy, because its queue moves at a real rate. In an overload, those
-    /// copies would bring the packets of all clients to the leader.
-    pub(super) fn is_in_moving_queue(&self, request_id: RequestId, now: Instant) -> bool {
-        self.congestion.served_operations >= MIN_SERVED_OPERATIONS
-            && self.is_busy_in_shared_cluster()
-            && self.is_queued(request_id, now)
-            && !self.has_only_direct_copies(request_id)
-    }
-
-    fn has_only_direct_copies(&self, request_id: RequestId) -> bool {
-        !self
-            .sequencers
-            .iter()
-            .any(|sequencer| sequencer.channels[Path::Forwarded as usize].has_envelope(request_id))
+            && channels.any(|channel| channel.is_holding(request_id) || channel.queued.contains(&request_id))
     }
 
     /// Under load the direct path looks faster, because few clients divide its share of each block. If the busy ones

@@ -419,18 +419,3 @@ fn backlog_without_refusals_is_neither_sent_again_whole_nor_looked_up() {
         assert!((1024..1030).contains(&copy_count), "{copy_count} copies for sequencer {next}");
     }
 }
-
-#[test]
-fn backlog_goes_directly_to_a_new_leader_only_if_its_standby_serves_it_slowly() {
-    for (receipt_count, is_sent_directly) in [(10, true), (200, false)] {
-        let mut fixture = Fixture::with_standbys(true);
-        (1000..1400).for_each(|request_id| fixture.add_envelope(request_id));
-        for request_id in 1000..1000 + receipt_count {
-            fixture.advance_ms(0);
-            fixture.receive_receipt_after_ms(2000 / receipt_count, 1, request_id);
-        }
-        fixture.set_accepting(0, false);
-        fixture.set_accepting(2, true);
-        assert_eq!(fixture.advance_ms(0).len() >= 32, is_sent_directly, "{receipt_count} receipts");
-    }
-}
