@@ -115,3 +115,27 @@ seeds turn off the state sync that production would use. Limiting the rate of em
 The suspect had been the client's backoff of hedges, because 12 seeds passed with it capped. That was mostly the effect of moving each seed's
 schedule. `run` now prints near misses and has `--timed-liars`, because 4 cores run too few seeds to see a rate of 1 in 3,000. Of the 2,332 such seeds among
 1,000,000 to 1,019,999, where 7 had failed, none failed after the fixes and one waited over 4 s.
+
+## The next 200,000 seeds
+
+At `c7a9597`, 3 of 99,000 seeds from 2,000,000 on failed.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 2059555 | With terms of 200 ms the honest sequencer cut two blocks in each cycle, and each liar took 520 ms. | A term with an overdue envelope lasts at least `short_term_us`. |
+| 2092275 | Every node was wiped in turn and none fetched the expired blocks, so none had pruned them. Their ids were unavailable forever. | Such a block counts as pruned. |
+| 2081319 | A coalition's signer filled every block with valid payments: 30,002 entries in a second, against the check's 30,000. | **The check changed:** seeds with such a signer allow full blocks, up to 60,000. |
+
+At `83f92db`, which also has changing members and the client's new flow control, 6 of 99,700 from 3,000,000 on failed, and 2 more waited over
+4 s. None is fixed. The causes were read from the traces and are not confirmed by a fix.
+
+| Seed | Waited for | Probable cause |
+| --- | --- | --- |
+| 3042745 | A new block | Both honest verifiers were in a state sync, and a stalling server cost each step of it a timeout of 1 s. |
+| 3057698 | A receipt, 5 s | The liar finalized the envelope and withheld the receipt. The honest standby forwarded the later copies without noticing, and lookups had backed off. |
+| 3070164 | A receipt, 5 s | The envelope was final and refused as `AlreadyLogged`. The simulator's lookup asks one random node a second. |
+| 3066814 | Any new receipt, 30 s | Blocks of 4 operations and a coalition's signer put the load above the capacity. |
+| 3073870 | Any new receipt, 30 s | The id window is 600 ms, and three liars take 2 s. |
+| 3078222 | | A verifier sent 8.2 MB in a second, against 8 MB, with a signer that fills every block. |
+
+The second is the one to fix first: a standby should answer a forwarded envelope that is final already.
