@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::Core;
 use attestlog_storage::read_recovered_state;
+use attestlog_types::Committee;
 use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
 
@@ -78,9 +79,7 @@ impl LocalLogs<'_> {
         let read_report =
             |verifier: &Member| Some((self.read_commit_position(&verifier.name)?, verifier.stake));
         let verifiers = committee.get_verifiers().map(|verifier| committee.get_node(verifier));
-        let mut reports: Vec<_> = verifiers.filter_map(read_report).collect();
-        reports.sort_unstable();
-        attestlog_client::find_quorum_bound(committee, &reports)
+        find_position_bound(committee, verifiers.filter_map(read_report).collect())
     }
 
     /// Returns at least the end position of every final block that the verifier `name` has sent a `Commit` for.
@@ -98,5 +97,31 @@ impl LocalLogs<'_> {
         let last = locked_headers.chain([&state.final_header]).max_by_key(|header| header.height)?;
         // A quorum of an epoch that may have ended says nothing about the next one.
         (last.get_child_epoch() <= self.epochs.get_latest().epoch).then(|| last.get_end_position())
+    }
+}
+
+/// Returns the end position that covers every receipt. `reports` holds each verifier's position and stake.
+fn find_position_bound(committee: &Committee, mut reports: Vec<(u64, u64)>) -> Option<u64> {
+    reports.sort_unstable();
+    // The previous committee signed the boundary, so a quorum of this one may report less.
+    let boundary_position = committee.get_base_header().get_end_position();
+    attestlog_client::find_quorum_bound(committee, &reports).map(|position| position.max(boundary_position))
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::Header;
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn position_bound_covers_the_boundary_that_the_new_verifiers_have_not_signed() {
+        let cluster = TestCluster::new(&[1; 4], 1, 1);
+        let boundary = Header { height: 5, entry_count: 10, ..*cluster.genesis.get_header() };
+        let committee = Committee::new(cluster.committee.get_config().create_successor().into(), boundary);
+        assert_eq!(find_position_bound(&committee, vec![(7, 1); 3]), Some(10));
+        assert_eq!(find_position_bound(&committee, vec![(12, 1); 3]), Some(12));
+        assert_eq!(find_position_bound(&committee, vec![(12, 1); 2]), None);
     }
 }
