@@ -143,8 +143,11 @@ fn change_waits_for_recent_statements_of_enough_new_members() {
         (select_statements(&[0, 1, 2, 3, 4, 6, 6]), "1 sequencers are ready"),
         (without_history, "stake 3 of 6 holds the retained log"),
         (keys.sign_readiness(config, NOW_US - MAX_READINESS_AGE_US - 1), "stake 0 of 6"),
-        (keys.sign_readiness(&config.create_successor(), NOW_US), "stake 0 of 6"),
-        ((0..).zip(&cluster.node_keys).map(sign_with_old_key).collect(), "stake 0 of 6"),
+        (keys.sign_readiness(&config.create_successor(), NOW_US), "verifier-0 has an invalid signature"),
+        (
+            (0..).zip(&cluster.node_keys).map(sign_with_old_key).collect(),
+            "verifier-0 has an invalid signature",
+        ),
     ];
     for (statements, expected) in cases {
         let message = state.activate_change(&statements, NOW_US).unwrap_err().to_string();
