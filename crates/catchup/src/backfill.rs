@@ -164,10 +164,10 @@ impl Backfill {
         guard: &HistoryGuard,
         requests: &mut Requests,
     ) -> Result<(), CatchUpError> {
-        let now_us = requests.get_now_us();
-        let Some(search) = self.anchor_search.as_mut().filter(|search| search.is_complete(now_us)) else {
+        let Some(search) = &mut self.anchor_search else { return Ok(()) };
+        if !search.poll_completion(&resources.replica.get_membership().epochs, requests) {
             return Ok(());
-        };
+        }
         requests.cancel_requests();
         match search.take_anchor() {
             Some((heights, certificate)) => {
@@ -281,7 +281,8 @@ impl Backfill {
         let lower_heights = first_height..=last_height - 1;
         let holders = guard.list_holders(&lower_heights);
         if matches!(error, CatchUpError::BlockUnavailable { .. }) && !holders.is_empty() {
-            self.anchor_search = Some(AnchorSearch::start(lower_heights, holders, requests));
+            let epochs = &resources.replica.get_membership().epochs;
+            self.anchor_search = Some(AnchorSearch::start(epochs, lower_heights, holders, requests));
         }
     }
 }

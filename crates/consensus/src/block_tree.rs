@@ -1,6 +1,7 @@
 //! The blocks above the final one, on every fork, and what is known about each.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::record::Record;
@@ -214,6 +215,11 @@ impl BlockTree {
 
     pub fn is_certified(&self, id: BlockId) -> bool {
         self.certified_hashes.get(&id.height) == Some(&id.hash)
+    }
+
+    /// Iterates in ascending order over the `heights` whose certified hash is known, with or without the block.
+    pub fn iter_certified_heights(&self, heights: Range<u64>) -> impl Iterator<Item = u64> {
+        self.certified_hashes.range(heights).map(|(height, _)| *height)
     }
 
     pub fn get_certified_node(&self, height: u64) -> Option<&TreeNode> {

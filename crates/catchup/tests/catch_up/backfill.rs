@@ -1,6 +1,11 @@
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use attestlog_catchup::{CatchUpConfig, Shortage, SyncReply, SyncRequest};
+use attestlog_types::Membership;
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::epoch::testing::TestKeys;
+use attestlog_types::testing::build_unexecuted_block;
 
 use crate::cluster::{Cluster, ReplyFilter, SECOND_US, is_blocks_request};
 
@@ -148,6 +153,39 @@ fn blocks_below_a_lost_range_are_backfilled_despite_an_anchor_without_its_block(
     cluster.filter = Box::new(|_, _, reply| Some(reply));
     cluster.run_until(Cluster::is_log_complete);
     cluster.check_log();
+}
+
+#[test]
+fn retired_keys_cannot_anchor_a_forged_block_in_a_lost_range() {
+    let mut cluster = create_cluster_with_gap(300);
+    let mut epochs = EpochChain::new(cluster.keys.genesis.clone());
+    let next_config = cluster.keys.committee.get_config().create_successor();
+    let last_header = cluster.blocks.last().unwrap().0.get_header();
+    epochs
+        .append_proof(TestKeys::new(&cluster.keys).prove_boundary(&epochs, last_header, next_config))
+        .unwrap();
+    for node in &cluster.nodes {
+        let Membership { own, key, .. } = &*node.replica.get_membership();
+        let membership = Membership::new(epochs.clone(), None, false, own.clone(), key.clone());
+        node.replica.set_membership(Arc::new(membership));
+    }
+    let parent = cluster.blocks[148].0.get_header();
+    let forged = build_unexecuted_block(parent, parent.timestamp_us + 1, &[]);
+    let [forged_anchor, honest_anchor] = [&forged, &*cluster.blocks[99].0].map(|block| SyncReply::Head {
+        header: Box::new(*block.get_header()),
+        certificate: cluster.keys.certify_header(block.get_header()),
+    });
+    let mut filter = lose_heights(101..=200);
+    cluster.filter = Box::new(move |peer, request, reply| match (peer, request) {
+        (2, SyncRequest::Anchor { .. }) => Some(forged_anchor.clone()),
+        (2, SyncRequest::Blocks { last_height: 150, .. }) => {
+            Some(SyncReply::Blocks { blocks: vec![forged.as_bytes().clone()], certificates: Vec::new() })
+        }
+        (_, SyncRequest::Anchor { .. }) => Some(honest_anchor.clone()),
+        _ => filter(peer, request, reply),
+    });
+    cluster.run_until(|cluster| cluster.nodes[0].store.reader.read_header(50).is_ok());
+    assert_eq!(cluster.nodes[0].store.reader.list_missing_ranges(), [101..=200]);
 }
 
 #[test]

@@ -153,10 +153,9 @@ impl Core {
             }
         }
         if phase == Phase::Commit {
-            // An ended epoch has no final block above its boundary.
-            if let Some(proof) = self.membership.epochs.get_proof(certificate.vote.get_epoch())
-                && lock.block.height > proof.boundary.height
-            {
+            // Retired keys can certify anything, so a block of an ended epoch needs a hash link to its boundary.
+            let is_epoch_ended = self.membership.epochs.get_proof(certificate.vote.get_epoch()).is_some();
+            if is_epoch_ended && !self.tree.is_certified(lock.block) {
                 return;
             }
             // By A2, no later view certifies a height below a final one. Hashes are kept only for recent heights.

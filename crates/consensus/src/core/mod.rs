@@ -7,6 +7,7 @@ mod certificates;
 mod collectors;
 mod complaints;
 mod divergence;
+mod ended_epochs;
 mod epochs;
 mod equivocation;
 mod execution;

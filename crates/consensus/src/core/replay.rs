@@ -89,6 +89,19 @@ impl Replay {
         }
     }
 
+    /// Discards the blocks at `heights`, which have no hash link to their boundary. An honest reply lacks the
+    /// link if the byte limit truncated it, so the next range is shorter.
+    fn reject_unlinked_reply(&mut self, peer: NodeIndex, heights: Range<u64>, now_us: u64) {
+        let Some(request) = self.requests.get(&peer).filter(|request| request.heights.start == heights.start)
+        else {
+            return;
+        };
+        if heights.end < request.heights.end {
+            self.range_length = heights.end.saturating_sub(heights.start).max(1);
+        }
+        self.fail_request(peer, now_us + LACKING_PEER_DELAY_US);
+    }
+
     fn fail_request(&mut self, peer: NodeIndex, retry_us: u64) {
         let Some(request) = self.requests.remove(&peer) else { return };
         self.retry_times_us.insert(peer, retry_us);
@@ -130,12 +143,13 @@ impl Core {
         if is_executing_only || !self.clock.poll_periodic(&mut self.replay.scan_us, SCAN_INTERVAL_US) {
             return;
         }
-        if self.is_state_sync_cheaper() {
+        if !self.anchor_replay() || self.is_state_sync_cheaper() {
             return self.start_state_sync(StateSyncReason::Behind, next_height);
         }
         self.replay.expire_requests(self.clock.get_now_us());
         self.request_certified_header();
-        let gaps = self.list_gaps();
+        let (gaps, range_length) = (self.list_gaps().into_iter(), self.replay.range_length);
+        let gaps: Vec<_> = gaps.filter_map(|gap| self.select_verifiable_range(gap, range_length)).collect();
         if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
             self.hedge_request(gaps[0].start);
             self.request_gaps(gaps);
@@ -340,6 +354,14 @@ impl Core {
             && first_height <= final_height + REPLAY_WINDOW_BLOCKS;
         let has_higher_header =
             self.state_sync.is_none() && last_id.height > self.get_highest_certified_header().height;
+        let is_anchored = self.membership.epochs.check_anchor(proof.get_certified_header()).is_ok();
+        if (is_useful || has_higher_header) && !is_anchored && !self.tree.is_certified(last_id) {
+            return self.replay.reject_unlinked_reply(
+                from,
+                first_height..last_id.height.saturating_add(1),
+                self.clock.get_now_us(),
+            );
+        }
         if (is_useful || has_higher_header) && !self.verify_final_blocks(&blocks, proof) {
             return self.replay.fail_request(from, self.clock.get_now_us() + FAULTY_PEER_DELAY_US);
         }

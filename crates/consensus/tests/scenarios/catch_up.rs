@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use attestlog_consensus::{CoreConfig, Input, Message, StateSyncReason, StateSyncThreshold};
-use attestlog_types::FinalityProof;
+use attestlog_consensus::{Certificates, CoreConfig, Input, Message, StateSyncReason, StateSyncThreshold};
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
+use attestlog_types::{BlockBody, FinalityProof, Membership};
 
 use crate::cluster::{Cluster, MS, SECOND};
 
@@ -131,4 +133,38 @@ fn verifier_follows_the_log_when_sequencers_withhold_every_block() {
     });
     cluster.run_for(3 * SECOND);
     assert!(cluster.get_status(0).final_height + 20 > cluster.get_height());
+}
+
+#[test]
+fn retired_keys_cannot_finalize_a_block_below_a_known_boundary() {
+    for has_separate_certificate in [false, true] {
+        let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+        (1..6).for_each(|peer| cluster.kill_node(peer));
+        cluster.load_interval_us = None;
+        cluster.start_node(0);
+        cluster.run_for(100 * MS);
+        let (keys, mut epochs) = (TestKeys::new(&cluster.keys), EpochChain::new(cluster.genesis.clone()));
+        let next_config = cluster.committee.get_config().create_successor();
+        let proof = keys.prove_boundary(&epochs, cluster.final_headers.last().unwrap(), next_config);
+        epochs.append_proof(proof).unwrap();
+        let (own, key) = (cluster.committee.get_node(0).clone(), cluster.keys.node_keys[0].clone());
+        let membership = Arc::new(Membership::new(epochs, None, false, own, key));
+        cluster.apply_input(0, Input::MembershipChanged(membership));
+
+        let final_height = cluster.get_status(0).final_height;
+        let parent = cluster.final_headers[final_height as usize];
+        let body = BlockBody::from_envelopes(&[]).unwrap();
+        let executor = &mut cluster.get_process(0).executor;
+        let forged = Arc::new(executor.compute_block(&parent, parent.timestamp_us + 1, body, true).0);
+        let proof = Box::new(keys.prove_header(&cluster.committee, *forged.get_header()));
+        if has_separate_certificate {
+            let certificates = Certificates { finality: proof.certificate.clone(), ..Default::default() };
+            let message = Message::Certificates(Box::new(certificates));
+            cluster.apply_input(0, Input::Message { from: 1, message });
+        }
+        let message = Message::FinalBlocks { blocks: vec![forged], proof };
+        cluster.apply_input(0, Input::Message { from: 1, message });
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_status(0).final_height, final_height);
+    }
 }

@@ -219,6 +219,30 @@ fn node_that_slept_through_50_epochs_and_a_wiped_one_catch_up() -> Result<(), Vi
 }
 
 #[test]
+fn long_ended_epoch_is_replayed_only_within_the_window_below_its_boundary() -> Result<(), Violation> {
+    for (block_count, expects_state_sync) in [(1_000, false), (4_300, true)] {
+        let mut setup = Setup {
+            id_window_after_ms: 2_000,
+            backfill_delay_us: 3 * SECOND,
+            submission_interval_us: 2 * MILLISECOND,
+            ..Setup::new(0, &[1; 7], 2)
+        };
+        setup.core.state_sync_threshold = None;
+        let mut simulation = start_cluster(setup)?;
+        simulation.crash_node(0, CrashMode::DropUnsynced);
+        let height = simulation.get_published_height() + block_count;
+        simulation.run_until(600 * SECOND, "the backlog", |it| it.get_published_height() >= height)?;
+        let config = simulation.create_next_config();
+        change_epoch(&mut simulation, config)?;
+        simulation.start_node(0, 0);
+        simulation.wait_for_honest_nodes(CATCH_UP_TIMEOUT_US)?;
+        assert_eq!(simulation.count_missing_blocks(0) > 0, expects_state_sync);
+        simulation.wait_for_backfill(CATCH_UP_TIMEOUT_US)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn quick_seeds_pass_with_changes_of_the_epoch() {
     let options = RunOptions { changes_epochs: true, ..RunOptions::default() };
     let run = |seed| {
