@@ -17,6 +17,25 @@ Each test failed before its fix.
 All four lie where two features meet that were each tested alone: skip links and the genesis, fresh reads and a new committee,
 observers' pages and holds, attachments and the pool. In the first, a field that the signer chooses stood in for an identity.
 
+## Fixed afterwards
+
+| Where | Scenario | Fix | Test |
+| --- | --- | --- | --- |
+| `Core::handle_final_blocks`, `adopt_certificate` | A peer with an ended epoch's keys made a node below the known boundary finalize a forged block. | Ranges are fetched from the boundary down and checked by hash. A boundary beyond the window of 4,096 blocks starts a state sync. | `retired_keys_cannot_finalize_a_block_below_a_known_boundary` failed before. `long_ended_epoch_is_replayed_only_within_the_window_below_its_boundary` covers both paths. |
+| `AnchorSearch` | The same peer made a backfill store a forged block in a lost range. | An anchor is of the latest epoch, a boundary, or served by a blocking set of the latest committee. | `retired_keys_cannot_anchor_a_forged_block_in_a_lost_range` failed before. |
+| `find_quorum_position` | The round over stopped nodes' disks had no lower bound at the boundary. | The bound is at least the boundary's end position. | `position_bound_covers_the_boundary_that_the_new_verifiers_have_not_signed` failed before. It uses no disks. |
+| `check_readiness` | Any signer caused one signature check for each member with each `activate_epoch`. | Insufficient statements cost no check, valid ones are cached, and the first invalid one rejects the operation. | `rejected_activation_checks_at_most_one_signature_besides_new_valid_ones` counts the checks in the new cache, so it cannot run on the old code. |
+
+Options that were rejected by reasoning, without a measurement:
+
+- A state sync for every node below a known boundary. A node that trails by a few blocks can learn the proof first, and would download the state.
+- Only boundaries as anchors. One lost block would keep all earlier blocks of its epoch from every new node.
+- A limit on activations in a block. A hostile signer could use it up and delay the change.
+- Stopping at the first invalid signature without a cache. Valid statements are public, so forging only the last one still costs every check.
+
+A node that does not know yet that an epoch has ended still accepts its certificates, and keeps those that it accepted before the proof arrived.
+No test covers a range of an ended epoch that the limit of 4 MiB truncates.
+
 ## Open
 
 These come from reading, and none was reproduced.
@@ -24,10 +43,7 @@ These come from reading, and none was reproduced.
 | Severity | Where | Scenario | Why it is open |
 | --- | --- | --- | --- |
 | Medium | `Interpreter::apply_key`, `find_next_step` | With the capacity for keys or a signer's share full, a retry gets `capacity_exceeded` and binds no key. An earlier, pending attempt then commits. A backend that answers the rejection with a new key pays twice. | The result does not say which capacity is full. Retrying like an expired id would write up to 100 rejections a request while the ledger is at its limit. The right fix is a result code of its own that clients report as pending. `docs/payments.md` states the exception. |
-| Low | `Core::verify_final_blocks`, `AnchorSearch::handle_reply` | They accept an ended epoch's certificate without a link to its boundary. A faulty peer with a quorum of that epoch's retired keys can make a node that is still below the boundary finalize forged blocks, until it meets the boundary and stops. Below a block that is lost everywhere, a backfill could store forged history. | Peers send each other no skip links. State sync and clients do require the link. |
-| Low | `check_readiness` | While a change is scheduled, any signer can make every node check one signature for each member with each `activate_epoch`. | It ends with the change, and revoking the signer stops it. |
 | Low | `merge_pages` | One faulty observer can return `next_position = from_position + 1` for every page, so a pruned period is read one position at a time. It can also add entries that are not outcomes, which have no receipt. | No outcome is omitted or altered. |
-| Low | `find_quorum_position` in `tools/src/source/local.rs` | The round over stopped nodes' disks has no lower bound at the boundary either. | It needs a cluster that stopped between a boundary and the next block. |
 
 ## Read and found sound
 
