@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import os
 import signal
 import socket
 import ssl
@@ -17,6 +18,7 @@ import pytest
 from attestlog import AsyncClient, Client, Cursor, Kind, LogDivergedError, Operation, Result, Status, create_transfer
 from attestlog._messages import Reader, call_function
 from drivers import get_python_environment
+from environment import require_library
 from mock_server import CLOSE_CONNECTION, MockLog, create_client, serve_proofs
 from proof_builder import GENESIS, build_proof
 
@@ -257,3 +259,24 @@ def test_only_a_server_of_a_trusted_authority_gets_a_request(tls_server, tmp_pat
     assert get_status(url.replace("127.0.0.1", "localhost"), 0.5, ca_file=tls_server.ca_file) is Status.PENDING
     assert tls_server.requests == []
     assert get_status(url, ssl_context=ssl.create_default_context(cafile=tls_server.ca_file)) is Status.COMMITTED
+
+
+def test_slow_name_resolution_ends_at_the_deadline(tmp_path):
+    """The resolver blocks for good, because its hosts file is a pipe without a writer."""
+    os.mkfifo(tmp_path / "hosts")
+    resolver = {"LD_PRELOAD": require_library("libnss_wrapper.so", "libnss-wrapper")}
+    script = """
+import json, os, sys, attestlog
+genesis = attestlog.Genesis.parse_document(json.loads(sys.argv[1]))
+client = attestlog.Client(genesis, gateway_urls=["http://localhost:1"], gateway_token="token")
+try:
+    client.read_account(1, timeout=0.3)
+except attestlog.UnavailableError as error:
+    print(error, flush=True)
+# The preloaded library's destructor would wait for the resolver.
+os._exit(0)
+"""
+    environment = get_python_environment() | resolver | {"NSS_WRAPPER_HOSTS": str(tmp_path / "hosts")}
+    command = [sys.executable, "-c", script, GENESIS.json_text]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60, check=True)
+    assert "timeout" in result.stdout and "refused" not in result.stdout, result.stdout

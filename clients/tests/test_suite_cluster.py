@@ -3,7 +3,9 @@
 import itertools
 import struct
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from uuid import UUID
 
 import pytest
@@ -145,3 +147,15 @@ def test_server_cannot_answer_a_key_with_the_receipt_of_another_attempt(cluster,
     client = connect(start_server(get_reply=replay_first_reply))
     assert get_statuses(client.submit(create_transfer(payer, payee, 1), key=f"order-{payer}")) == ["committed"]
     assert get_statuses(client.submit(retry, key=f"order-{payer}", timeout=0.3)) == ["pending"]
+
+
+def test_read_passes_over_a_server_that_sends_one_byte_at_a_time(cluster, connect, start_server):
+    def stall_reply(handler):
+        with suppress(ConnectionError):
+            handler.wfile.write(b"HTTP/1.1 200 OK\r\nPadding: ")
+            for _ in range(1200):
+                handler.wfile.write(b"x")
+                time.sleep(0.1)
+
+    client = connect(start_server(stall_reply), cluster.urls["gateway"])
+    assert client.read_balance(next(unused_accounts), timeout=3) == OPENING_BALANCE
