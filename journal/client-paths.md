@@ -65,6 +65,8 @@ batch would answer `Overloaded` and shrink the client's window for that sequence
 
 ## Hedges caused a congestive collapse
 
+[overload.md](overload.md) continues this, and removes the credits.
+
 Every test of hedging ran below capacity, and the simulator has no processor time. The first run above capacity found the fault: 4 verifiers
 and the sequencers on 2 cores, 40,000 single-signature transfers/s offered for 5 s. Cells are the range of final transfers/s, in thousands, over
 2 to 8 runs on virtual machines whose speeds differ.

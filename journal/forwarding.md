@@ -109,6 +109,8 @@ are checked only by the leader, in one batch.
 
 ## What remains
 
+Verification now runs [before the builder](staged-builder.md), and a standby [keeps envelopes over a handover](overload.md#handovers-at-25000s). Before that:
+
 `perf` on the leader at 25,000/s: the executor is half of its CPU, most of that curve arithmetic (decompressing each signature's
 point alone is 16% of the total), decoding and pooling a quarter, and the kernel about 15%. No lock is among the top symbols.
 Verifying on arrival would take about 10 µs for each envelope off the build, but gives up answering replays unverified

@@ -46,12 +46,36 @@ which the bounds against liars need, and the pool's size. [performance.md](../do
   path holds is never queued.
 - **Longer terms under overload.** Starved envelopes shorten terms to 400 ms unless the verifiers are busy, and here the leader is. Counting full blocks as
   busy gave 6 views instead of 11, and no shortening gave 2. The final rates at 160,000/s were 64,000, 75,000 and 72,000/s, so handovers were not the loss, and nothing was changed.
+- **Leaving a moving backlog with its standby** (commit 182bece, removed by ae8ba7d). The guess was that direct copies saturate each new leader. With 31 verifiers,
+  140,000/s still ended at 52,000 and 67,000/s, against 61,000 and 62,000 without it.
+
+## With 31 verifiers
+
+The gains above did not carry over to the reference cluster's tail or its limit. Single runs at 100,000/s, single:
+
+| Variant | Final/s | p99 ms |
+| --- | --- | --- |
+| 0.1.0 | 84,000 | 3,156 |
+| The changes above | 66,000; 55,000 | 6,885; 7,008 |
+| Also a backlog from 1,500 envelopes, or from 1,024 (**chosen**) | 97,000; 65,000; 95,000; 70,000 | 602; 6,382; 650; 3,033 |
+
+A full pool of single transfers held just `backlog_operations`, so only two blocks could await their locks. The four runs of the last row also differ in their terms' length.
+
+## Not solved
+
+- **The cluster still has two states.** At the same offered rate it either keeps up, or falls to about 60,000/s (batched: 500,000/s) and stays there. In the second state a block takes
+  100 ms or more to become final although it executes in 12, and half of the sequencers' processor time is idle. Longer terms do not end it. The cause was not found.
+- **A small submitter is not protected** in that state: p99 3.9 s against 0.35 s with 0.1.0.
+- **Two cores, 500 submitters** reach 11 to 43% of 0.1.0's rate. No sequencer refused or throttled anything in the run that was examined, so screening was not the main cause, as
+  [client-paths.md](client-paths.md) had guessed. The generator is saturated by signing. The likely chain: a submitter's task waits seconds for its turn, finds every
+  envelope late and sends copies before it has read its receipts. Postponing timers that are themselves late was not tried.
+- **One run near the limit listed two honest sequencers**, one as censoring and one as slow (800,000/s, batched).
 
 ## Extra entries after `PartlyLogged`
 
 A flood of retries left more entries than rows. A hedged copy of a returned envelope passed the filter as "sent again unchanged", and met its replacement in one
 block. A set of all ids of a block would cost every transfer. The two envelopes have the same signer and the same first new id, so the builder compares only
-such pairs. Extra entries went from up to 1,000 to 0.
+such pairs. Extra entries went from up to 1,000 to 0 in four runs. Ten later runs counted 10 to 19, and in the one that was examined all were expiries of holds.
 
 ## Handovers at 25,000/s
 
