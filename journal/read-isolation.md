@@ -42,3 +42,20 @@ Live feeds at a gateway share one stream of verified blocks. Each feed still ren
   round at low priority. The two readers therefore share only the floor height and the verified certificates.
 - Answering "the latest header" from the gateway's memory saves each feed a query, but on an idle gateway with `min_height=0` that header
   never advances. It is used only while the shared stream runs.
+
+## Measurements
+
+`docs/performance.md` has the table. Three results were not expected.
+
+- **The test does not reproduce the faults of 0.1.0.** Its log of 1.5 million entries fits the nodes' caches, and 32 cores leave the gateway enough threads, so
+  0.1.0 neither collapses nor reaches a p99 of seconds. Only the three tests of request bodies fail there outright. That old retries now resolve at a steady rate on a
+  long log is therefore designed for, and not shown.
+- **Isolation costs read throughput**: a third of the pages and a fifth of the old retries, since reads have 4 threads and 8 slots. With 2,000 readers on one
+  verifier it is far worse, because refused clients retry and each attempt finds its page's first block before it asks for a slot.
+- **Payment p99 improved little.** With pages it was 21 and 21 ms at 3792ecc, against 26 and 22 in 0.1.0. The guess was that writes of 3 MB block a worker, so replies are
+  now written in parts of 64 KiB, and old retries are rendered at low priority. The next runs gave 25 and 28 ms against 29 and 28, on a noisier host: no gain is
+  shown. The remaining delay was not profiled on a quiet machine. Candidates are the verifiers' client threads, which encode and encrypt the block replies at normal
+  priority, and the gateway's workers, which still write every byte.
+
+A lookup of an old id costs mostly its finality proof. Sealing keeps one certificate a second, so a receipt carries up to a second of headers. In a profile of
+old retries, copying, hashing and decoding those headers led.
