@@ -124,3 +124,10 @@ From a full reading of the pages on the API, payments, imports, membership and s
 | `import.md` | A file that lost whole rows needs control totals. A payroll of 0.1.0 whose journal and results are gone pays again. |
 | `clients.md` | The Python and Java clients cannot verify that a server's read was fresh. |
 | `sequencers.md` | Three liars delayed one payment by 5.6 s, against the promised 5 s. |
+
+## The repetition on 2083d41
+
+One of 1,583 checked conflicts was false. A keyed group had a stale id, a member without an id, and a fresh id. Its first attempt was logged as `out_of_window` and
+`linked_failed` just before every node was killed. The retry got another id for the second member, so its third id lay in a logged group with other members, and every
+retry was a `conflict` although nothing had paid. A keyed group whose ids are all `expired` or `linked_failed` now takes new ids whatever its neighbors in the log
+were: none of those ids can move money, and the key stops a second payment. `retry_pays_after_an_interrupted_attempt_that_failed_only_for_a_stale_id` failed before the change.

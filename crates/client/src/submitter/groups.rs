@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::Operation;
+use attestlog_types::{Operation, ResultCode};
 
 use crate::{Outcome, Receipt};
 
@@ -63,6 +63,13 @@ impl GroupCollector {
 
 /// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
 pub(crate) fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
+    // None of these ids can move money, and the key alone decides whether the group may run under new ones.
+    let is_unused = |outcome: &Outcome| {
+        matches!(outcome, Outcome::Expired | Outcome::Rejected { reason: ResultCode::LinkedFailed, .. })
+    };
+    if group[0].idempotency_key.is_some() && outcomes.iter().all(is_unused) {
+        return;
+    }
     let has_other_members = outcomes.iter().enumerate().any(|(index, outcome)| {
         matches!(outcome, Outcome::Conflict(_))
             || outcome.get_receipt().is_some_and(|receipt| has_other_neighbor(group, index, receipt))

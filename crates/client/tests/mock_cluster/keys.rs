@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id};
 use attestlog_types::wire::{Answer, Query, QueryError};
-use attestlog_types::{Action, KeyHash, Operation, ResultCode};
+use attestlog_types::{Action, KeyHash, Operation, ResultCode, TransferId};
 
 use crate::cluster::*;
 
@@ -168,4 +168,17 @@ async fn rejection_for_another_capacity_is_final() {
         matches!(outcomes[..], [Outcome::Rejected { reason: ResultCode::CapacityExceeded, .. }]),
         "{outcomes:?}"
     );
+}
+
+/// A gateway gives a member without an id another one in each attempt, so the logged group differs from the retry.
+#[tokio::test]
+async fn retry_pays_after_an_interrupted_attempt_that_failed_only_for_a_stale_id() {
+    let cluster = MockCluster::start();
+    let stale_id = TransferId::new(generate_id().get_time_ms() - 300_000, 1);
+    let (first, last) = (add_key(link(Operation { id: stale_id, ..create_transfer(5) })), create_transfer(1));
+    let create_attempt = || vec![first, link(create_transfer(2)), last];
+    cluster.commit_operations(create_attempt());
+    let outcomes = cluster.start_submitter().await.submit(create_attempt()).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 3]);
+    assert_eq!(count_payments(&cluster), 3);
 }
