@@ -97,3 +97,8 @@ ledger and one payment at a time. They say nothing about a state sync of 40 mill
 
 `Genesis` dereferenced to its first committee during the refactoring, which kept that commit small. It was removed afterwards, because it let
 code that ignores epochs compile. That revealed one such function, `BalanceProof::verify`, which only tests called.
+
+## A rolling upgrade under load
+
+At 02cd289, the rolling-upgrade test ran once with `bench --rate 25000` beside it (5 verifiers and 2 sequencers on one busy machine). Across the restarts and the
+switch of the version, the longest gap was 23 ms, the slowest transfer took 47 ms, and none was unresolved.
