@@ -149,7 +149,7 @@ impl Outcome {
 /// The last thing that happened to a pending operation. It is a diagnosis, not an outcome.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PendingCause {
-    #[error("no sequencer was accepting envelopes")]
+    #[error("no sequencer was reachable, or had credit for the operation")]
     NoSequencer,
     #[error("no receipt arrived in time")]
     NoReceipt,

@@ -1,5 +1,6 @@
 //! Submission of operations. This file is the handle; `task` runs the `engine` behind it.
 
+mod backlog;
 mod connection;
 mod engine;
 mod event;
@@ -121,9 +122,9 @@ impl Submitter {
         let (submissions, receiver) = mpsc::unbounded_channel();
         let signers = Arc::new(SignerCache::new(reader.clone()));
         let epochs = reader.get_epochs();
-        let mut forwarder_order = Vec::from_iter(0..epochs.get_latest().get_sequencers().len());
-        forwarder_order.shuffle(&mut rand::rng());
-        let engine = Engine::new(&epochs, (signer, key), config, forwarder_order, read_clocks(reader));
+        let mut sequencer_order = Vec::from_iter(0..epochs.get_latest().get_sequencers().len());
+        sequencer_order.shuffle(&mut rand::rng());
+        let engine = Engine::new(&epochs, (signer, key), config, sequencer_order, read_clocks(reader));
         let (statistics, (accepting_sender, is_accepting)) =
             (engine.statistics.clone(), watch::channel(false));
         let task = EngineTask {

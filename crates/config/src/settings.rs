@@ -77,8 +77,6 @@ pub struct TuningConfig {
     /// How long a verifier waits for finality before it asks for the next sequencer.
     #[serde(with = "humantime_serde")]
     pub progress_timeout: Option<Duration>,
-    /// With this many client connections, a standby sequencer takes envelopes and forwards them in batches.
-    pub forwarding_min_connections: Option<usize>,
     /// How many entries a restart may have to replay.
     pub snapshot_interval_entries: Option<u64>,
     /// A node that is further behind than this downloads the state. Each block counts as 100 more entries.

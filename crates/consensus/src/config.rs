@@ -33,12 +33,9 @@ pub struct CoreConfig {
     pub catch_up_wait_us: u64,
     /// The length of a term in which an envelope is overdue. Verifiers allow two `resend_interval_us` more.
     pub short_term_us: u64,
-    /// The length of a term in which an envelope is starved and the verifiers are busy. Three of them, their grace
-    /// and `starvation_us` must leave an honest sequencer its turn within 5 s.
-    pub busy_term_us: u64,
     /// The least time for which an envelope may wait. Three times the latency of finality applies if that is longer.
     pub min_overdue_timeout_us: u64,
-    /// While an envelope has waited this long, every term is short and no sequencer loses its turn.
+    /// A listed sequencer gets its turns back while it reports envelopes whose ids are this old.
     pub starvation_us: u64,
     /// How long a slow sequencer loses its turns at first. Worse and repeated offences cost up to 32 times as long.
     pub penalty_us: u64,
@@ -91,7 +88,6 @@ impl Default for CoreConfig {
             early_rotation_interval_us: 20_000_000,
             catch_up_wait_us: 200_000,
             short_term_us: 400_000,
-            busy_term_us: 600_000,
             min_overdue_timeout_us: 100_000,
             starvation_us: 1_000_000,
             penalty_us: 30_000_000,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, Envelope, Hash, Header, NodeIndex};
+use attestlog_types::{Block, Envelope, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
@@ -21,15 +21,15 @@ pub enum ExecutionRequest {
         /// Makes a block invalid if no honest builder would cut it. Never set for a locked block.
         check_admission: bool,
     },
-    /// Builds a block from the pool, empty if need be. Answered by `ExecutionResult::Built`.
+    /// Builds a block from the streams, empty if need be. Answered by `ExecutionResult::Built`.
     Build {
         parent_hash: Hash,
         timestamp_us: u64,
         /// The first envelope is taken even if it alone exceeds this.
         max_operations: usize,
-        /// `Envelope::compute_hash` of the envelopes to drop from the pool. Usually empty.
+        /// `Envelope::compute_hash` of the envelopes to leave out. Usually empty.
         quarantined_envelopes: Vec<Hash>,
-        /// Envelopes that verifiers are timing, which go before the pool's. They fit into one block.
+        /// Envelopes that verifiers are timing, which go before the streams'. They fit into one block.
         required_envelopes: Vec<Envelope>,
         /// Set once the plain path has contradicted a block that this node built.
         use_plain_path: bool,
@@ -46,28 +46,26 @@ pub enum ExecutionRequest {
     FindOverdueEnvelope(OverdueSearch),
 }
 
-/// Examines the valid envelopes that this standby forwarded and that are not final. It returns one that is starved, or
-/// overdue at `leader`, and forwards there those that went elsewhere. Times are monotonic.
+/// Has the executor refuse the envelopes of this sequencer's stream that no leader will take, and return one that has
+/// waited too long. Times are monotonic.
 #[derive(Clone, Debug)]
 pub struct OverdueSearch {
-    pub leader: NodeIndex,
     pub now_us: u64,
     /// As in `ExecutionRequest::CheckEnvelope`.
     pub min_timestamp_us: u64,
-    /// An envelope that was last forwarded or returned by this time is overdue. `None` while `leader` is not to blame.
-    pub overdue_time_us: Option<u64>,
-    /// An envelope that first arrived by this time is starved, if its ids are no later than `starved_id_time_ms`.
-    pub starved_time_us: Option<u64>,
-    pub starved_id_time_ms: u64,
-    /// Chooses among several envelopes. Peers cannot predict it.
-    pub selector: u64,
+    /// An envelope may wait for both of these together.
+    pub timeout_us: u64,
+    pub block_interval_us: u64,
+    /// The leader is not to blame for the wait before this time.
+    pub view_start_us: u64,
+    pub sequencer_count: usize,
     pub quarantined_envelopes: Vec<Hash>,
 }
 
 #[derive(Clone, Debug)]
 pub struct OverdueEnvelope {
     pub envelope: Envelope,
-    /// False if the envelope is only starved.
+    /// The leader has cut a block that should have held the envelope.
     pub blames_leader: bool,
 }
 

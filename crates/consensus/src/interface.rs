@@ -33,8 +33,8 @@ pub enum Input {
     },
     /// The result of the oldest unanswered `Action::Execute`.
     Executed(ExecutionResult),
-    /// The size of the sequencer's pool. A `Built` result resets the count to zero, so send this after
-    /// each such result, and whenever the pool stops being empty.
+    /// The weight that the streams hold for the next block. A `Built` result resets the count to zero, so send this
+    /// after each such result, and whenever it stops being zero.
     PendingOperations(usize),
     /// State sync has finished: the executor is at `header`, and the driver has appended the `Checkpoint`.
     StateInstalled {
@@ -137,10 +137,8 @@ pub struct CoreStatus {
     pub follows_log: bool,
     /// A verifier that is caught up and past its restart fence.
     pub voting: bool,
-    /// A sequencer that is cutting blocks, or that is next and knows that the current term is ending.
-    pub accepting: bool,
-    /// On a sequencer: the other sequencer that should be accepting, if it is not this node's turn.
-    pub forwarding_target: Option<NodeIndex>,
+    /// On a sequencer: the one that cuts the next block. That is the successor once a term is ending.
+    pub builder: Option<NodeIndex>,
     /// A sequencer that leads the current view and has not ended its term.
     pub leading: bool,
     pub amnesiac: bool,

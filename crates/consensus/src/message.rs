@@ -49,7 +49,7 @@ pub enum Message {
     /// A lock certificate or a finality certificate.
     Certificate(Certificate),
 
-    /// The sequencer of `view` has stopped cutting, so its successor can accept envelopes.
+    /// The sequencer of `view` has stopped cutting, so the streams go to its successor.
     TermEnding {
         view: u64,
     },
@@ -120,7 +120,7 @@ pub enum Message {
     },
     Complaint(Complaint),
     Skip(SkipCertificate),
-    /// From a standby to the verifiers, and from them to the sequencer of `view`.
+    /// From an origin to the verifiers, and from them to the sequencer of `view`.
     Overdue {
         view: u64,
         envelope: Envelope,

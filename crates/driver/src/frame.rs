@@ -4,7 +4,7 @@ use attestlog_catchup::SyncMessage;
 use attestlog_clock::ClockMessage;
 use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
-use attestlog_replica::ForwardedBatch;
+use attestlog_replica::StreamMessage;
 use attestlog_types::{DecodeError, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -18,7 +18,7 @@ const MAX_CONTROL_BLOCK_BYTES: usize = 64 << 10;
 pub enum PeerFrame {
     Consensus(Message),
     Sync(SyncMessage),
-    Forwarded(ForwardedBatch),
+    Stream(StreamMessage),
     CommitHeight(CommitHeightMessage),
     /// From a sequencer that lacks a quorum: the verifiers that it does not hear, in ascending order.
     SilentVerifiers(Vec<NodeIndex>),
@@ -53,7 +53,7 @@ impl PeerFrame {
         match kind {
             FrameKind::Consensus => Message::decode(payload).map(Self::Consensus),
             FrameKind::Sync => SyncMessage::decode(payload).map(Self::Sync),
-            FrameKind::Forwarded => ForwardedBatch::decode(payload).map(Self::Forwarded),
+            FrameKind::Stream => StreamMessage::decode(payload).map(Self::Stream),
             FrameKind::CommitHeight => borsh::from_slice(payload)
                 .map(Self::CommitHeight)
                 .map_err(|error| DecodeError::new(format!("commit height message: {error}"))),
@@ -95,9 +95,7 @@ impl PeerFrame {
             },
             Self::Sync(_) => Lane::Sync,
             // The recipient's consensus thread would have to decode a frame of the Control lane.
-            Self::Forwarded(_) | Self::CommitHeight(_) | Self::Clock(_) | Self::SilentVerifiers(_) => {
-                Lane::Bulk
-            }
+            Self::Stream(_) | Self::CommitHeight(_) | Self::Clock(_) | Self::SilentVerifiers(_) => Lane::Bulk,
         }
     }
 }
@@ -113,7 +111,7 @@ mod tests {
         let frames = [
             PeerFrame::Consensus(Message::CertificatesRequest),
             PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head)),
-            PeerFrame::Forwarded(ForwardedBatch::default()),
+            PeerFrame::Stream(StreamMessage::Request { session: 7, numbers: vec![1] }),
             PeerFrame::Clock(ClockMessage::Request { sent_us: 7 }),
             PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id: 7 }),
             PeerFrame::SilentVerifiers(vec![1, 2]),

@@ -61,7 +61,7 @@ impl FrameSummary {
             (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
                 (is_from_sequencer && !committee.is_sequencer(to), 0)
             }
-            (FrameKind::Forwarded, _, Lane::Bulk) => {
+            (FrameKind::Stream, _, Lane::Bulk) => {
                 (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }
             (_, Some(MessageKind::EpochProofs), Lane::Bulk) => (true, MAX_EPOCH_PROOFS_BYTES),

@@ -47,12 +47,16 @@ impl ExecutionBatch {
         batch
     }
 
-    /// Finalizes the ledger only when no request is left, because a vote waits for those.
+    /// Finalizes the ledger and reviews envelopes only when no request is left, because a vote waits for those.
     pub fn pop_request(&mut self, executor: &mut Executor) -> Option<ExecutionRequest> {
         if let Some(height) = self.final_height.take_if(|_| self.requests.is_empty()) {
             executor.finalize_height(height);
         }
-        self.requests.pop_front()
+        let request = self.requests.pop_front();
+        if request.is_none() {
+            executor.review_new_envelopes();
+        }
+        request
     }
 }
 

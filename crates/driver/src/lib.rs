@@ -5,7 +5,6 @@
 
 mod driver;
 mod epoch_exchange;
-mod forwarding;
 mod frame;
 mod frame_policy;
 mod host;
@@ -17,7 +16,6 @@ mod state_probe;
 
 pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
 pub use epoch_exchange::select_epoch_proofs;
-pub use forwarding::{BATCH_INTERVAL_US, poll_forwarded_frames};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
 pub use frame_policy::FrameSummary;
 pub use host::Host;

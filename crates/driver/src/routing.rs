@@ -3,8 +3,8 @@
 use attestlog_catchup::SyncMessage;
 use attestlog_clock::ClockMessage;
 use attestlog_consensus::Input;
-use attestlog_replica::{BatchAdmission, Replica};
-use attestlog_types::{DecodeError, NodeIndex, Role};
+use attestlog_replica::{Replica, StreamMessage};
+use attestlog_types::{DecodeError, NodeIndex};
 
 use crate::{CatchUpEvent, CommitHeightMessage, PeerFrame, ServerJob};
 
@@ -13,11 +13,8 @@ pub enum Delivery {
     Core(Input),
     Server(ServerJob),
     CatchUp(CatchUpEvent),
-    /// The envelopes are pooled already.
-    Pool {
-        envelope_count: usize,
-        admission: BatchAdmission,
-    },
+    /// For `Replica::handle_stream_message`.
+    Stream(StreamMessage),
     /// To be sent back to the peer.
     Reply(CommitHeightMessage),
     /// For this node's freshness rounds.
@@ -52,18 +49,11 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
             }
             Delivery::SilentVerifiers(verifiers)
         }
-        PeerFrame::Forwarded(batch) => {
-            if !replica.get_membership().roster.nodes.is_sequencer(from) || replica.role != Role::Sequencer {
-                return Err(DecodeError::new("only sequencers exchange forwarded batches"));
-            }
-            let envelope_count = batch.envelopes.len();
-            Delivery::Pool { envelope_count, admission: replica.admit_batch(from, batch) }
-        }
+        PeerFrame::Stream(message) => Delivery::Stream(message),
     })
 }
 
 /// Returns what the core and catch-up must learn when the Control connection to `peer` has closed.
-pub fn route_disconnection(replica: &Replica, peer: NodeIndex) -> [Delivery; 2] {
-    replica.submissions.lock().handle_disconnect(peer);
+pub fn route_disconnection(peer: NodeIndex) -> [Delivery; 2] {
     [Delivery::Core(Input::PeerDisconnected(peer)), Delivery::CatchUp(CatchUpEvent::Disconnected(peer))]
 }

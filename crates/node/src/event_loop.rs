@@ -47,11 +47,7 @@ pub async fn run_event_loop(
                     }
                     continue;
                 }
-                Event::ForwardedWaste(peer, time) => {
-                    host.network.charge_usage(peer, Lane::Bulk, Usage::from_time(time));
-                    continue;
-                }
-                Event::PoolGrew => DriverEvent::PoolGrew,
+                Event::StreamsGrew => DriverEvent::StreamsGrew,
                 Event::EpochProofs(proofs) => DriverEvent::EpochProofs(proofs),
                 Event::Shutdown => DriverEvent::Shutdown,
                 Event::Failure(error) => return Err(error),

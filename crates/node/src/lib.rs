@@ -7,7 +7,8 @@
 //! | `journal` | appends and syncs |
 //! | `bulk` | large blocks and catch-up traffic |
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |
-//! | `clients` | the client port, forwarding and HTTP |
+//! | `clients` | the client port and HTTP |
+//! | `intake` | a sequencer's receipts, credits and batches |
 //! | `clock` | keeping the cluster's time |
 //! | `epochs` | the members' addresses, and epoch proofs while the log stands still |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
@@ -26,10 +27,10 @@ mod event_loop;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;
-mod forwarding;
 mod fresh_reads;
 mod history;
 mod host;
+mod intake;
 mod journal;
 mod key_run_file;
 mod liveness;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Input, Time};
@@ -28,10 +28,8 @@ pub enum Event {
     Input(Input),
     /// `Shared::peer_inbox` holds an input from this peer.
     PeerInput(NodeIndex),
-    /// The pool has grown enough to affect when a block is cut.
-    PoolGrew,
-    /// The builder has spent this time on useless envelopes that the standby forwarded.
-    ForwardedWaste(NodeIndex, Duration),
+    /// The streams have grown enough to affect when a block is cut.
+    StreamsGrew,
     /// They are not verified.
     EpochProofs(Vec<Arc<EpochProof>>),
     Shutdown,

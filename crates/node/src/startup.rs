@@ -31,10 +31,10 @@ use crate::clock::{SharedClock, start_clock};
 use crate::epochs::{ProofFetch, load_membership, start_epoch_threads};
 use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
-use crate::forwarding::start_forwarding;
 use crate::fresh_reads::CommitHeightExchange;
 use crate::history::start_history;
 use crate::host::NodeHost;
+use crate::intake::start_intake;
 use crate::journal::Journal;
 use crate::key_run_file::KeyRunFile;
 use crate::liveness::VerifierLiveness;
@@ -99,6 +99,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         membership: watch::Sender::new(membership.clone()),
         start: Instant::now(),
     });
+    shared.replica.configure_intake(settings.get_intake_limits(), rand::random());
     let thread_count = get_worker_thread_count(config.worker_threads);
     let client_runtime = create_runtime("clients", thread_count)?;
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
@@ -148,7 +149,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         runtime: bulk_runtime.handle().clone(),
     }
     .start(&shared)?;
-    start_forwarding(&shared, &network, client_runtime.handle());
+    start_intake(&shared, network.clone())?;
     run_while_polling_runtime(&control_runtime, || shared.clock.wait_for_anchor());
     let driver =
         Driver::new(shared.replica.clone(), &settings, store.recovered, rand::random(), shared.read_clocks());

@@ -103,7 +103,10 @@ impl Shared {
         metrics.ready.set(status.ready.into());
         metrics.voting.set(status.voting.into());
         metrics.leading.set(core.is_some_and(|core| core.leading).into());
-        metrics.pool_operations.set(self.replica.submissions.lock().get_pending_operation_count() as i64);
+        let intake = self.replica.intake.lock().get_statistics();
+        metrics.pool_operations.set(intake.queued_operations as i64);
+        metrics.stream_weight.set(intake.stream_weight as i64);
+        metrics.stream_window_weight.set(intake.window_weight as i64);
 
         metrics.stake.set(committee.get_stake(self.replica.node).try_into().unwrap_or(i64::MAX));
         metrics.amnesiac.set(core.is_some_and(|core| core.amnesiac).into());

@@ -2,11 +2,12 @@
 //! blocks. Only the signer can remove operations from an envelope. See `journal/retry-floods.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use attestlog_storage::Cache;
 use attestlog_types::{Hash, Operation, TransferId};
 
-use crate::PooledEnvelope;
+use crate::HashedEnvelope;
 
 /// The duplicates of a smaller envelope cost less than signing it again.
 const MIN_ENVELOPE_OPERATIONS: usize = 64;
@@ -26,14 +27,14 @@ impl DuplicateFilter {
         Self { returned_hashes: Cache::new(usize::MAX, MAX_RETURNED_HASHES) }
     }
 
-    /// If `pooled` is to be returned, returns whether each of its ids is logged.
+    /// If `hashed` is to be returned, returns whether each of its ids is logged.
     pub fn find_duplicates(
         &mut self,
-        pooled: &PooledEnvelope,
+        hashed: &HashedEnvelope,
         is_logged: impl Fn(TransferId) -> bool,
     ) -> Option<Vec<bool>> {
-        let operations = pooled.envelope.get_operations();
-        if operations.len() < MIN_ENVELOPE_OPERATIONS || self.returned_hashes.get(&pooled.hash).is_some() {
+        let operations = hashed.envelope.get_operations();
+        if operations.len() < MIN_ENVELOPE_OPERATIONS || self.returned_hashes.get(&hashed.hash).is_some() {
             return None;
         }
         let check_ids = |stride| {
@@ -43,17 +44,17 @@ impl DuplicateFilter {
             (logged_count * IDS_PER_DUPLICATE >= flags.len()).then_some(flags)
         };
         let flags = check_ids(SAMPLE_STRIDE).and_then(|_| check_ids(1))?;
-        self.returned_hashes.insert(pooled.hash, (), 0);
+        self.returned_hashes.insert(hashed.hash, (), 0);
         Some(flags)
     }
 }
 
 /// Returns the ascending indexes of the `envelopes` whose new ids are all in an earlier one.
 ///
-/// A hedged copy of a returned envelope passes the filter, and can meet its replacement in one block. The two have
+/// A copy of a returned envelope can be in another stream, and can meet its replacement in one block. The two have
 /// the same signer and the same first new id, so no other pairs are compared.
 pub(crate) fn find_superseded_envelopes<'a, I: Iterator<Item = TransferId>>(
-    envelopes: &'a [PooledEnvelope],
+    envelopes: &'a [Arc<HashedEnvelope>],
     list_new_ids: impl Fn(&'a [Operation]) -> I,
 ) -> Vec<usize> {
     let get_operations = |index: usize| envelopes[index].envelope.get_operations();
@@ -82,11 +83,11 @@ mod tests {
     use super::*;
 
     /// The time of each id is its index.
-    fn create_envelope(operation_count: u64) -> PooledEnvelope {
+    fn create_envelope(operation_count: u64) -> Arc<HashedEnvelope> {
         let operations =
             (0..operation_count).map(|index| Operation::new_transfer(TransferId::new(index, 0), 1, 2, 3));
         let envelope = TestCluster::new(&[1], 1, 0).sign_envelope(operations.collect());
-        PooledEnvelope::new(envelope)
+        HashedEnvelope::new(envelope)
     }
 
     fn is_even(id: TransferId) -> bool {
@@ -95,10 +96,10 @@ mod tests {
 
     #[test]
     fn envelope_with_many_duplicates_is_returned_once() {
-        let (mut filter, pooled) = (DuplicateFilter::new(), create_envelope(100));
-        let flags = filter.find_duplicates(&pooled, is_even);
+        let (mut filter, hashed) = (DuplicateFilter::new(), create_envelope(100));
+        let flags = filter.find_duplicates(&hashed, is_even);
         assert_eq!(flags, Some([true, false].repeat(50)));
-        assert_eq!(filter.find_duplicates(&pooled, is_even), None);
+        assert_eq!(filter.find_duplicates(&hashed, is_even), None);
     }
 
     #[test]
@@ -106,11 +107,11 @@ mod tests {
         let cluster = TestCluster::new(&[1], 1, 0);
         let sign_transfers = |times: &mut dyn Iterator<Item = u64>| {
             let transfers = times.map(|time| Operation::new_transfer(TransferId::new(time, 0), 1, 2, 3));
-            PooledEnvelope::new(cluster.sign_envelope(transfers.collect()))
+            HashedEnvelope::new(cluster.sign_envelope(transfers.collect()))
         };
         let (returned, replacement) = (create_envelope(100), sign_transfers(&mut (1..100).step_by(2)));
         let longer = sign_transfers(&mut (1..102));
-        let find_superseded = |envelopes: [&PooledEnvelope; 3]| {
+        let find_superseded = |envelopes: [&Arc<HashedEnvelope>; 3]| {
             let list_new_ids = |operations: &[Operation]| {
                 Vec::from_iter(operations.iter().map(|it| it.id).filter(|id| !is_even(*id))).into_iter()
             };
@@ -122,9 +123,9 @@ mod tests {
 
     #[test]
     fn envelope_passes_if_it_is_small_or_has_few_duplicates() {
-        let (mut filter, pooled) = (DuplicateFilter::new(), create_envelope(100));
+        let (mut filter, hashed) = (DuplicateFilter::new(), create_envelope(100));
         assert_eq!(filter.find_duplicates(&create_envelope(63), is_even), None);
         let is_sampled = |id: TransferId| id.get_time_ms().is_multiple_of(SAMPLE_STRIDE as u64);
-        assert_eq!(filter.find_duplicates(&pooled, is_sampled), None);
+        assert_eq!(filter.find_duplicates(&hashed, is_sampled), None);
     }
 }

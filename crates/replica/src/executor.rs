@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use attestlog_consensus::{
-    ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
+    ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace, OverdueSearch,
 };
 use attestlog_ledger::{
     ExecutionError, ExecutionPath, Ledger, ReadError, run_concurrently, verify_block_signatures,
 };
-use attestlog_types::Block;
 use attestlog_types::entry_tree::compute_entries_root;
+use attestlog_types::{Block, Role};
 use rayon::ThreadPool;
 
 use crate::Replica;
 use crate::admission::{check_envelope, find_admission_fault};
 use crate::builder::BlockRequest;
 use crate::duplicate_filter::DuplicateFilter;
+use crate::intake::RecentBlock;
 
 /// States stay readable this long after they are final, so that peers can agree on one to download and a
 /// late dissent can still be traced.
@@ -29,25 +30,41 @@ pub struct Executor {
     /// Becomes `Plain` for good once the tuned path has been wrong.
     pub(crate) path: ExecutionPath,
     pub(crate) duplicate_filter: DuplicateFilter,
+    /// Gives the reviews between two searches their time and their quarantine.
+    pub(crate) last_search: Option<OverdueSearch>,
 }
 
 impl Executor {
     pub fn new(replica: Arc<Replica>, thread_pool: Option<Arc<ThreadPool>>) -> Self {
-        Self { replica, thread_pool, path: ExecutionPath::Tuned, duplicate_filter: DuplicateFilter::new() }
+        Self {
+            replica,
+            thread_pool,
+            path: ExecutionPath::Tuned,
+            duplicate_filter: DuplicateFilter::new(),
+            last_search: None,
+        }
     }
 
     pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {
         match request {
             ExecutionRequest::Execute { block, check_signatures, check_admission } => {
-                ExecutionResult::Executed(
-                    match check_admission.then(|| self.find_admission_fault(&block)).flatten() {
-                        Some(reason) => ExecutionOutcome::Invalid { reason },
-                        None => self
-                            .execute_block(&block, check_signatures)
-                            .inspect_err(|error| self.record_damage(error))
-                            .unwrap_or_else(classify_error),
-                    },
-                )
+                let outcome = match check_admission.then(|| self.find_admission_fault(&block)).flatten() {
+                    Some(reason) => ExecutionOutcome::Invalid { reason },
+                    None => self
+                        .execute_block(&block, check_signatures)
+                        .inspect_err(|error| self.record_damage(error))
+                        .unwrap_or_else(classify_error),
+                };
+                if self.replica.role == Role::Sequencer
+                    && matches!(
+                        outcome,
+                        ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. }
+                    )
+                {
+                    let recent = RecentBlock::new(block, None);
+                    self.replica.intake.lock().record_block(recent, false);
+                }
+                ExecutionResult::Executed(outcome)
             }
             ExecutionRequest::Load { height, block_hash } => {
                 let block = self.replica.chain.get_reader().read_unfinalized_block(height, block_hash);
@@ -73,14 +90,14 @@ impl Executor {
                     quarantined_envelopes,
                     required_envelopes,
                 };
-                ExecutionResult::Built(self.build_block(&request).map(Arc::new))
+                ExecutionResult::Built(self.build_block(&request))
             }
             ExecutionRequest::CheckEnvelope { envelope, min_timestamp_us } => {
                 let state = check_envelope(&self.replica, &envelope, min_timestamp_us);
                 ExecutionResult::Checked(envelope, state)
             }
             ExecutionRequest::FindOverdueEnvelope(search) => {
-                ExecutionResult::FoundOverdue(self.find_overdue_envelope(&search))
+                ExecutionResult::FoundOverdue(self.find_overdue_envelope(search))
             }
             ExecutionRequest::Trace { block } => {
                 let ledger = self.replica.ledger.read();

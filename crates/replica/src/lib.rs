@@ -9,24 +9,20 @@ mod chain;
 mod duplicate_filter;
 mod executor;
 mod facts;
-mod forwarding;
+mod intake;
 mod lookup;
-mod overdue;
-mod pool;
 mod queries;
 mod recovery;
 mod replica;
-mod screening;
 mod snapshots;
-mod submissions;
 
 pub use chain::FinalChain;
 pub use executor::Executor;
-pub use forwarding::ForwardedBatch;
-pub use pool::{ClientId, PooledEnvelope};
+pub use intake::{
+    ClientId, ClientSink, HashedEnvelope, Intake, IntakeLimits, IntakeStatistics, IntakeStep, StreamMessage,
+    StreamPosition, TokenId,
+};
 pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
-pub use screening::{PartyRecord, SubmitterRecord};
 pub use snapshots::{SnapshotStep, Snapshotter};
-pub use submissions::{BatchAdmission, ClientSink, Submissions};

@@ -9,16 +9,11 @@ use attestlog_ledger::{HeightPin, Ledger, SignerTable};
 use attestlog_storage::LogReader;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{
-    Block, Certificate, Committee, FinalityProof, Genesis, MAX_BLOCK_ENTRIES, Membership, NodeIndex, Role,
-    Vote,
+    Block, Certificate, Committee, FinalityProof, Genesis, Membership, NodeIndex, Role, Vote,
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::submissions::send_receipts;
-use crate::{FinalChain, Requester, Submissions};
-
-/// Two full blocks: enough to keep the pipeline busy, and little enough that overload is refused early.
-const POOL_CAPACITY: usize = 2 * MAX_BLOCK_ENTRIES;
+use crate::{FinalChain, Intake, IntakeLimits, Requester};
 
 /// Lock order: `ledger`, then any one of the others.
 pub struct Replica {
@@ -30,14 +25,15 @@ pub struct Replica {
     /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s.
     pub ledger: RwLock<Option<Ledger>>,
     pub chain: FinalChain,
-    pub submissions: Mutex<Submissions>,
+    /// Only a sequencer uses it.
+    pub intake: Mutex<Intake>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     /// The votes of the finality certificates that callers supplied most recently, newest first.
     pub(crate) verified_votes: Mutex<VecDeque<Vote>>,
     commit_height: Mutex<Option<u64>>,
-    /// The latest signers that the screening could read without waiting.
-    pub(crate) screening_signers: Mutex<Arc<SignerTable>>,
+    /// The latest final signers that the intake could read without waiting.
+    pub(crate) final_signers: Mutex<Arc<SignerTable>>,
     pub(crate) is_state_damaged: AtomicBool,
 }
 
@@ -45,14 +41,14 @@ impl Replica {
     pub fn new(membership: Arc<Membership>, reader: LogReader, recovered: &RecoveredState) -> Self {
         let genesis = membership.epochs.get_genesis().clone();
         Self {
-            screening_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
+            final_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
+            intake: Mutex::new(Intake::new(membership.own.id, IntakeLimits::default(), 0)),
             genesis,
             node: membership.own.id,
             role: membership.own.role,
             membership: RwLock::new(membership),
             ledger: RwLock::new(None),
             chain: FinalChain::new(reader, recovered.final_header, recovered.final_certificate.clone()),
-            submissions: Mutex::new(Submissions::new(POOL_CAPACITY)),
             served_states: Mutex::default(),
             verified_votes: Mutex::default(),
             commit_height: Mutex::default(),
@@ -74,16 +70,22 @@ impl Replica {
         self.membership.read().committee.clone()
     }
 
-    /// Performs `Action::Finalize`: makes `blocks` and their state visible in one step, then sends receipts.
+    /// Performs `Action::Finalize`: makes `blocks` and their state visible in one step, then has the receipts sent.
     pub fn publish_blocks(&self, blocks: &[Arc<Block>], certificate: &Certificate) {
         self.chain.publish_blocks(blocks, certificate);
-        for (index, block) in blocks.iter().enumerate() {
-            send_receipts(&self.submissions, block, || FinalityProof {
+        for (index, block) in blocks.iter().enumerate().filter(|_| self.role == Role::Sequencer) {
+            let proof = FinalityProof {
                 header: *block.get_header(),
                 descendants: blocks[index + 1..].iter().map(|descendant| *descendant.get_header()).collect(),
                 certificate: Some(certificate.clone()),
-            });
+            };
+            self.intake.lock().record_finality(block.clone(), proof);
         }
+    }
+
+    /// A sequencer calls it once, before its first client connects. `session` must differ between its starts.
+    pub fn configure_intake(&self, limits: IntakeLimits, session: u64) {
+        *self.intake.lock() = Intake::new(self.node, limits, session);
     }
 
     /// Returns this verifier's answer in a freshness round, or `None` if it must not count.

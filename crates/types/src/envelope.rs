@@ -22,6 +22,12 @@ pub const ENVELOPE_OVERHEAD_BYTES: usize = 4 + SIGNATURE_BYTES;
 pub const MAX_ENVELOPE_BYTES: usize =
     ENVELOPE_OVERHEAD_BYTES + MAX_ENVELOPE_OPERATIONS * Operation::MAX_ENCODED_BYTES;
 
+/// What an envelope weighs beside its operations, which weigh 1 each. Its signature and receipt cost about as much
+/// processor time as this many operations.
+pub const ENVELOPE_WEIGHT: usize = 7;
+/// The bytes of an attachment that take the same share of a block as one operation.
+const BYTES_PER_WEIGHT: usize = crate::MAX_BLOCK_BODY_BYTES / crate::MAX_BLOCK_ENTRIES;
+
 /// A well-formed envelope, whose signature and `AddSigner` keys may not have been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
@@ -117,6 +123,13 @@ impl Envelope {
 
     pub fn get_attachment(&self) -> Option<&[u8]> {
         find_attachment(&self.bytes, &self.operations[0])
+    }
+
+    /// Returns what the envelope counts for in credits, queues and windows.
+    pub fn get_weight(&self) -> usize {
+        ENVELOPE_WEIGHT
+            + self.operations.len()
+            + self.get_attachment().map_or(0, <[u8]>::len) / BYTES_PER_WEIGHT
     }
 
     pub fn compute_hash(&self) -> Hash {

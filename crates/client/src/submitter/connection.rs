@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_network::{ClientConnection, FrameSender};
+use attestlog_network::{ClientConnection, FrameReader, FrameSender};
 use attestlog_types::NodeIndex;
 use attestlog_types::wire::{
     Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame,
@@ -35,7 +35,7 @@ pub(super) enum ConnectionEvent {
 #[derive(Default)]
 struct Announcements {
     accepting: Option<Event>,
-    forwarding: Option<Event>,
+    credit: Option<Event>,
 }
 
 pub(super) struct SequencerConnection {
@@ -90,14 +90,18 @@ impl SequencerConnection {
         let mut announcements = Announcements::default();
         self.check_log(connection, &mut announcements).await?;
         self.send_event(ConnectionEvent::Connected(connection.sender.clone())).await;
-        for event in [announcements.accepting, announcements.forwarding].into_iter().flatten() {
+        for event in [announcements.credit, announcements.accepting].into_iter().flatten() {
             self.send_event(ConnectionEvent::Message(event)).await;
         }
-        self.forward_messages(connection).await
+        let meter = RoundTripMeter::default();
+        tokio::select! {
+            result = self.forward_messages(&mut connection.reader, &meter) => result,
+            never = meter.send_pings(&connection.sender) => Ok(never),
+        }
     }
 
     /// Waits until the sequencer's log holds the latest verified header, so that no envelope goes to a log that
-    /// has been restored without it. A sequencer that lacks a final block cannot lead anyway.
+    /// has been restored without it.
     async fn check_log(
         &self,
         connection: &mut ClientConnection,
@@ -127,11 +131,14 @@ impl SequencerConnection {
     }
 
     /// Certificates are verified here, so that a flood of false ones delays no other connection.
-    async fn forward_messages(&self, connection: &mut ClientConnection) -> Result<Infallible, NodeError> {
-        let (mut decoder, mut meter) = (EventDecoder::default(), RoundTripMeter::new());
+    async fn forward_messages(
+        &self,
+        reader: &mut FrameReader,
+        meter: &RoundTripMeter,
+    ) -> Result<Infallible, NodeError> {
+        let mut decoder = EventDecoder::default();
         loop {
-            meter.ping_if_due(&connection.sender);
-            let mut message = read_message(&mut connection.reader).await?;
+            let mut message = read_message(reader).await?;
             match &mut message {
                 ServerMessage::Pong => {
                     if let Some(round_trip) = meter.record_pong() {
@@ -176,9 +183,7 @@ impl SequencerConnection {
                 ServerMessage::Accepting(is_accepting) => {
                     announcements.accepting = Some(Event::Accepting(is_accepting))
                 }
-                ServerMessage::Forwarding(is_offered) => {
-                    announcements.forwarding = Some(Event::Forwarding(is_offered))
-                }
+                ServerMessage::Credit(credit) => announcements.credit = Some(Event::Credit(credit)),
                 _ => {
                     return Err(NodeError::InvalidReply(
                         "the sequencer answered an envelope that was not sent".into(),

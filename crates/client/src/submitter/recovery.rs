@@ -54,8 +54,6 @@ pub(super) struct Lookup {
     pub request_id: Option<RequestId>,
     /// The signer of that envelope, if a sequencer claims that it is revoked.
     pub suspected_signer: Option<SignerIndex>,
-    /// It is not repeated.
-    pub is_probe: bool,
 }
 
 impl Lookup {
@@ -64,7 +62,7 @@ impl Lookup {
     }
 
     pub fn from_parts(parts: Vec<Part>) -> Self {
-        Self { parts, request_id: None, suspected_signer: None, is_probe: false }
+        Self { parts, request_id: None, suspected_signer: None }
     }
 }
 
@@ -208,7 +206,7 @@ impl Recovery {
             lookup.parts.retain(|part| submissions.get_unresolved(part).is_some());
             if lookup.parts.is_empty() {
                 resolved_envelopes.extend(lookup.request_id);
-            } else if !lookup.is_probe {
+            } else {
                 self.schedule_retry(lookup, submissions, now);
             }
         }

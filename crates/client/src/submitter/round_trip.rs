@@ -1,40 +1,40 @@
-//! Measures the round trip to a sequencer, by which the router finds the one in its own site.
+//! Measures the round trip to a sequencer, by which the router finds the nearest ones.
 
 use std::time::Duration;
 
 use attestlog_network::FrameSender;
 use attestlog_types::wire::{ClientRequest, encode_frame};
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
-/// The interval doubles from the first to the last, because a busy start can delay the first answers.
-const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval doubles from the first to the last, because a busy start can delay the first answers. Three of the
+/// last must expose a slow link within 10 s.
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Pings only while messages arrive, so an idle connection stays idle.
+#[derive(Default)]
 pub(super) struct RoundTripMeter {
-    sent_time: Option<Instant>,
-    next_time: Instant,
-    interval: Duration,
+    sent_time: Mutex<Option<Instant>>,
 }
 
 impl RoundTripMeter {
-    pub fn new() -> Self {
-        Self { sent_time: None, next_time: Instant::now(), interval: MIN_PING_INTERVAL }
-    }
-
-    pub fn ping_if_due(&mut self, sender: &FrameSender) {
-        let now = Instant::now();
-        if self.sent_time.is_none()
-            && now >= self.next_time
-            && sender.send(encode_frame(&ClientRequest::Ping)).is_ok()
-        {
-            (self.sent_time, self.next_time) = (Some(now), now + self.interval);
-            self.interval = (self.interval * 2).min(MAX_PING_INTERVAL);
+    /// Never returns.
+    pub async fn send_pings(&self, sender: &FrameSender) -> std::convert::Infallible {
+        let mut interval = MIN_PING_INTERVAL;
+        loop {
+            self.sent_time.lock().get_or_insert_with(|| {
+                // The reader notices a closed connection.
+                let _ = sender.send(encode_frame(&ClientRequest::Ping));
+                Instant::now()
+            });
+            // The clients of one process would otherwise ping together.
+            sleep(interval.mul_f32(rand::random_range(0.75..1.0))).await;
+            interval = (interval * 2).min(MAX_PING_INTERVAL);
         }
     }
 
     /// Returns `None` if no ping is unanswered.
-    pub fn record_pong(&mut self) -> Option<Duration> {
-        self.sent_time.take().map(|time| time.elapsed())
+    pub fn record_pong(&self) -> Option<Duration> {
+        self.sent_time.lock().take().map(|time| time.elapsed())
     }
 }

@@ -111,12 +111,16 @@ pub(super) struct Part {
     pub lookup_count: u32,
 }
 
+impl Part {
+    pub fn is_continued_by(&self, next: &Self) -> bool {
+        (self.submission_id, self.range.end) == (next.submission_id, next.range.start)
+    }
+}
+
 /// Appends `part`, or extends the last of `parts` if `part` continues it.
 pub(super) fn push_part(parts: &mut Vec<Part>, part: Part) {
     match parts.last_mut() {
-        Some(last) if (last.submission_id, last.range.end) == (part.submission_id, part.range.start) => {
-            last.range.end = part.range.end;
-        }
+        Some(last) if last.is_continued_by(&part) => last.range.end = part.range.end,
         _ => parts.push(part),
     }
 }

@@ -65,9 +65,13 @@ impl EngineTask {
                 () = &mut timer => {}
             }
             self.engine.set_time(read_clocks(&self.reader));
-            let senders = &self.senders;
-            let deadline = self.engine.run_due_work(|index, frame| {
-                senders[index].as_ref().is_some_and(|sender| sender.send(frame).is_ok())
+            let deadline = self.engine.run_due_work(!events.is_empty(), |index, frame| {
+                // Credit keeps the queue from filling, so the connection is closing, and its end resends the envelope.
+                if let Some(sender) =
+                    self.senders[index].as_ref().filter(|sender| sender.send(frame).is_err())
+                {
+                    sender.close();
+                }
             });
             while let Some(request) = self.engine.pop_lookup_request() {
                 lookups.spawn(run_lookup(self.reader.clone(), self.signers.clone(), request));

@@ -283,18 +283,17 @@ impl Core {
             self.admit_unproven_timeouts();
             self.advance_investigation();
             self.advance_term();
-            self.search_overdue_envelope();
         }
         // Verifiers would time out of the first view of a joining sequencer that they had not heard.
         if self.membership.own.role == Role::Sequencer {
             self.send_heartbeat();
+            self.search_overdue_envelope();
         }
         self.finalize_blocks();
         self.schedule_execution();
         if self.role == Role::Verifier {
             self.recheck_relayed_envelopes();
             self.advance_judge();
-            self.enforce_starvation();
             self.advance_verifier();
         } else if self.membership.own.role == Role::Verifier {
             self.advance_guest_verifier();

@@ -11,7 +11,6 @@ const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 pub(super) struct VerifierSampler {
     /// A fraction of the total stake, in units of 2^-64.
     position: u64,
-    secret: Hash,
 }
 
 fn read_number(hash: &Hash) -> u64 {
@@ -20,13 +19,7 @@ fn read_number(hash: &Hash) -> u64 {
 
 impl VerifierSampler {
     pub fn new(secret: Hash) -> Self {
-        Self { position: read_number(&SECRET_DOMAIN.hash_bytes(&secret.0)), secret }
-    }
-
-    /// Peers do not see these draws, which hide the choice of an overdue envelope.
-    pub fn draw_secret(&mut self) -> u64 {
-        self.secret = SECRET_DOMAIN.hash_bytes(&self.secret.0);
-        read_number(&self.secret)
+        Self { position: read_number(&SECRET_DOMAIN.hash_bytes(&secret.0)) }
     }
 
     /// Returns each verifier with a frequency in proportion to its stake.

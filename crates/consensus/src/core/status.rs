@@ -13,7 +13,7 @@ impl Core {
         let (ready, amnesiac) =
             (self.is_ready() && self.is_history_gate_open(), self.rules.get_record().is_amnesiac);
         let is_caught_up = ready && !self.has_long_backlog();
-        // A leaving sequencer forwards its pool and its clients' envelopes to the new committee.
+        // A leaving sequencer sends its stream to the new committee.
         let open_view =
             if self.membership.own.role == Role::Sequencer { self.find_open_view() } else { None };
         CoreStatus {
@@ -22,10 +22,7 @@ impl Core {
             ready,
             follows_log: self.is_ready(),
             voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
-            accepting: open_view.is_some_and(|view| self.can_accept(view)),
-            forwarding_target: open_view
-                .map(|view| self.committee.get_view_sequencer(view))
-                .filter(|sequencer| *sequencer != self.node),
+            builder: open_view.map(|view| self.committee.get_view_sequencer(view)),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,
@@ -61,12 +58,6 @@ impl Core {
                 && !self.has_sequencer_ended(*view)
         };
         (self.rules.get_view()..).take(self.committee.get_sequencers().len() + 1).find(is_open)
-    }
-
-    fn can_accept(&self, view: u64) -> bool {
-        self.committee.get_view_sequencer(view) == self.node
-            && self.can_lead(view)
-            && (view == self.rules.get_view() || !self.is_far_behind())
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {

@@ -22,8 +22,6 @@ pub(super) struct ViewState {
     pub activity_us: u64,
     /// The consecutive views that ended without finality.
     pub failed_view_count: u64,
-    /// The last view that ended without finality, although its sequencer was live.
-    lost_view: Option<u64>,
     /// By sequencer, the highest view in which it stopped cutting on schedule.
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
@@ -42,7 +40,6 @@ impl ViewState {
             progress_us: now_us,
             activity_us: now_us,
             failed_view_count: 0,
-            lost_view: None,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
             announced_lock_rank: Rank::default(),
@@ -65,16 +62,12 @@ impl Core {
         self.judge_ended_view(previous_view);
         let has_failed = !std::mem::take(&mut self.view.has_finality);
         self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
-        let was_live = self.is_sequencer_live(self.committee.get_view_sequencer(previous_view));
-        if (has_failed && was_live) || self.rules.get_view() > previous_view + 1 {
-            self.view.lost_view = Some(self.rules.get_view() - 1);
-        }
         self.view.entered_us = self.clock.get_now_us();
         self.view.progress_us = self.view.entered_us;
         self.view.opening_height = self.rules.get_base().height;
         self.record_lock_progress();
         self.verifier.reset_view();
-        self.overdue.reset_view();
+        self.reset_overdue_view();
         self.skips.remove_old_views(self.rules.get_view(), self.get_cycle_length());
         self.start_judging_view();
         if self.role == Role::Sequencer {
@@ -102,10 +95,6 @@ impl Core {
     /// Returns how often every sequencer has had a view without finality, since the last view with it.
     pub(super) fn count_failed_cycles(&self) -> u64 {
         self.view.failed_view_count / self.get_cycle_length()
-    }
-
-    pub(super) fn has_recent_lost_turn(&self) -> bool {
-        self.view.lost_view.is_some_and(|view| self.rules.get_view() - view < self.get_cycle_length())
     }
 
     /// Doubles `base_timeout_us` for each failed cycle but the first, which liars and one skip can cause. It does so only

@@ -37,19 +37,17 @@ pub fn is_censored(envelope: &Envelope) -> bool {
     is_censored
 }
 
-/// Alters or drops a frame of the submission protocol.
-pub fn alter_client_frame(frame: Bytes) -> Option<Bytes> {
+/// Alters a frame of the submission protocol.
+pub fn alter_client_frame(frame: Bytes) -> Bytes {
     let settings = get_settings();
     let mut message = borsh::from_slice(&frame).expect("this node encoded the frame");
     match &mut message {
-        // A censor never admits that its term has ended.
-        ServerMessage::Accepting(false) if settings.censored_signer.is_some() => return None,
         ServerMessage::Receipt { results, .. } if settings.client_lie == Some(ClientLie::Result) => {
             results.iter_mut().for_each(falsify_result);
         }
-        _ => return Some(frame),
+        _ => return frame,
     }
-    Some(encode_frame(&message))
+    encode_frame(&message)
 }
 
 pub struct LyingService {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use attestlog_consensus::{Action, Core, CoreConfig, Message};
 use attestlog_driver::PeerFrame;
-use attestlog_replica::Replica;
+use attestlog_replica::{Replica, StreamMessage};
 use attestlog_types::NodeIndex;
 use serde::Deserialize;
 
@@ -30,9 +30,9 @@ pub enum VoteFault {
 /// Alters or drops a frame that has arrived.
 pub fn intercept_frame(from: NodeIndex, mut frame: PeerFrame) -> Option<PeerFrame> {
     let is_kept = match &mut frame {
-        PeerFrame::Forwarded(batch) => {
-            batch.envelopes.retain(|(_, pooled)| !is_censored(&pooled.envelope));
-            true
+        PeerFrame::Stream(StreamMessage::Update { batch: Some(batch), .. }) => {
+            std::sync::Arc::make_mut(batch).retain(|hashed| !is_censored(&hashed.envelope));
+            !batch.is_empty()
         }
         PeerFrame::Consensus(Message::Overdue { envelope, .. }) => !is_censored(envelope),
         PeerFrame::Consensus(message) => {

@@ -7,7 +7,7 @@ use attestlog_catchup::{SyncMessage, SyncRequest};
 use attestlog_consensus::{Message, Proposal};
 use attestlog_driver::PeerFrame;
 use attestlog_network::{Lane, PeerNetwork};
-use attestlog_replica::{ForwardedBatch, PooledEnvelope, Replica};
+use attestlog_replica::{HashedEnvelope, Replica, StreamMessage, StreamPosition};
 use attestlog_types::testing::build_unexecuted_block;
 use attestlog_types::{
     Block, Certificate, Envelope, FinalityProof, Header, Operation, Permissions, Phase, TransferId, Vote,
@@ -126,17 +126,17 @@ fn create_frames(
             ),
             block: Some(block.clone()),
         }));
-        frames.push(PeerFrame::Forwarded(forge_batch(replica, shared.read_clocks().wall_us / 1000)));
+        frames.push(PeerFrame::Stream(forge_batch(replica, shared.read_clocks().wall_us / 1000)));
     }
     frames.extend(messages.into_iter().map(PeerFrame::Consensus));
     frames.iter().map(|frame| (frame.select_lane(), frame.encode())).collect()
 }
 
-fn forge_batch(replica: &Replica, time_ms: u64) -> ForwardedBatch {
-    let forge_transfer = |client| {
+fn forge_batch(replica: &Replica, time_ms: u64) -> StreamMessage {
+    let forge_transfer = |_| {
         let transfer = Operation::new_transfer(TransferId::new(time_ms, rand::random()), 1, 2, 1);
-        let envelope = forge_envelope(replica, vec![transfer]);
-        (client, PooledEnvelope::new(envelope))
+        HashedEnvelope::new(forge_envelope(replica, vec![transfer]))
     };
-    ForwardedBatch { envelopes: (0..1024).map(forge_transfer).collect(), ..ForwardedBatch::default() }
+    let position = StreamPosition { session: time_ms, first_open_number: 0, end_number: 1 };
+    StreamMessage::Update { position, batch: Some(Arc::new((0..1024).map(forge_transfer).collect())) }
 }

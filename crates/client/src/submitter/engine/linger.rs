@@ -9,8 +9,6 @@ use tokio::time::Instant;
 
 /// The interval is this fraction of the time for which the last envelope queued.
 const QUEUEING_PER_INTERVAL: u32 = 4;
-/// The same in a cluster that hundreds of clients share, where packets are the limit.
-const SHARED_QUEUEING_PER_INTERVAL: u32 = 2;
 /// The interval is at least this fraction of the latency, because a client that starts in an overload sees no queueing.
 const LATENCY_PER_INTERVAL: u32 = 16;
 /// The limit on the interval, in multiples of `SubmitterConfig::linger`.
@@ -52,13 +50,12 @@ impl Linger {
         self.last_send_time = Some(now);
     }
 
-    pub fn record_receipt(&mut self, latency: Duration, is_cluster_shared: bool) {
+    pub fn record_receipt(&mut self, latency: Duration) {
         // It rises slowly, so that a longer path stops counting as a queue.
         let base_latency = self.base_latency.map_or(latency, |base| latency.min(base + base / 4096));
         self.base_latency = Some(base_latency);
         let queueing = (latency - base_latency).saturating_sub(self.block_interval);
-        let divisor = if is_cluster_shared { SHARED_QUEUEING_PER_INTERVAL } else { QUEUEING_PER_INTERVAL };
-        self.busy_interval = (queueing / divisor)
+        self.busy_interval = (queueing / QUEUEING_PER_INTERVAL)
             .max(latency / LATENCY_PER_INTERVAL)
             .clamp(self.min_interval, self.min_interval.saturating_mul(MAX_INTERVAL_FACTOR));
     }
@@ -76,7 +73,7 @@ mod tests {
         assert_eq!(linger.get_send_time(now, 100, false), now);
         linger.record_send(now);
         for (latency_ms, expected_ms) in [(8, 1), (48, 10), (5_000, 32), (16, 2)] {
-            linger.record_receipt(latency_ms * MILLISECOND, false);
+            linger.record_receipt(latency_ms * MILLISECOND);
             let get_wait_ms = |count, is_full| {
                 ((linger.get_send_time(now, count, is_full) - now).as_secs_f64() * 1e3).round()
             };
@@ -84,7 +81,7 @@ mod tests {
             assert_eq!(waits_ms, [expected_ms.into(), 1.0, 0.0], "latency {latency_ms} ms");
         }
         let mut distant = Linger::new(MILLISECOND, Duration::ZERO);
-        distant.record_receipt(96 * MILLISECOND, true);
+        distant.record_receipt(96 * MILLISECOND);
         assert_eq!(distant.busy_interval, 6 * MILLISECOND);
     }
 }

@@ -6,10 +6,11 @@ use attestlog_types::{Envelope, MAX_BLOCK_BODY_BYTES, NodeIndex};
 
 use crate::MAX_BLOCK_ENVELOPES;
 use crate::core::Core;
+use crate::executor_queue::EnvelopeCheck;
 
-/// Of the current view.
 #[derive(Debug, Default)]
 pub(in crate::core) struct Relays {
+    view: u64,
     /// By verifier, how many envelopes it has relayed.
     counts: BTreeMap<NodeIndex, u64>,
     distinct_envelopes: Vec<Envelope>,
@@ -17,8 +18,8 @@ pub(in crate::core) struct Relays {
 }
 
 impl Relays {
-    pub fn require_envelope(&mut self, envelope: Envelope) {
-        self.required_envelopes.push_back(envelope);
+    pub fn require_envelope(&mut self, view: u64, envelope: Envelope) {
+        self.required_envelopes.extend((view == self.view).then_some(envelope));
     }
 
     pub fn has_required_envelopes(&self) -> bool {
@@ -39,16 +40,27 @@ impl Relays {
 }
 
 impl Core {
-    /// A standby can give each verifier a different envelope, so even one that a single verifier relays is required.
-    pub(super) fn handle_relay(&mut self, verifier: NodeIndex, envelope: Envelope) {
-        let (standby_count, relays) = (self.get_cycle_length() - 1, &mut self.overdue.relays);
+    /// An origin can give each verifier a different envelope, so even one that a single verifier relays is required.
+    pub(super) fn handle_relay(&mut self, verifier: NodeIndex, view: u64, envelope: Envelope) {
+        // One shortens the term, and one is timed for each other sequencer.
+        let (max_count, relays) = (self.get_cycle_length(), &mut self.overdue.relays);
+        if relays.view != view {
+            *relays = Relays { view, ..Relays::default() };
+        }
         let count = relays.counts.entry(verifier).or_default();
         *count += 1;
-        if *count <= standby_count && !relays.distinct_envelopes.contains(&envelope) {
+        if *count <= max_count && !relays.distinct_envelopes.contains(&envelope) {
             relays.distinct_envelopes.push(envelope.clone());
-            self.check_envelope(verifier, false, envelope);
+            self.check_envelope(EnvelopeCheck { view, sender: verifier, blames_leader: false }, envelope);
         }
-        if self.committee.is_blocking(self.sum_stake(self.overdue.relays.counts.keys().copied())) {
+        self.shorten_own_term();
+    }
+
+    pub(super) fn shorten_own_term(&mut self) {
+        let relays = &self.overdue.relays;
+        if relays.view == self.rules.get_view()
+            && self.committee.is_blocking(self.sum_stake(relays.counts.keys().copied()))
+        {
             self.overdue.overdue_us.get_or_insert(self.clock.get_now_us());
         }
     }

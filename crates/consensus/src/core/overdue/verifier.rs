@@ -1,4 +1,5 @@
-//! A verifier checks the standbys' reports, relays one envelope of each to the leader, and times it.
+//! A verifier shortens the term on any report. It checks those that blame the leader, relays one envelope of each
+//! origin, and times it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use crate::core::Core;
 use crate::executor_queue::EnvelopeCheck;
 use crate::{ComplaintReason, EnvelopeState, Message, Recipients};
 
-/// The leader's first block can have been under construction all the time, but its second drains the pool.
+/// The leader's first block can have been under construction all the time, but its second takes what is required.
 const CONCLUSIVE_PROPOSALS: u64 = 2;
 
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +27,8 @@ enum Stage {
 #[derive(Debug)]
 struct RelayedEnvelope {
     envelope: Envelope,
-    blames_leader: bool,
+    /// The leader was not waiting for votes, which keeps it from cutting.
+    could_cut: bool,
     since_us: u64,
     proposal_count: u64,
     stage: Stage,
@@ -34,21 +36,22 @@ struct RelayedEnvelope {
 
 #[derive(Debug, Default)]
 struct ViewReports {
-    /// By the standby that reported it.
+    /// By the origin that reported it.
     relayed: BTreeMap<NodeIndex, RelayedEnvelope>,
     /// The proposals since the first relay.
     proposal_count: u64,
-    /// The standbys that still had an overdue envelope after `CONCLUSIVE_PROPOSALS`.
+    /// The origins that still had an overdue envelope after `CONCLUSIVE_PROPOSALS`.
     witnesses: BTreeSet<NodeIndex>,
-    /// The leader was paused or out of capacity at some time.
-    has_excuse: bool,
+    was_leader_paused: bool,
 }
 
 #[derive(Debug, Default)]
 pub(in crate::core) struct Reports {
     view: ViewReports,
-    /// By standby, the earliest time of its next report.
+    /// By origin, the earliest time of its next report.
     report_times_us: BTreeMap<NodeIndex, u64>,
+    /// By origin, until when its stream counts as starved.
+    starvation_ends_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl Reports {
@@ -56,9 +59,9 @@ impl Reports {
         self.view = ViewReports::default();
     }
 
-    /// An honest leader that was paused or out of capacity gets the whole timeout again.
+    /// An honest leader that was paused gets the whole timeout again.
     pub fn restart_timers(&mut self, now_us: u64) {
-        (self.view.proposal_count, self.view.has_excuse) = (0, true);
+        (self.view.proposal_count, self.view.was_leader_paused) = (0, true);
         for relayed in self.view.relayed.values_mut().filter(|it| !matches!(it.stage, Stage::Closed)) {
             (relayed.since_us, relayed.proposal_count, relayed.stage) = (now_us, 0, Stage::Waiting);
         }
@@ -76,21 +79,46 @@ impl Reports {
 }
 
 impl Core {
-    pub(super) fn handle_report(&mut self, standby: NodeIndex, view: u64, envelope: Envelope) {
-        let now_us = self.clock.get_now_us();
+    pub(super) fn handle_report(&mut self, origin: NodeIndex, reported_view: u64, envelope: Envelope) {
+        let (now_us, view) = (self.clock.get_now_us(), self.rules.get_view());
         let next_us =
             now_us + self.config.min_overdue_timeout_us / 4 + self.get_report_pause_us(&envelope) / 2;
-        // Only verifiers know how long a full block takes them.
-        let blames_leader = view == self.rules.get_view()
-            && !self.is_leader_saturated(2 * self.judge.pace.get_last_local_us());
-        let is_useful = standby != self.get_view_sequencer() && (blames_leader || self.is_starved(&envelope));
-        let report_us = self.overdue.reports.report_times_us.entry(standby).or_default();
-        if is_useful && now_us >= *report_us {
-            *report_us = next_us;
-            let can_witness = self.overdue.reports.view.proposal_count >= CONCLUSIVE_PROPOSALS;
-            let is_first = !self.overdue.reports.view.relayed.contains_key(&standby);
-            self.check_envelope(standby, blames_leader && (is_first || can_witness), envelope);
+        let report_us = self.overdue.reports.report_times_us.entry(origin).or_default();
+        if now_us < *report_us {
+            return;
         }
+        *report_us = next_us;
+        let is_from_leader = origin == self.get_view_sequencer();
+        if !is_from_leader && !self.has_overdue_envelope() {
+            self.overdue.overdue_us = Some(now_us);
+            self.send_to_leader(envelope.clone());
+        }
+        let reports = &self.overdue.reports.view;
+        let is_useful =
+            !reports.relayed.contains_key(&origin) || reports.proposal_count >= CONCLUSIVE_PROPOSALS;
+        let blames_leader = reported_view == view && !is_from_leader && is_useful;
+        if blames_leader || self.is_starved(&envelope) {
+            self.check_envelope(EnvelopeCheck { view, sender: origin, blames_leader }, envelope);
+        }
+    }
+
+    fn send_to_leader(&mut self, envelope: Envelope) {
+        let message = Message::Overdue { view: self.rules.get_view(), envelope };
+        self.outbox.send(Recipients::Node(self.get_view_sequencer()), message);
+    }
+
+    /// An origin cannot hold back a client's envelope for this long, because the client copies it to the others.
+    fn is_starved(&self, envelope: &Envelope) -> bool {
+        let max_time_ms = self.clock.now.wall_us.saturating_sub(self.config.starvation_us) / 1000;
+        envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms)
+    }
+
+    pub(in crate::core) fn has_starved_stream(&self, origin: NodeIndex) -> bool {
+        self.overdue
+            .reports
+            .starvation_ends_us
+            .get(&origin)
+            .is_some_and(|end_us| self.clock.get_now_us() < *end_us)
     }
 
     /// Such a check names this verifier as its sender.
@@ -99,7 +127,8 @@ impl Core {
         if let Some(relayed) = self.overdue.reports.view.relayed.values_mut().find(is_due) {
             relayed.stage = Stage::Rechecking;
             let envelope = relayed.envelope.clone();
-            self.check_envelope(self.node, true, envelope);
+            let check = EnvelopeCheck { view: self.rules.get_view(), sender: self.node, blames_leader: true };
+            self.check_envelope(check, envelope);
         }
     }
 
@@ -109,50 +138,41 @@ impl Core {
         envelope: Envelope,
         state: EnvelopeState,
     ) {
-        let (now_us, is_admissible) = (self.clock.get_now_us(), state == EnvelopeState::Admissible);
-        if state != EnvelopeState::Inadmissible && self.is_starved(&envelope) {
-            self.record_starvation(envelope.clone());
+        let is_admissible = state == EnvelopeState::Admissible;
+        // A leader can include each reported envelope at once, so that it is not missing when it is checked.
+        if check.sender != self.node && state != EnvelopeState::Inadmissible && self.is_starved(&envelope) {
+            let end_us = self.clock.get_now_us() + self.get_starvation_memory_us();
+            self.overdue.reports.starvation_ends_us.insert(check.sender, end_us);
         }
-        // Under overload envelopes wait whoever leads.
-        if check.view != self.rules.get_view() || self.judge.utilization.is_high() {
+        if check.view != self.rules.get_view() || !check.blames_leader {
             return;
         }
-        let is_finality_late =
-            self.find_finality_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us);
         if check.sender == self.node {
             self.judge_omission(&envelope, is_admissible);
-        } else if self.overdue.reports.view.relayed.contains_key(&check.sender) {
-            if is_admissible && check.blames_leader {
-                self.record_witness(check.sender);
-            }
-        } else if is_admissible || (state == EnvelopeState::Unfinalized && is_finality_late) {
-            self.relay_envelope(
-                EnvelopeCheck { blames_leader: check.blames_leader && is_admissible, ..check },
-                envelope,
-            );
+        } else if is_admissible && self.overdue.reports.view.relayed.contains_key(&check.sender) {
+            self.record_witness(check.sender);
+        } else if is_admissible {
+            self.relay_envelope(check.sender, envelope);
         }
     }
 
-    fn relay_envelope(&mut self, check: EnvelopeCheck, envelope: Envelope) {
-        let (since_us, EnvelopeCheck { view, sender, blames_leader }) = (self.clock.get_now_us(), check);
-        self.overdue.overdue_us.get_or_insert(since_us);
-        let message = Message::Overdue { view, envelope: envelope.clone() };
-        self.outbox.send(Recipients::Node(self.get_view_sequencer()), message);
-        // A leader that waits for votes cannot cut.
+    fn relay_envelope(&mut self, origin: NodeIndex, envelope: Envelope) {
+        let since_us = self.clock.get_now_us();
+        self.send_to_leader(envelope.clone());
         let unlocked_us = self.judge.pace.find_oldest_unlocked_us().unwrap_or(since_us);
-        let blames_leader = blames_leader && since_us < unlocked_us + self.get_relay_timeout_us() / 2;
-        let reports = &mut self.overdue.reports.view;
+        let could_cut = since_us < unlocked_us + self.get_relay_timeout_us() / 2;
         let relayed =
-            RelayedEnvelope { envelope, blames_leader, since_us, proposal_count: 0, stage: Stage::Waiting };
-        reports.relayed.insert(sender, relayed);
+            RelayedEnvelope { envelope, could_cut, since_us, proposal_count: 0, stage: Stage::Waiting };
+        self.overdue.reports.view.relayed.insert(origin, relayed);
     }
 
     /// Returns why to suspect the leader of the view that has just ended, if most sequencers blamed it. A censor can
     /// end its term before it has cut the blocks that would prove more.
     pub(in crate::core) fn find_blame(&self) -> Option<ComplaintReason> {
         let reports = &self.overdue.reports.view;
-        let blame_count = reports.relayed.values().filter(|relayed| relayed.blames_leader).count();
-        self.explain_omission().filter(|_| !reports.has_excuse && self.is_sequencer_majority(blame_count))
+        let blame_count = reports.relayed.values().filter(|relayed| relayed.could_cut).count();
+        self.explain_omission()
+            .filter(|_| !reports.was_leader_paused && self.is_sequencer_majority(blame_count))
     }
 
     fn judge_omission(&mut self, envelope: &Envelope, is_missing: bool) {
@@ -176,9 +196,9 @@ impl Core {
 
     /// Catches a leader that includes only what the verifiers relay. It takes the word of most sequencers, and the
     /// view runs on, because they may all be lying.
-    fn record_witness(&mut self, standby: NodeIndex) {
+    fn record_witness(&mut self, origin: NodeIndex) {
         let reports = &mut self.overdue.reports.view;
-        reports.witnesses.extend((reports.proposal_count >= CONCLUSIVE_PROPOSALS).then_some(standby));
+        reports.witnesses.extend((reports.proposal_count >= CONCLUSIVE_PROPOSALS).then_some(origin));
         let witness_count = reports.witnesses.len();
         if let Some(reason) = self.explain_omission().filter(|_| self.is_sequencer_majority(witness_count)) {
             self.list_sequencer(self.get_view_sequencer(), reason);

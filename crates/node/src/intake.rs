@@ -1,0 +1,42 @@
+//! A sequencer's thread for receipts, credits and the batches of its stream.
+
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use attestlog_driver::PeerFrame;
+use attestlog_network::PeerNetwork;
+use attestlog_types::Role;
+
+use crate::host::send_frame;
+use crate::shared::{Event, Shared};
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+pub fn start_intake(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Result<()> {
+    if shared.replica.role != Role::Sequencer {
+        return Ok(());
+    }
+    shared.spawn_thread("intake", move |shared| {
+        shared.replica.intake.lock().set_waker(Waker::from(Arc::new(ThreadWaker(thread::current()))));
+        loop {
+            let step = shared.replica.run_intake_step(shared.get_monotonic_us());
+            if step.has_new_weight {
+                shared.send_event(Event::StreamsGrew);
+            }
+            for (peer, message) in step.messages {
+                send_frame(&network, [peer], &PeerFrame::Stream(message));
+            }
+            thread::park_timeout(Duration::from_micros(
+                step.deadline_us.saturating_sub(shared.get_monotonic_us()),
+            ));
+        }
+    })
+}

@@ -1,0 +1,191 @@
+//! A sequencer's client connections, and how much each may have in flight.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
+use bytes::Bytes;
+
+use super::limits::IntakeLimits;
+
+/// Identifies one client connection.
+pub type ClientId = u64;
+/// Is equal for the connections of one API token.
+pub type TokenId = u64;
+
+/// A credit grows by at most this factor in a round trip. The first of many clients in a burst would otherwise get all.
+const MAX_GROWTH_FACTOR: usize = 4;
+
+/// The sending half of a client connection. It must not block.
+pub trait ClientSink: Send + Sync {
+    /// Queues `frames` together, so that they leave in one write.
+    fn send_frames(&self, frames: Vec<Bytes>);
+
+    /// Called for an envelope that only a faulty client sends.
+    fn record_invalid_envelope(&self) {}
+}
+
+struct Connection {
+    sink: Arc<dyn ClientSink>,
+    token: TokenId,
+    /// Of all its submissions so far, and the limit on that.
+    received_weight: u64,
+    credit: u64,
+    unanswered_weight: usize,
+    /// What the client last said to be waiting for credit.
+    backlog_weight: usize,
+}
+
+#[derive(Default)]
+struct Token {
+    connection_count: usize,
+    /// Includes that of closed connections, so that reconnecting earns no credit.
+    unanswered_weight: usize,
+    /// The most that one of its connections may have unanswered.
+    level: usize,
+}
+
+pub(super) struct Credits {
+    limits: IntakeLimits,
+    connections: BTreeMap<ClientId, Connection>,
+    tokens: BTreeMap<TokenId, Token>,
+    next_client_id: ClientId,
+    is_accepting: bool,
+}
+
+/// Returns the highest level for which the `demands`, each capped at it, fit into `total`. If all fit, it is what the
+/// largest could have.
+fn compute_fair_level(mut demands: Vec<usize>, total: usize) -> usize {
+    demands.sort_unstable();
+    let (mut remaining, mut level) = (total, total);
+    for (index, demand) in demands.iter().enumerate() {
+        level = remaining / (demands.len() - index);
+        if *demand >= level {
+            break;
+        }
+        remaining -= demand;
+    }
+    level
+}
+
+impl Credits {
+    pub fn new(limits: IntakeLimits) -> Self {
+        Self {
+            limits,
+            connections: BTreeMap::new(),
+            tokens: BTreeMap::new(),
+            next_client_id: 0,
+            is_accepting: false,
+        }
+    }
+
+    pub fn add_client(&mut self, sink: Arc<dyn ClientSink>, token: TokenId, total_credit: usize) -> ClientId {
+        self.next_client_id += 1;
+        let connection = Connection {
+            sink: sink.clone(),
+            token,
+            received_weight: 0,
+            credit: 0,
+            unanswered_weight: 0,
+            backlog_weight: 0,
+        };
+        self.connections.insert(self.next_client_id, connection);
+        self.tokens.entry(token).or_default().connection_count += 1;
+        self.update_levels(total_credit);
+        let grant = self.grant_credit(self.next_client_id).map(ServerMessage::Credit);
+        let messages = grant.into_iter().chain([ServerMessage::Accepting(self.is_accepting)]);
+        sink.send_frames(messages.map(|message| encode_frame(&message)).collect());
+        self.next_client_id
+    }
+
+    pub fn remove_client(&mut self, client: ClientId) {
+        if let Some(connection) = self.connections.remove(&client) {
+            self.tokens.entry(connection.token).or_default().connection_count -= 1;
+        }
+    }
+
+    pub fn get_sink(&self, client: ClientId) -> Option<&Arc<dyn ClientSink>> {
+        self.connections.get(&client).map(|connection| &connection.sink)
+    }
+
+    pub fn set_accepting(&mut self, is_accepting: bool) {
+        if std::mem::replace(&mut self.is_accepting, is_accepting) != is_accepting {
+            let frame = encode_frame(&ServerMessage::Accepting(is_accepting));
+            self.connections.values().for_each(|connection| connection.sink.send_frames(vec![frame.clone()]));
+        }
+    }
+
+    /// Counts a submission of `weight`. Unless it fails, `release_weight` must follow its answer.
+    pub fn charge_weight(
+        &mut self,
+        client: ClientId,
+        weight: usize,
+        backlog_weight: usize,
+    ) -> Result<TokenId, Refusal> {
+        let connection = self.connections.get_mut(&client).ok_or(Refusal::NotSequencer)?;
+        let token = self.tokens.entry(connection.token).or_default();
+        connection.received_weight += weight as u64;
+        if (connection.received_weight > connection.credit && connection.unanswered_weight > 0)
+            || token.unanswered_weight >= self.limits.get_max_token_weight()
+        {
+            return Err(Refusal::ExceedsCredit);
+        }
+        connection.backlog_weight = backlog_weight;
+        connection.unanswered_weight += weight;
+        token.unanswered_weight += weight;
+        Ok(connection.token)
+    }
+
+    pub fn release_weight(&mut self, client: ClientId, token: TokenId, weight: usize) {
+        self.tokens.entry(token).or_default().unanswered_weight -= weight;
+        if let Some(connection) = self.connections.get_mut(&client) {
+            connection.unanswered_weight -= weight;
+        }
+    }
+
+    /// Divides `total_credit` by max-min fairness, among the tokens and then among each token's connections.
+    pub fn update_levels(&mut self, total_credit: usize) {
+        self.tokens.retain(|_, token| token.connection_count > 0 || token.unanswered_weight > 0);
+        let mut demands = BTreeMap::<TokenId, Vec<usize>>::new();
+        for connection in self.connections.values() {
+            let demand = connection.unanswered_weight + connection.backlog_weight;
+            demands.entry(connection.token).or_default().extend((demand > 0).then_some(demand));
+        }
+        let token_level =
+            compute_fair_level(demands.values().map(|it| it.iter().sum()).collect(), total_credit);
+        for (token, demands) in demands {
+            self.tokens.entry(token).or_default().level = compute_fair_level(demands, token_level);
+        }
+    }
+
+    /// Returns the new credit of `client` if it has grown. The caller must send it.
+    pub fn grant_credit(&mut self, client: ClientId) -> Option<u64> {
+        let connection = self.connections.get_mut(&client)?;
+        let token = &self.tokens[&connection.token];
+        let spare = self.limits.get_spare_credit() / (self.tokens.len() * token.connection_count).max(8);
+        let requested =
+            connection.backlog_weight.min(MAX_GROWTH_FACTOR * connection.unanswered_weight.max(spare));
+        let room = (spare + requested).min(token.level.saturating_sub(connection.unanswered_weight));
+        // The client may have sent its backlog elsewhere, and repeats it with its next envelope otherwise.
+        if connection.unanswered_weight == 0 {
+            connection.backlog_weight = 0;
+        }
+        let credit = connection.received_weight + room as u64;
+        (credit > connection.credit).then(|| {
+            connection.credit = credit;
+            credit
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fair_level_gives_what_small_demands_leave_to_the_large_ones() {
+        assert_eq!(compute_fair_level(vec![10, 500, 900], 210), 100);
+        assert_eq!(compute_fair_level(vec![10, 20], 100), 90);
+        assert_eq!(compute_fair_level(Vec::new(), 100), 100);
+    }
+}

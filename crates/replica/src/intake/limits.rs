@@ -1,0 +1,73 @@
+//! Every limit of a sequencer's intake, derived from the size of a block. `docs/intake.md` explains each.
+//!
+//! Amounts are weights: see `Envelope::get_weight`.
+
+use attestlog_types::{ENVELOPE_WEIGHT, MAX_BLOCK_ENTRIES, MAX_ENVELOPE_OPERATIONS};
+
+/// The least time between two batches of a stream. Each is a packet to the leader.
+pub(super) const BATCH_INTERVAL_US: u64 = 1_000;
+/// How often an origin announces its position, and a receiver asks for the batches that it has missed.
+pub(super) const REPAIR_INTERVAL_US: u64 = 100_000;
+/// A stream is dropped if its origin is silent for this long, and ignored for this long after a forgery.
+pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
+/// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
+/// handover, and is what an overload adds to the latency of a small submitter.
+pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
+/// A stream that drains more slowly while envelopes queue for it is overdue. The promised 25,000 transfers a second,
+/// in envelopes of three, weigh 83,000.
+pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 100_000;
+/// A sequencer whose stream has waited this long serves it first, for twice as long.
+pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
+/// Verifying more signatures at once would hold receipts back for several milliseconds.
+pub(super) const MAX_BATCH_WEIGHT: usize = 2048;
+/// The largest attachment weighs no more than the most operations do.
+pub(super) const MAX_ENVELOPE_WEIGHT: usize = ENVELOPE_WEIGHT + 1 + MAX_ENVELOPE_OPERATIONS;
+
+#[derive(Clone, Copy, Debug)]
+pub struct IntakeLimits {
+    /// The most operations in a block.
+    pub block_operations: usize,
+}
+
+impl Default for IntakeLimits {
+    fn default() -> Self {
+        Self { block_operations: MAX_BLOCK_ENTRIES }
+    }
+}
+
+impl IntakeLimits {
+    /// Four streams of this size hold what 2,000,000 operations a second have in flight.
+    pub(super) fn get_max_window(&self) -> usize {
+        2 * self.block_operations.max(16 * ENVELOPE_WEIGHT)
+    }
+
+    /// Four streams of this size take two cores 150 ms.
+    pub(super) fn get_min_window(&self) -> usize {
+        self.get_max_window() / 16
+    }
+
+    /// Returns the sum of all credits. The half beyond the window refills it while receipts travel.
+    pub(super) fn get_total_credit(window: usize) -> usize {
+        window + window / 2
+    }
+
+    /// Returns the sum of the credits that connections hold without having asked, so that they can send at once.
+    pub(super) fn get_spare_credit(&self) -> usize {
+        self.get_max_window()
+    }
+
+    /// Beyond this, the idle connections of a token lose their right to one envelope of any size.
+    pub(super) fn get_max_token_weight(&self) -> usize {
+        8 * self.get_max_window().max(MAX_ENVELOPE_WEIGHT)
+    }
+
+    /// An origin appends while its window has any room, so the last envelope can exceed it.
+    pub(super) fn get_max_received_weight(&self) -> usize {
+        self.get_max_window() + MAX_ENVELOPE_WEIGHT
+    }
+
+    /// A leader never lowers its block limit to less than twice this.
+    pub(super) fn get_min_full_block_weight(&self) -> usize {
+        self.block_operations / 16
+    }
+}

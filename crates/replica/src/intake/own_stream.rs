@@ -1,0 +1,168 @@
+//! The stream of which this sequencer is the origin: its numbered batches, until each envelope has an answer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use attestlog_types::{Hash, NodeIndex};
+
+use super::envelope::HashedEnvelope;
+use super::limits::{IntakeLimits, REPAIR_INTERVAL_US};
+use super::message::{Batch, StreamMessage, StreamPosition};
+use super::window::{Sample, Window};
+
+struct OpenBatch {
+    envelopes: Batch,
+    /// The envelopes before this index have their answers.
+    first_open_index: usize,
+    weight: usize,
+    /// The weight of the stream with this batch.
+    stream_weight: usize,
+    append_us: u64,
+}
+
+#[derive(Default)]
+struct Recipient {
+    end_number: u64,
+    /// The last position that it was sent.
+    first_open_number: u64,
+    next_reply_us: u64,
+}
+
+pub(super) struct OwnStream {
+    session: u64,
+    /// The number of the first of `batches`.
+    first_open_number: u64,
+    batches: VecDeque<OpenBatch>,
+    weight: usize,
+    pub window: Window,
+    recipients: BTreeMap<NodeIndex, Recipient>,
+}
+
+impl OwnStream {
+    pub fn new(limits: IntakeLimits, session: u64) -> Self {
+        Self {
+            session,
+            first_open_number: 0,
+            batches: VecDeque::new(),
+            weight: 0,
+            window: Window::new(limits),
+            recipients: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn get_room(&self) -> usize {
+        self.window.size.saturating_sub(self.weight)
+    }
+
+    pub fn get_position(&self) -> StreamPosition {
+        let Self { session, first_open_number, .. } = *self;
+        StreamPosition {
+            session,
+            first_open_number,
+            end_number: first_open_number + self.batches.len() as u64,
+        }
+    }
+
+    pub fn append_batch(&mut self, envelopes: Batch, now_us: u64) {
+        let weight = envelopes.iter().map(|hashed| hashed.get_weight()).sum();
+        self.weight += weight;
+        let stream_weight = self.weight;
+        self.batches.push_back(OpenBatch {
+            envelopes,
+            first_open_index: 0,
+            weight,
+            stream_weight,
+            append_us: now_us,
+        });
+    }
+
+    /// Iterates from the oldest envelope that may lack an answer, each with the time at which it was appended.
+    pub fn iter_envelopes(&self) -> impl Iterator<Item = (&Arc<HashedEnvelope>, u64)> {
+        self.batches.iter().flat_map(|batch| {
+            batch.envelopes[batch.first_open_index..].iter().map(|hashed| (hashed, batch.append_us))
+        })
+    }
+
+    /// Drops the leading batches without an open envelope.
+    pub fn close_batches(
+        &mut self,
+        is_open: impl Fn(&Arc<HashedEnvelope>) -> bool,
+        is_included: impl Fn(&Hash) -> bool,
+        (now_us, block_interval_us): (u64, u64),
+    ) {
+        while let Some(batch) = self.batches.front_mut() {
+            let remaining = &batch.envelopes[batch.first_open_index..];
+            batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();
+            if batch.first_open_index < batch.envelopes.len() {
+                return;
+            }
+            // A refusal takes no block, so its latency says nothing about the capacity.
+            if is_included(&batch.envelopes[0].hash) {
+                let OpenBatch { weight, stream_weight, append_us, .. } = *batch;
+                let sample = Sample { weight, stream_weight, latency_us: now_us - append_us };
+                self.window.record_sample(sample, block_interval_us);
+            }
+            self.weight -= batch.weight;
+            self.first_open_number += 1;
+            self.batches.pop_front();
+        }
+    }
+
+    fn create_update(&self, number: u64) -> Option<StreamMessage> {
+        let batch = self.batches.get(number.checked_sub(self.first_open_number)? as usize)?;
+        let position = StreamPosition { end_number: number + 1, ..self.get_position() };
+        Some(StreamMessage::Update { position, batch: Some(batch.envelopes.clone()) })
+    }
+
+    /// Returns the batches that `peer` has not been sent. It omits those that a block holds already: if that block is
+    /// abandoned, `peer` asks for them.
+    pub fn take_unsent_batches(
+        &mut self,
+        peer: NodeIndex,
+        is_included: impl Fn(&Hash) -> bool,
+    ) -> Vec<StreamMessage> {
+        let StreamPosition { first_open_number, end_number, .. } = self.get_position();
+        let recipient = self.recipients.entry(peer).or_default();
+        let first_number = std::mem::replace(&mut recipient.end_number, end_number).max(first_open_number);
+        let is_needed = |number: &u64| {
+            let batch = &self.batches[(number - first_open_number) as usize];
+            !batch.envelopes.iter().rev().all(|hashed| is_included(&hashed.hash))
+        };
+        (first_number..end_number).filter(is_needed).filter_map(|number| self.create_update(number)).collect()
+    }
+
+    /// Returns the position for each recipient that may hold or lack a batch of which it has not heard the last.
+    pub fn list_announcements(&mut self) -> Vec<(NodeIndex, StreamMessage)> {
+        let position = self.get_position();
+        let create_announcement = |(peer, recipient): (&NodeIndex, &mut Recipient)| {
+            let previous_number =
+                std::mem::replace(&mut recipient.first_open_number, position.first_open_number);
+            let position = StreamPosition { end_number: recipient.end_number, ..position };
+            (previous_number < recipient.end_number)
+                .then_some((*peer, StreamMessage::Update { position, batch: None }))
+        };
+        self.recipients.iter_mut().filter_map(create_announcement).collect()
+    }
+
+    /// Answers at most two requests of a peer in a repair interval, each with at most one window.
+    pub fn answer_request(
+        &mut self,
+        peer: NodeIndex,
+        session: u64,
+        mut numbers: Vec<u64>,
+        now_us: u64,
+    ) -> Vec<StreamMessage> {
+        let recipient = self.recipients.entry(peer).or_default();
+        if session != self.session || now_us < recipient.next_reply_us {
+            return Vec::new();
+        }
+        recipient.next_reply_us = now_us + REPAIR_INTERVAL_US / 2;
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers.into_iter().filter_map(|number| self.create_update(number)).collect()
+    }
+}

@@ -1,0 +1,148 @@
+//! The executor's look at this sequencer's open envelopes: it refuses those that no leader will take, and finds the one
+//! to report if the stream is passed over.
+
+use std::mem;
+use std::sync::Arc;
+
+use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
+use attestlog_types::wire::Refusal;
+use attestlog_types::{ENVELOPE_WEIGHT, Hash};
+
+use super::limits::{PRIORITY_DELAY_US, PROMISED_WEIGHT_PER_SECOND};
+use super::{HashedEnvelope, Intake, RecentBlock};
+use crate::Executor;
+use crate::admission::check_ids;
+
+/// Bounds the list while the executor does not run. A search reviews an omitted envelope once it is in the stream.
+const MAX_UNREVIEWED_ENVELOPES: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct ReviewState {
+    unreviewed: Vec<Hash>,
+    /// The executor's tip at the last search.
+    tip_hash: Option<Hash>,
+    /// Of the executor's tip: this sequencer's envelopes, and all.
+    tip_weights: (usize, usize),
+    priority_end_us: u64,
+}
+
+impl ReviewState {
+    pub fn add_envelope(&mut self, hash: Hash) {
+        self.unreviewed.extend((self.unreviewed.len() < MAX_UNREVIEWED_ENVELOPES).then_some(hash));
+    }
+
+    /// Whether this sequencer, if it leads, serves its own stream first.
+    pub fn has_priority(&self, now_us: u64) -> bool {
+        now_us < self.priority_end_us
+    }
+}
+
+impl Intake {
+    fn is_waiting(&self, hash: &Hash) -> bool {
+        self.open_envelopes.contains_key(hash) && !self.recent_blocks.contains_envelope(hash)
+    }
+
+    /// Returns the envelopes to review, each with whether it still waits in the queue for a full window.
+    fn take_unreviewed(&mut self, includes_stream: bool) -> Vec<(Arc<HashedEnvelope>, bool)> {
+        let mut hashes = mem::take(&mut self.review.unreviewed);
+        if includes_stream {
+            hashes.extend(self.own_stream.iter_envelopes().map(|(hashed, _)| hashed.hash));
+        }
+        let is_window_full = self.own_stream.get_room() == 0;
+        let waiting =
+            hashes.iter().filter(|hash| self.is_waiting(hash)).map(|hash| &self.open_envelopes[hash]);
+        waiting.map(|open| (open.hashed.clone(), is_window_full && open.queue_key.is_some())).collect()
+    }
+
+    fn find_overdue_envelope(&mut self, search: &OverdueSearch) -> Option<OverdueEnvelope> {
+        let tip_hash = self.recent_blocks.get_tip().map(|tip| tip.get_block().get_hash());
+        let has_new_block = mem::replace(&mut self.review.tip_hash, tip_hash) != tip_hash;
+        let (oldest, append_us) = self
+            .own_stream
+            .iter_envelopes()
+            .find(|(hashed, _)| self.open_envelopes.contains_key(&hashed.hash))?;
+        let wait_us = search.now_us.saturating_sub(append_us);
+        if wait_us >= PRIORITY_DELAY_US + search.block_interval_us {
+            self.review.priority_end_us = search.now_us + 2 * PRIORITY_DELAY_US;
+        }
+        // A short wait proves little while a small window holds the rest back.
+        let drain_us = self.own_stream.get_weight() as u64 * 1_000_000 / PROMISED_WEIGHT_PER_SECOND;
+        let is_throttled = !self.queue.is_empty() && self.own_stream.get_room() == 0;
+        let timeout_us = if is_throttled { search.timeout_us.min(drain_us) } else { search.timeout_us };
+        if wait_us < timeout_us + search.block_interval_us {
+            return None;
+        }
+        let is_overdue = |(_, append_us): &(_, u64)| {
+            search.view_start_us.max(*append_us) + search.timeout_us + search.block_interval_us
+                <= search.now_us
+        };
+        let omitted =
+            self.own_stream.iter_envelopes().take_while(is_overdue).find(|it| self.is_waiting(&it.0.hash));
+        let omitted =
+            omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
+        let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();
+        Some(OverdueEnvelope { envelope, blames_leader: omitted.is_some() })
+    }
+
+    /// An honest leader omits envelopes only from a full block, and then gives each stream an equal share.
+    fn has_share_of_full_tip(&self, sequencer_count: usize) -> bool {
+        let (own_weight, total_weight) = self.review.tip_weights;
+        total_weight >= self.limits.get_min_full_block_weight()
+            && 2 * sequencer_count * own_weight >= total_weight
+    }
+
+    pub(super) fn record_tip_weights(&mut self, tip: &RecentBlock) {
+        let own_envelopes = tip.hashes.iter().filter_map(|hash| self.open_envelopes.get(hash));
+        let total_weight = ENVELOPE_WEIGHT * tip.hashes.len() + tip.get_block().get_results().len();
+        self.review.tip_weights = (own_envelopes.map(|open| open.hashed.get_weight()).sum(), total_weight);
+    }
+}
+
+impl Executor {
+    /// Reviews the envelopes that have arrived since the last call. Call it when no request waits.
+    pub fn review_new_envelopes(&mut self) {
+        self.review_envelopes(false);
+    }
+
+    pub(crate) fn find_overdue_envelope(&mut self, search: OverdueSearch) -> Option<OverdueEnvelope> {
+        self.last_search = Some(search.clone());
+        self.review_envelopes(true);
+        self.replica.intake.lock().find_overdue_envelope(&search)
+    }
+
+    fn review_envelopes(&mut self, includes_stream: bool) {
+        let Some(search) = &self.last_search else { return };
+        let envelopes = self.replica.intake.lock().take_unreviewed(includes_stream);
+        let published_end = self.replica.chain.get_head().get_end_position();
+        let ledger_guard = self.replica.ledger.read();
+        let Some(ledger) = ledger_guard.as_ref().filter(|_| !envelopes.is_empty()) else { return };
+        let final_signers = ledger.get_parent_signers(self.replica.chain.get_head().compute_hash()).ok();
+        let mut refusals = Vec::new();
+        for (hashed, is_backlogged) in envelopes {
+            let signer =
+                final_signers.as_ref().and_then(|signers| signers.get_signer(hashed.envelope.get_signer()));
+            let refusal = match check_ids(ledger, published_end, &hashed.envelope, search.min_timestamp_us) {
+                EnvelopeState::Inadmissible => Some(Refusal::AlreadyLogged),
+                EnvelopeState::Unfinalized => None,
+                _ if signer.is_some_and(|signer| signer.revoked) => Some(Refusal::RevokedSigner),
+                _ if search.quarantined_envelopes.contains(&hashed.hash) => Some(Refusal::Quarantined),
+                // Without a backlog a block has room for duplicates, and returning them would only add latency.
+                _ if is_backlogged => {
+                    (self.duplicate_filter.find_duplicates(&hashed, |id| ledger.find_id(id).is_some()))
+                        .map(|is_logged| Refusal::PartlyLogged { is_logged })
+                }
+                _ => None,
+            };
+            refusals.extend(refusal.map(|refusal| (hashed.hash, refusal)));
+        }
+        drop(ledger_guard);
+        let mut intake = self.replica.intake.lock();
+        for (hash, refusal) in refusals {
+            // Once in the stream, it would enter a block beside its replacement.
+            let is_queued = intake.open_envelopes.get(&hash).is_some_and(|open| open.queue_key.is_some());
+            if is_queued || !matches!(refusal, Refusal::PartlyLogged { .. }) {
+                intake.refuse_envelope(&hash, refusal);
+            }
+        }
+    }
+}

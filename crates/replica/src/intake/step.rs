@@ -1,0 +1,215 @@
+//! The work of the intake's own thread: receipts, credits and batches. Whatever takes long happens outside the lock.
+
+use std::mem;
+use std::sync::Arc;
+
+use attestlog_ledger::SignerTable;
+use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
+use attestlog_types::{Block, FinalityProof, NodeIndex};
+
+use super::envelope::{HashedEnvelope, verify_envelopes};
+use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, REPAIR_INTERVAL_US};
+use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage};
+use crate::Replica;
+
+/// What the caller of `Replica::run_intake_step` must do.
+#[derive(Debug)]
+pub struct IntakeStep {
+    pub messages: Vec<(NodeIndex, StreamMessage)>,
+    /// The core must be told `Intake::get_untaken_weight`.
+    pub has_new_weight: bool,
+    /// The latest monotonic time of the next step.
+    pub deadline_us: u64,
+}
+
+/// Everything that one client gets in a step.
+struct Reply {
+    sink: Arc<dyn ClientSink>,
+    answers: Vec<(Request, Answer)>,
+    credit: Option<u64>,
+}
+
+impl Reply {
+    fn send_frames(self) {
+        let (mut frames, mut proven_height) = (Vec::new(), None);
+        for (Request { request_id, .. }, answer) in self.answers {
+            match answer {
+                Answer::Receipt { block, envelope_index } => {
+                    if proven_height.replace(block.get_block().get_height()) != proven_height {
+                        frames.extend(block.finality_frame.get().cloned());
+                    }
+                    frames.push(block.encode_receipt(envelope_index, request_id));
+                }
+                Answer::Refusal(refusal) => {
+                    if matches!(
+                        refusal,
+                        Refusal::InvalidSignature | Refusal::InvalidAddSigner | Refusal::UnknownSigner
+                    ) {
+                        self.sink.record_invalid_envelope();
+                    }
+                    frames.push(encode_frame(&ServerMessage::Refused { request_id, refusal }));
+                }
+            }
+        }
+        frames.extend(self.credit.map(|credit| encode_frame(&ServerMessage::Credit(credit))));
+        if !frames.is_empty() {
+            self.sink.send_frames(frames);
+        }
+    }
+}
+
+impl Intake {
+    fn take_replies(&mut self) -> Vec<Reply> {
+        let answers = mem::take(&mut self.answers);
+        if answers.is_empty() {
+            return Vec::new();
+        }
+        for (Request { client, token, weight, .. }, _) in answers.values().flatten() {
+            self.credits.release_weight(*client, *token, *weight);
+        }
+        self.credits.update_levels(self.get_total_credit());
+        let create_reply = |(client, answers)| {
+            let credit = self.credits.grant_credit(client);
+            Some(Reply { sink: self.credits.get_sink(client)?.clone(), answers, credit })
+        };
+        answers.into_iter().filter_map(create_reply).collect()
+    }
+
+    fn close_batches(&mut self, block_interval_us: u64) {
+        // An envelope that was refused can be admitted again, and then waits for a batch of its own.
+        let is_open = |hashed: &Arc<HashedEnvelope>| {
+            self.open_envelopes.get(&hashed.hash).is_some_and(|open| Arc::ptr_eq(&open.hashed, hashed))
+        };
+        let is_included = |hash: &_| self.recent_blocks.contains_envelope(hash);
+        self.own_stream.close_batches(is_open, is_included, (self.now_us, block_interval_us));
+    }
+
+    fn has_next_batch(&self) -> bool {
+        !self.queue.is_empty() && self.own_stream.get_room() > 0
+    }
+
+    fn take_next_batch(&mut self) -> Vec<Arc<HashedEnvelope>> {
+        if !self.has_next_batch() || self.now_us < self.next_batch_us {
+            return Vec::new();
+        }
+        let (mut envelopes, mut room) = (Vec::new(), self.own_stream.get_room().min(MAX_BATCH_WEIGHT));
+        while room > 0
+            && let Some(hashed) = self.queue.pop_envelope()
+        {
+            room = room.saturating_sub(hashed.get_weight());
+            self.open_envelopes.entry(hashed.hash).and_modify(|open| open.queue_key = None);
+            envelopes.push(hashed);
+        }
+        self.next_batch_us = self.now_us + if room > 0 { BATCH_INTERVAL_US } else { 0 };
+        envelopes
+    }
+
+    fn finish_step(&mut self, envelopes: Vec<Arc<HashedEnvelope>>) -> IntakeStep {
+        let batch = (!envelopes.is_empty()).then(|| Arc::new(envelopes));
+        batch.iter().for_each(|batch| self.own_stream.append_batch(batch.clone(), self.now_us));
+        let (_, has_new_weight) =
+            self.apply_update(self.node, self.own_stream.get_position(), batch.as_ref());
+        let mut messages = mem::take(&mut self.messages);
+        for &peer in self.builders.iter().filter(|peer| **peer != self.node) {
+            let updates =
+                self.own_stream.take_unsent_batches(peer, |hash| self.recent_blocks.contains_envelope(hash));
+            messages.extend(updates.into_iter().map(|update| (peer, update)));
+        }
+        if self.now_us >= self.next_repair_us {
+            self.next_repair_us = self.now_us + REPAIR_INTERVAL_US;
+            messages.extend(self.own_stream.list_announcements());
+            messages.extend(self.streams.repair_streams(self.now_us));
+        }
+        let batch_us = if self.has_next_batch() { self.next_batch_us } else { u64::MAX };
+        IntakeStep { messages, has_new_weight, deadline_us: self.next_repair_us.min(batch_us) }
+    }
+}
+
+impl Replica {
+    /// Only one thread of a sequencer calls it. `now_us` is monotonic.
+    pub fn run_intake_step(&self, now_us: u64) -> IntakeStep {
+        let final_blocks = mem::take(&mut self.intake.lock().final_blocks);
+        let old_blocks: Vec<_> =
+            final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof)).collect();
+        let block_interval_us = u64::from(self.get_committee().block_interval_ms.unwrap_or(0)) * 1000;
+        let mut intake = self.intake.lock();
+        intake.now_us = now_us;
+        intake.close_batches(block_interval_us);
+        let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
+        drop(intake);
+        replies.into_iter().for_each(Reply::send_frames);
+        self.refuse_invalid_envelopes(&mut envelopes);
+        drop(old_blocks);
+        self.intake.lock().finish_step(envelopes)
+    }
+
+    /// Queues the receipts of the final `block`, whichever sequencer built it. Returns the blocks that it displaces.
+    fn answer_block(&self, block: Arc<Block>, proof: FinalityProof) -> Vec<Arc<RecentBlock>> {
+        let known = self.intake.lock().recent_blocks.find_block(block.get_height()).cloned();
+        let known = known.filter(|recent| recent.get_block().get_hash() == block.get_hash());
+        let recent = known.unwrap_or_else(|| RecentBlock::new(block.clone(), None));
+        let _ = recent.finality_frame.set(encode_frame(&ServerMessage::Finality(Box::new(proof))));
+        let mut intake = self.intake.lock();
+        for (envelope_index, hash) in recent.hashes.iter().enumerate() {
+            intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });
+        }
+        intake.recent_blocks.drop_old_blocks(&block)
+    }
+
+    /// A final signer keeps its key, so what passes here is no forgery at any other honest node.
+    fn refuse_invalid_envelopes(&self, envelopes: &mut Vec<Arc<HashedEnvelope>>) {
+        if envelopes.is_empty() {
+            return;
+        }
+        let signers = self.get_final_signers();
+        let mut invalid = verify_envelopes(&self.genesis, &signers, envelopes, None);
+        let is_unknown =
+            |index: &usize| signers.get_signer(envelopes[*index].envelope.get_signer()).is_none();
+        invalid.extend((0..envelopes.len()).filter(is_unknown).map(|index| (index, Refusal::UnknownSigner)));
+        invalid.sort_unstable_by_key(|(index, _)| *index);
+        for (index, refusal) in invalid.into_iter().rev() {
+            self.intake.lock().refuse_envelope(&envelopes.remove(index).hash, refusal);
+        }
+    }
+
+    /// Returns the latest that could be read without waiting for the executor.
+    fn get_final_signers(&self) -> Arc<SignerTable> {
+        let head_hash = self.chain.get_head().compute_hash();
+        let current =
+            self.ledger.try_read().and_then(|ledger| ledger.as_ref()?.get_parent_signers(head_hash).ok());
+        let mut signers = self.final_signers.lock();
+        *signers = current.unwrap_or_else(|| signers.clone());
+        signers.clone()
+    }
+
+    /// Handles a message of the sequencer `peer`, on the thread that received it. It calls `report_weight` if the core
+    /// must be told `Intake::get_untaken_weight`, and only then verifies signatures, so that the builder need not.
+    pub fn handle_stream_message(
+        &self,
+        peer: NodeIndex,
+        message: StreamMessage,
+        report_weight: impl FnOnce(),
+    ) {
+        let mut intake = self.intake.lock();
+        let (position, batch) = match message {
+            StreamMessage::Update { position, batch } => (position, batch),
+            StreamMessage::Request { session, numbers } => {
+                let now_us = intake.now_us;
+                let updates = intake.own_stream.answer_request(peer, session, numbers, now_us);
+                intake.messages.extend(updates.into_iter().map(|update| (peer, update)));
+                return intake.request_step();
+            }
+        };
+        let (is_accepted, has_new_weight) = intake.apply_update(peer, position, batch.as_ref());
+        drop(intake);
+        if has_new_weight {
+            report_weight();
+        }
+        if let Some(batch) = batch.filter(|_| is_accepted) {
+            let invalid = verify_envelopes(&self.genesis, &self.get_final_signers(), &batch, None);
+            if invalid.iter().any(|(_, refusal)| *refusal == Refusal::InvalidSignature) {
+                self.intake.lock().record_forgery(peer);
+            }
+        }
+    }
+}
