@@ -18,7 +18,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, Secur
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::extract::BodyQuotas;
+use crate::extract::BodyBudgets;
 use crate::problem::PROBLEM_CONTENT_TYPE;
 use crate::reply_budget::ReplyQuotas;
 use crate::routes::create_read_routes;
@@ -35,7 +35,7 @@ struct SharedState {
     genesis: Arc<Genesis>,
     service: Arc<dyn QueryService>,
     authorizer: TokenAuthorizer,
-    body_quotas: BodyQuotas,
+    body_budgets: BodyBudgets,
 }
 
 impl ApiState {
@@ -45,8 +45,8 @@ impl ApiState {
         service: Arc<dyn QueryService>,
         authorizer: impl Fn(&str) -> Option<TokenGrant> + Send + Sync + 'static,
     ) -> Self {
-        let body_quotas = BodyQuotas::new();
-        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_quotas }))
+        let body_budgets = BodyBudgets::new();
+        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_budgets }))
     }
 
     pub(crate) fn get_genesis(&self) -> &Genesis {
@@ -61,8 +61,8 @@ impl ApiState {
         (self.0.authorizer)(token)
     }
 
-    pub(crate) fn get_body_quotas(&self) -> &BodyQuotas {
-        &self.0.body_quotas
+    pub(crate) fn get_body_budgets(&self) -> &BodyBudgets {
+        &self.0.body_budgets
     }
 }
 

@@ -33,6 +33,8 @@ pub(crate) use connections::Connection;
 use connections::ConnectionTable;
 
 const MAX_HEADER_BYTES: usize = 16 * 1024;
+/// hyper's default is 408 KiB for each connection, outside every quota.
+const MAX_BUFFER_BYTES: usize = 64 * 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client may leave its response unread.
 #[cfg(target_os = "linux")]
@@ -160,6 +162,7 @@ impl HttpServer {
         let mut builder = http1::Builder::new();
         // hyper starts the header timer when a connection becomes idle.
         builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);
+        builder.max_buf_size(MAX_BUFFER_BYTES);
         // `with_state` converts the handlers to routes once, instead of on every request.
         Self { router: router.with_state(()), builder }
     }

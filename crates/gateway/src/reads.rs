@@ -9,7 +9,7 @@ use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::{HealthProblem, ProblemKind};
-use attestlog_types::wire::{Answer, BlockSelector, MAX_LOOKUP_IDS, Query, QueryError, QueryReply};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{Currency, CurrencySource, Genesis, Header, TransferId};
 
 use crate::block_tail::BlockTail;
@@ -178,12 +178,6 @@ impl VerifiedReads {
 
     /// Returns the read height and the results.
     async fn read_id_results(&self, ids: &[TransferId]) -> Result<(u64, Vec<LookupResult>), QueryError> {
-        if ids.len() > MAX_LOOKUP_IDS {
-            return Err(QueryError::Invalid(format!(
-                "a lookup takes {MAX_LOOKUP_IDS} ids, not {}",
-                ids.len()
-            )));
-        }
         let mut results = vec![LookupResult::Pending; ids.len()];
         let is_pending = |result: &LookupResult| matches!(result, LookupResult::Pending);
         // `pending` holds only at the height that the nodes were asked for. An outcome above that height

@@ -1,20 +1,24 @@
 //! The bodies of submissions, and their conversion to operations and envelopes.
 
+mod binary;
 mod fields;
 mod schema;
 
 use attestlog_api::Problem;
-use attestlog_api::extract::check_item_count;
+use attestlog_api::extract::{JsonRequest, check_item_count};
 use attestlog_api::json::Hex;
 use attestlog_client::generate_id;
 use attestlog_config::TokenGrant;
-use attestlog_types::{AccountKind, Envelope, KeyHash, MAX_ENVELOPE_OPERATIONS, Operation};
+use attestlog_types::{
+    AccountKind, Envelope, KeyHash, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, Operation,
+};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+pub(crate) use binary::decode_operations;
 use fields::{Kind, OperationFields};
 use schema::{AnyOperation, Transfer};
 
@@ -56,6 +60,10 @@ pub(crate) struct TransferRequest {
     transfers: Vec<OperationFields>,
 }
 
+impl JsonRequest for TransferRequest {
+    const MAX_ITEMS: usize = MAX_ENVELOPE_OPERATIONS;
+}
+
 impl TransferRequest {
     pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<Vec<Operation>, Problem> {
         let converter = Converter::new("transfers", Some(Kind::Transfer), grant, header)?;
@@ -69,6 +77,10 @@ pub(crate) struct OperationRequest {
     /// At most 1,024 with `receipts=true`.
     #[schema(value_type = Vec<AnyOperation>, min_items = 1, max_items = 8192)]
     operations: Vec<OperationFields>,
+}
+
+impl JsonRequest for OperationRequest {
+    const MAX_ITEMS: usize = MAX_ENVELOPE_OPERATIONS;
 }
 
 impl OperationRequest {
@@ -186,7 +198,7 @@ fn mark_operation(grant: &TokenGrant, operation: Operation) -> Operation {
 
 /// Returns an operation of a binary request as the gateway signs it for `grant`. `key` is the text of its
 /// idempotency key, without which a token could bind another namespace's keys.
-pub(crate) fn authorize_operation(
+fn authorize_operation(
     grant: &TokenGrant,
     operation: Operation,
     key: Option<&str>,
@@ -212,8 +224,13 @@ pub(crate) fn authorize_operation(
 #[serde(deny_unknown_fields)]
 pub(crate) struct EnvelopeRequest {
     /// The canonical signed envelope, in hex.
-    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})+$", min_length = 174, max_length = 999560)]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})+$", min_length = 174, max_length = 1687688)]
     envelope: Hex,
+}
+
+impl JsonRequest for EnvelopeRequest {
+    const MAX_ITEMS: usize = 0;
+    const MAX_VALUE_BYTES: usize = "0x".len() + 2 * MAX_ENVELOPE_BYTES;
 }
 
 impl EnvelopeRequest {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
-use attestlog_api::extract::{JsonBody, QueryParameters};
+use attestlog_api::extract::{QueryParameters, RequestBody};
 use attestlog_api::json::SubmitResults;
 use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
@@ -74,9 +74,12 @@ async fn submit_transfers(
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     key: KeyHeader,
-    JsonBody(request): JsonBody<TransferRequest>,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
-    state.sign_and_submit(grant.origin, request.into_operations(&grant, key)?, parameters).await
+    let party = grant.origin;
+    let operations =
+        body.parse_json(move |request: TransferRequest| request.into_operations(&grant, key)).await?;
+    state.sign_and_submit(party, operations, parameters).await
 }
 
 /// Like `POST /v1/transfers`, for operations of any kind. Each kind needs its token scope.
@@ -87,9 +90,12 @@ async fn submit_operations(
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     key: KeyHeader,
-    JsonBody(request): JsonBody<OperationRequest>,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
-    state.sign_and_submit(grant.origin, request.into_operations(&grant, key)?, parameters).await
+    let party = grant.origin;
+    let operations =
+        body.parse_json(move |request: OperationRequest| request.into_operations(&grant, key)).await?;
+    state.sign_and_submit(party, operations, parameters).await
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
@@ -99,10 +105,10 @@ async fn submit_envelope(
     _: RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
-    JsonBody(request): JsonBody<EnvelopeRequest>,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
     let with_receipts = parameters.receipts.unwrap_or(true);
-    let envelope = request.into_envelope()?;
+    let envelope = body.parse_json(EnvelopeRequest::into_envelope).await?;
     let operations = envelope.get_operations().to_vec();
     state.run_submission(operations, with_receipts, relay_envelope(&state.submitter, envelope)).await
 }

@@ -274,4 +274,4 @@ impl std::fmt::Debug for Block {
     }
 }
 
-crate::codec::impl_borsh_as_bytes!(Block);
+crate::codec::impl_borsh_as_bytes!(Block, MAX_BLOCK_BYTES);

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::genesis::MAX_NODES;
 use crate::{
     Committee, Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError,
     get_view_epoch,
@@ -42,6 +43,7 @@ impl Vote {
 pub struct Certificate {
     pub vote: Vote,
     /// In ascending order of verifier.
+    #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_NODES, _>")]
     signatures: Vec<(NodeIndex, Signature)>,
 }
 

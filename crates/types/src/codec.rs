@@ -122,7 +122,7 @@ macro_rules! impl_hex_text {
 
 /// Implements borsh as a length-prefixed byte string, through `as_bytes` and the validating `decode`.
 macro_rules! impl_borsh_as_bytes {
-    ($name:ty) => {
+    ($name:ty, $max_bytes:expr) => {
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 borsh::BorshSerialize::serialize(&self.as_bytes()[..], writer)
@@ -131,7 +131,7 @@ macro_rules! impl_borsh_as_bytes {
 
         impl borsh::BorshDeserialize for $name {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-                Ok(Self::decode_without_key_checks(Vec::<u8>::deserialize_reader(reader)?.into())?)
+                Ok(Self::decode_without_key_checks($crate::bounded::read_bytes(reader, $max_bytes)?.into())?)
             }
         }
     };

@@ -129,7 +129,7 @@ impl Envelope {
     }
 }
 
-crate::codec::impl_borsh_as_bytes!(Envelope);
+crate::codec::impl_borsh_as_bytes!(Envelope, MAX_ENVELOPE_BYTES);
 
 pub(crate) fn compute_envelope_hash(envelope_bytes: &[u8]) -> Hash {
     Domain::ENVELOPE_HASH.hash_bytes(envelope_bytes)

@@ -8,7 +8,7 @@ use utoipa::IntoParams;
 
 use super::freshness::resolve_min_height;
 use crate::access::ReadAccess;
-use crate::extract::{QueryParameters, RawBody};
+use crate::extract::{QueryParameters, RequestBody};
 use crate::{ApiState, Problem};
 
 #[derive(Deserialize, IntoParams)]
@@ -28,11 +28,15 @@ pub(super) async fn run_query(
     _: ReadAccess,
     State(state): State<ApiState>,
     QueryParameters(BinaryQueryParameters { fresh }): QueryParameters<BinaryQueryParameters>,
-    RawBody(body): RawBody,
+    body: RequestBody,
 ) -> Result<Bytes, Problem> {
-    let (min_height, query): (u64, Query) = borsh::from_slice(&body).map_err(|error| {
-        Problem::bad_request(format!("the body is not a canonical (min_height, Query): {error}"))
-    })?;
+    let (min_height, query) = body.parse_bytes(decode_query).await?;
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
     Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
+}
+
+fn decode_query(body: Bytes) -> Result<(u64, Query), Problem> {
+    borsh::from_slice(&body).map_err(|error| {
+        Problem::bad_request(format!("the body is not a canonical (min_height, Query): {error}"))
+    })
 }

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::freshness::resolve_min_height;
 use super::{ReadClass, ReadParameters, acquire_slot_at, render_large_reply};
 use crate::access::ReadAccess;
-use crate::extract::{JsonBody, PathParameter, QueryParameters, check_item_count};
+use crate::extract::{JsonRequest, PathParameter, QueryParameters, RequestBody, check_item_count};
 use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult, encode_epoch_proofs};
 use crate::{ApiState, IdState, LookupReply, Problem};
 
@@ -64,6 +64,10 @@ pub(super) async fn get_transfer(
 pub(super) struct LookupRequest {
     #[schema(schema_with = describe_lookup_ids)]
     ids: Vec<TransferId>,
+}
+
+impl JsonRequest for LookupRequest {
+    const MAX_ITEMS: usize = MAX_LOOKUP_IDS;
 }
 
 fn describe_lookup_ids() -> ArrayBuilder {
@@ -145,8 +149,9 @@ pub(super) async fn look_up_transfers(
     _: ReadAccess,
     State(state): State<ApiState>,
     QueryParameters(LookupParameters { receipts, min_height, fresh }): QueryParameters<LookupParameters>,
-    JsonBody(LookupRequest { ids }): JsonBody<LookupRequest>,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
+    let ids = body.parse_json(|LookupRequest { ids }| Ok(ids)).await?;
     check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: ids.len() }).await?;

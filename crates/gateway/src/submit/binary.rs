@@ -4,18 +4,18 @@
 use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess};
-use attestlog_api::extract::{RawBody, check_item_count};
+use attestlog_api::extract::RequestBody;
 use attestlog_api::{Problem, create_submitted_reply};
 use attestlog_client::{Outcome, Reader, Receipt, UnknownReason};
 use attestlog_types::wire::{RelayedAnswer, encode_frame};
-use attestlog_types::{Effect, Envelope, MAX_ENVELOPE_OPERATIONS, Operation};
+use attestlog_types::{Effect, Envelope, Operation};
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
 
 use super::{SharedState, SubmitState, relay_envelope};
 use crate::proofs::{merge_receipts, prove_absence};
-use crate::request::authorize_operation;
+use crate::request::decode_operations;
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -26,17 +26,12 @@ const MAX_CONCURRENT_READS: usize = 32;
 pub(super) async fn submit_binary_operations(
     SigningAccess(grant): SigningAccess,
     State(SubmitState(state)): State<SubmitState>,
-    RawBody(body): RawBody,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
-    let items: Vec<(Operation, Option<String>)> = borsh::from_slice(&body).map_err(|error| {
-        Problem::bad_request(format!("the body is not a canonical list of operations: {error}"))
-    })?;
-    check_item_count("operations", items.len(), MAX_ENVELOPE_OPERATIONS)?;
-    let operations =
-        items.iter().map(|(operation, key)| authorize_operation(&grant, *operation, key.as_deref()));
-    let operations = operations.collect::<Result<Vec<_>, _>>()?;
+    let party = grant.origin;
+    let operations = body.parse_bytes(move |bytes| decode_operations(&grant, &bytes)).await?;
     let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
-    super::run_request(grant.origin, is_old, async move {
+    super::run_request(party, is_old, async move {
         state
             .prove_submission(&operations, state.submit_or_look_up(&submitter, is_old, operations.clone()))
             .await
@@ -50,10 +45,12 @@ pub(super) async fn submit_binary_operations(
 pub(super) async fn submit_binary_envelope(
     _: RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
-    RawBody(body): RawBody,
+    body: RequestBody,
 ) -> Result<Response, Problem> {
-    let envelope = Envelope::decode_without_key_checks(body)
-        .map_err(|error| Problem::unprocessable(error.to_string()))?;
+    let decode = |bytes| {
+        Envelope::decode_without_key_checks(bytes).map_err(|error| Problem::unprocessable(error.to_string()))
+    };
+    let envelope = body.parse_bytes(decode).await?;
     let submitter = state.submitter.without_key_resolution();
     state.prove_submission(envelope.get_operations(), relay_envelope(&submitter, envelope.clone())).await
 }
