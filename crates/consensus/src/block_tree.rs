@@ -42,8 +42,6 @@ pub(crate) struct TreeNode {
     pub verdict: Verdict,
     pub is_persisted: bool,
     pub is_built_locally: bool,
-    /// The block was not too old when this verifier first considered attesting it.
-    pub is_timely: bool,
 }
 
 #[derive(Debug)]
@@ -105,6 +103,11 @@ impl BlockTree {
         self.nodes.len()
     }
 
+    /// Iterates in ascending order of height over the blocks that local execution did not reproduce.
+    pub fn iter_failed_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.nodes.iter().filter(|(_, node)| node.verdict == Verdict::Failed).map(|(id, _)| *id)
+    }
+
     pub fn has_block_above(&self, height: u64) -> bool {
         self.nodes.last_key_value().is_some_and(|(id, _)| id.height > height)
     }
@@ -136,7 +139,6 @@ impl BlockTree {
             verdict: Verdict::Unexecuted,
             is_persisted: false,
             is_built_locally: false,
-            is_timely: false,
         }))
     }
 

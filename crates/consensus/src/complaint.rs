@@ -28,6 +28,7 @@ pub enum ComplaintReason {
     Slow,
     Stalled,
     Overrun,
+    Backdating,
     Censoring,
     Lying,
 }
@@ -44,6 +45,7 @@ impl ComplaintReason {
             Self::Slow => "its blocks take much longer to get a lock than the other sequencers'",
             Self::Stalled => "its views repeatedly stopped finalizing blocks",
             Self::Overrun => "it repeatedly did not end its term",
+            Self::Backdating => "it repeatedly built blocks with timestamps in the past",
             Self::Censoring => "it left out an envelope that the verifiers passed to it",
             Self::Lying => "it proposed an invalid block, equivocated or withheld finality certificates",
         }

@@ -126,6 +126,22 @@ pub struct Timeout {
     pub lock: Option<Certificate>,
     /// The certificate that opened `view`. Omitted when `lock` is of `view`.
     pub handover: Option<HandoverCertificate>,
-    /// The report: the unfinalized chain tips that the verifier attested, in any view.
+    pub report: TipReport,
+}
+
+/// What a verifier tells the next sequencer about the unfinalized blocks. It is not signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TipReport {
+    /// The chain tips that the verifier attested, in any view.
     pub tips: Vec<Proposal>,
+    /// The blocks that the verifier's execution did not reproduce.
+    pub failed_hashes: Vec<Hash>,
+    /// The verifier's cluster time.
+    pub time_us: u64,
+}
+
+impl TipReport {
+    pub(crate) fn count_longest_list(&self) -> usize {
+        self.tips.len().max(self.failed_hashes.len())
+    }
 }

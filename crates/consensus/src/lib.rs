@@ -29,7 +29,7 @@ mod safety_store;
 mod signed;
 mod tally;
 
-pub use self::core::{Core, compute_max_block_age_us};
+pub use self::core::Core;
 pub use complaint::{Complaint, ComplaintReason, SkipCertificate};
 pub use config::{CoreConfig, StateSyncThreshold};
 pub use evidence::{Evidence, EvidenceError};
@@ -37,7 +37,7 @@ pub use execution::{
     EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
     MAX_BLOCK_ENVELOPES, OverdueEnvelope, OverdueSearch,
 };
-pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature};
+pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature, TipReport};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
 pub use message::{
     MAX_EPOCH_PROOFS, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, MessageKind,

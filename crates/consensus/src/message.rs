@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::{
     Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal,
-    SkipCertificate, Timeout, TimeoutSet,
+    SkipCertificate, Timeout, TimeoutSet, TipReport,
 };
 
 /// The most blocks in one `Message::FinalBlocks`.
@@ -70,7 +70,7 @@ pub enum Message {
     /// A report, sent in `view`.
     Tips {
         view: u64,
-        tips: Vec<Proposal>,
+        report: TipReport,
     },
 
     /// Sequencers send this periodically, and a node that finds itself behind requests certificates.
@@ -193,8 +193,8 @@ impl Message {
     /// Checks the lists that the core retains. Signature lists are bounded by their verification.
     pub(crate) fn check_limits(&self) -> Result<(), DecodeError> {
         let (field, length, limit) = match self {
-            Self::Timeout(timeout) => ("tips", timeout.tips.len(), MAX_REPORTED_TIPS),
-            Self::Tips { tips, .. } => ("tips", tips.len(), MAX_REPORTED_TIPS),
+            Self::Timeout(timeout) => ("report", timeout.report.count_longest_list(), MAX_REPORTED_TIPS),
+            Self::Tips { report, .. } => ("report", report.count_longest_list(), MAX_REPORTED_TIPS),
             Self::FinalBlocks { blocks, .. } | Self::Chain(blocks) => {
                 ("blocks", blocks.len(), MAX_FINAL_BLOCKS as usize)
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Report};
 use attestlog_storage::LogReader;
-use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, Vote, mock_signature};
+use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, TransferId, Vote, mock_signature};
 
 use crate::client::Client;
 use crate::operators::Operators;
@@ -121,6 +121,15 @@ impl Simulation {
     /// Returns the highest height for which a finality certificate could be assembled.
     pub fn get_certifiable_height(&self) -> u64 {
         self.world.checker.chain.get_head().get_header().height
+    }
+
+    /// Returns the timestamp of the final block that holds `id`.
+    pub fn find_entry_timestamp_us(&self, id: &TransferId) -> Option<u64> {
+        let chain = &self.world.checker.chain;
+        let has_id =
+            |height: &u64| chain.get_final_state(*height).is_some_and(|it| it.outcomes.contains_key(id));
+        let height = (1..=chain.get_head().get_header().height).find(has_id)?;
+        Some(chain.find_final_block(height)?.get_header().timestamp_us)
     }
 
     pub fn find_final_hash(&self, height: u64) -> Option<Hash> {

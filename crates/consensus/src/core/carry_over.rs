@@ -1,7 +1,7 @@
 //! A new sequencer chooses which of the blocks above the base to propose again.
 //!
-//! Safety needs none of this: no block above the base can be final. It keeps a block that some verifiers
-//! signed at its height, and saves its clients from sending again.
+//! No block above the base can be final, but a block that some verifiers signed must keep its height. So every
+//! reason to pass over a block is evidence that no quorum would attest it. Elapsed time and lost views are none.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +12,11 @@ use super::Core;
 use super::term::Stage;
 use crate::block_tree::{BlockId, MAX_ATTESTED_DEPTH, TreeNode, Verdict, get_block_id};
 use crate::rules::Rank;
-use crate::{Evidence, MAX_REPORTED_TIPS, Message, Proposal, Recipients};
+use crate::{Evidence, MAX_REPORTED_TIPS, Message, Proposal, Recipients, TipReport};
 
-/// One failure can be the network's. A block that failed twice under live sequencers is itself suspect.
+/// A faulty verifier can claim that a block failed its execution, so this many views must have failed too.
 const MAX_FAILED_VIEWS: u32 = 2;
-/// After one tip of a sequencer could not be fetched, its other tips are not awaited for this long.
+/// After a verifier has not served a tip that it reported, its other tips are not awaited for this long.
 const MISSING_TIP_PENALTY_US: u64 = 600_000_000;
 
 #[derive(Debug)]
@@ -59,6 +59,15 @@ impl Core {
         }
     }
 
+    /// Whether the last sequencer before `view` ended its term on schedule, with a lock on each of its blocks. If so,
+    /// the reports beyond a quorum can name no block above `base`.
+    pub(super) fn has_previous_term_completed(&self, view: u64, base: BlockId) -> bool {
+        let previous_view = self.find_previous_led_view(view);
+        self.is_ending_on_schedule(previous_view)
+            && self.has_sequencer_ended(previous_view)
+            && !self.proposals.iter_all().any(|it| it.view >= previous_view && it.height > base.height)
+    }
+
     pub(super) fn get_carry_over_target(&self) -> Option<BlockId> {
         self.get_carry_over().map(|carry_over| carry_over.target)
     }
@@ -92,17 +101,8 @@ impl Core {
         if expects_reports && !self.clock.poll_deadline(quorum_us + self.config.report_wait_us) {
             return None;
         }
-        let awaited_tips = carry_over.tips.values().filter(|tip| self.is_tip_awaited(tip, carry_over.base));
-        let awaited_views: Vec<u64> = awaited_tips.map(|tip| tip.proposal.view).collect();
-        if !awaited_views.is_empty()
-            && !self.clock.poll_deadline(quorum_us + self.config.carry_over_timeout_us)
-        {
+        if !self.poll_missing_tips(carry_over, quorum_us) {
             return None;
-        }
-        for view in awaited_views {
-            self.sequencer
-                .missing_tip_times_us
-                .insert(self.committee.get_view_sequencer(view), self.clock.get_now_us());
         }
         let path = self.tree.get_path(carry_over.base, carry_over.target)?;
         let is_checked = |node: &&TreeNode| {
@@ -110,18 +110,38 @@ impl Core {
             self.tree.is_certified(id)
                 || self.executor.find_link(id).is_some_and(|link| link.checks_signatures)
         };
-        (self.is_applied(carry_over.target) && path.iter().all(is_checked)).then_some(carry_over.target)
+        // A blocking set has reproduced a block that fails here. Its finality starts the repair of this node.
+        let has_failed = path.iter().any(|node| node.verdict == Verdict::Failed);
+        (has_failed || (self.is_applied(carry_over.target) && path.iter().all(is_checked)))
+            .then_some(carry_over.target)
     }
 
-    /// A faulty sequencer can sign any number of tips that do not exist, and one faulty verifier can report them.
-    /// The reports of a blocking set prove that a tip exists.
-    fn is_tip_awaited(&self, tip: &ReportedTip, base: BlockId) -> bool {
-        let Proposal { view, .. } = tip.proposal;
-        let missing_us = self.sequencer.missing_tip_times_us.get(&self.committee.get_view_sequencer(view));
-        let is_plausible = view >= self.rules.get_lock().view
-            && missing_us.is_none_or(|time_us| self.clock.get_now_us() >= time_us + MISSING_TIP_PENALTY_US);
-        self.tree.find_missing_ancestor(tip.proposal.get_block()).is_some_and(|id| id.height > base.height)
-            && (is_plausible || self.committee.is_blocking(self.sum_stake(tip.reporters.iter().copied())))
+    /// Returns whether the wait for the reported blocks that this node lacks is over. A faulty sequencer can sign tips
+    /// that do not exist, and a faulty verifier can report them. But a blocking set of reporters includes one that
+    /// serves its block, so only the end of the view ends that wait.
+    fn poll_missing_tips(&mut self, carry_over: &CarryOver, quorum_us: u64) -> bool {
+        let is_missing = |tip: &&ReportedTip| {
+            let missing_block = self.tree.find_missing_ancestor(tip.proposal.get_block());
+            missing_block.is_some_and(|id| id.height > carry_over.base.height)
+        };
+        let missing_tips: Vec<&ReportedTip> = carry_over.tips.values().filter(is_missing).collect();
+        if self.committee.is_blocking(self.sum_reporter_stake(missing_tips.iter().copied())) {
+            return false;
+        }
+        let (missing_times_us, now_us) = (&mut self.sequencer.missing_tip_times_us, self.clock.get_now_us());
+        missing_times_us.retain(|_, time_us| now_us < *time_us + MISSING_TIP_PENALTY_US);
+        // A term that ended on schedule has built on every older block that can still become final.
+        let min_view = if carry_over.follows_scheduled_handover { self.rules.get_lock().view } else { 0 };
+        let reporters: Vec<NodeIndex> = (missing_tips.iter().filter(|tip| tip.proposal.view >= min_view))
+            .flat_map(|tip| &tip.reporters)
+            .filter(|verifier| !missing_times_us.contains_key(verifier))
+            .copied()
+            .collect();
+        if !reporters.is_empty() && !self.clock.poll_deadline(quorum_us + self.config.carry_over_timeout_us) {
+            return false;
+        }
+        missing_times_us.extend(reporters.into_iter().map(|verifier| (verifier, now_us)));
+        true
     }
 
     /// Without the sequencer's signature on each tip, one faulty verifier could invent a rival block.
@@ -130,7 +150,7 @@ impl Core {
         let new_reports = (self.timeouts.iter_reports(view))
             .filter(|(verifier, _)| carry_over.examined_reporters.insert(*verifier));
         let new_tips: Vec<(NodeIndex, Proposal)> = new_reports
-            .flat_map(|(verifier, tips)| tips.iter().map(move |tip| (verifier, *tip)))
+            .flat_map(|(verifier, report)| report.tips.iter().map(move |tip| (verifier, *tip)))
             .filter(|(_, tip)| tip.height > carry_over.base.height && tip.view < view)
             .collect();
         for (verifier, proposal) in new_tips {
@@ -144,17 +164,35 @@ impl Core {
                 }
                 carry_over.tips.insert(key, ReportedTip { proposal, reporters: [verifier].into() });
                 if carry_over.tips.len() > MAX_REPORTED_TIPS {
-                    carry_over.tips.pop_last();
+                    self.remove_least_reported_tip(carry_over);
                 }
             }
         }
+    }
+
+    /// Removing the tip of the lowest rank would let one faulty verifier displace a block that all others signed.
+    fn remove_least_reported_tip(&self, carry_over: &mut CarryOver) {
+        let count_tips = |verifier: &NodeIndex| {
+            carry_over.tips.values().filter(|tip| tip.reporters.contains(verifier)).count()
+        };
+        // Each verifier's stake is divided among its tips.
+        let compute_support = |tip: &ReportedTip| -> u128 {
+            let compute_share =
+                |it: &NodeIndex| (u128::from(self.committee.get_stake(*it)) << 32) / count_tips(it) as u128;
+            tip.reporters.iter().map(compute_share).sum()
+        };
+        let least_key =
+            carry_over.tips.iter().rev().min_by_key(|(_, tip)| compute_support(tip)).map(|(key, _)| *key);
+        carry_over.tips.retain(|key, _| Some(*key) != least_key);
     }
 
     /// Takes the usable tip of the highest view, and extends it with the longest reported descendant.
     fn choose_target(&self, carry_over: &CarryOver) -> BlockId {
         let usable_tips: Vec<BlockId> = (carry_over.tips.values())
             .filter_map(|tip| self.tree.get_path(carry_over.base, tip.proposal.get_block()))
-            .filter_map(|path| path.into_iter().take_while(|node| self.can_carry_over(node)).last())
+            .filter_map(|path| {
+                path.into_iter().take_while(|node| self.can_carry_over(carry_over, node)).last()
+            })
             .map(|node| get_block_id(&node.block))
             .collect();
         let Some(&first_tip) = usable_tips.first() else { return carry_over.base };
@@ -162,14 +200,45 @@ impl Core {
         descendants.min_by_key(|tip| Reverse(tip.height)).unwrap_or(first_tip)
     }
 
-    fn can_carry_over(&self, node: &TreeNode) -> bool {
-        let failures = self.failed_blocks.get_failures(get_block_id(&node.block));
-        node.verdict != Verdict::Failed
-            && node.block.get_header().epoch == self.committee.epoch
-            && !failures.has_blocking_dissent
-            && failures.failed_view_count < MAX_FAILED_VIEWS
-            && node.block.get_height() <= self.get_certified_height() + MAX_ATTESTED_DEPTH
-            && self.is_timestamp_current(node)
+    fn can_carry_over(&self, carry_over: &CarryOver, node: &TreeNode) -> bool {
+        let (id, header) = (get_block_id(&node.block), node.block.get_header());
+        header.epoch == self.committee.epoch
+            && id.height <= carry_over.base.height + MAX_ATTESTED_DEPTH
+            && !self.is_postdated(header.timestamp_us)
+            && !self.is_irreproducible(carry_over, node)
+    }
+
+    /// This node's own time is behind after a pause of its virtual machine, so the reporters' time counts too.
+    fn is_postdated(&self, timestamp_us: u64) -> bool {
+        let min_time_us = timestamp_us.saturating_sub(self.get_max_clock_skew_us());
+        self.clock.now.wall_us < min_time_us
+            && !self.committee.is_blocking(self.sum_stake_of_reports(|report| report.time_us >= min_time_us))
+    }
+
+    /// Whether too many executions of the block have failed for a quorum to attest it.
+    fn is_irreproducible(&self, carry_over: &CarryOver, node: &TreeNode) -> bool {
+        let id = get_block_id(&node.block);
+        let sum_signing_stake = || {
+            let tips =
+                carry_over.tips.values().filter(|tip| self.tree.is_descendant(tip.proposal.get_block(), id));
+            self.sum_reporter_stake(tips)
+        };
+        let failures = self.failed_blocks.get_failures(id);
+        failures.has_blocking_dissent
+            || (node.verdict == Verdict::Failed && !self.committee.is_blocking(sum_signing_stake()))
+            // A minority that fails can deny the quorum while other verifiers are down.
+            || (failures.failed_view_count >= MAX_FAILED_VIEWS
+                && self.sum_stake_of_reports(|report| report.failed_hashes.contains(&id.hash)) > 0
+                && !self.committee.is_quorum(sum_signing_stake()))
+    }
+
+    fn sum_reporter_stake<'a>(&self, tips: impl Iterator<Item = &'a ReportedTip>) -> u64 {
+        self.sum_stake(BTreeSet::from_iter(tips.flat_map(|tip| &tip.reporters).copied()))
+    }
+
+    fn sum_stake_of_reports(&self, is_counted: impl Fn(&TipReport) -> bool) -> u64 {
+        let reports = self.timeouts.iter_reports(self.rules.get_view());
+        self.sum_stake(reports.filter(|(_, report)| is_counted(report)).map(|(verifier, _)| verifier))
     }
 
     /// Counts a failure against each block of `ended_view`, if that view's sequencer is up and got no lock.

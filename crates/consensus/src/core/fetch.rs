@@ -25,6 +25,7 @@ struct Fetch {
     /// How many descendants were fetched before this block, and who sent its child.
     descendant_count: u32,
     supplier: Option<NodeIndex>,
+    has_asked_all_holders: bool,
 }
 
 impl Fetch {
@@ -55,6 +56,7 @@ impl Core {
                 request_count: 0,
                 descendant_count: 0,
                 supplier: None,
+                has_asked_all_holders: false,
             };
             let mut fetch = self.fetcher.fetches.get(&id).copied().unwrap_or(new_fetch);
             let is_evicted = self.tree.is_evicted(id);
@@ -62,6 +64,13 @@ impl Core {
             if self.clock.poll_deadline(fetch.missed_us + delay_us)
                 && self.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
             {
+                // The term waits for this block, and all of its holders but one can be faulty.
+                let is_term_delayed = self.get_carry_over_target().is_some()
+                    && now_us >= fetch.missed_us + self.config.carry_over_timeout_us;
+                let asks_all_holders =
+                    is_term_delayed && !std::mem::replace(&mut fetch.has_asked_all_holders, true);
+                let mut recipients =
+                    BTreeSet::from_iter(holders.iter().copied().filter(|_| asks_all_holders));
                 let peers = self.list_fetch_peers(holders);
                 // The leader has built on the block, and a faulty one gains nothing by withholding it.
                 let leader =
@@ -72,7 +81,8 @@ impl Core {
                 let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
                 let sampled_peer = needs_second_peer.then(|| self.sampler.draw_verifier(&self.committee));
                 let sampled_peer = sampled_peer.filter(|peer| *peer != self.node);
-                for peer in BTreeSet::from_iter(next_peer.into_iter().chain(sampled_peer).chain(leader)) {
+                recipients.extend(next_peer.into_iter().chain(sampled_peer).chain(leader));
+                for peer in recipients {
                     self.outbox.send(Recipients::Node(peer), fetch.create_request(id));
                 }
                 fetch.request_count += 1;
@@ -189,6 +199,7 @@ impl Core {
                 request_count: 0,
                 descendant_count: fetch.descendant_count + 1,
                 supplier,
+                has_asked_all_holders: false,
                 ..fetch
             };
             self.fetcher.fetches.entry(get_parent_id(&block)).or_insert(parent_fetch);

@@ -31,7 +31,6 @@ use std::sync::Arc;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{Committee, Domain, Genesis, Hash, Membership, NodeIndex, Role, SigningKey};
 
-pub use self::block_time::compute_max_block_age_us;
 use crate::block_tree::{BlockId, BlockTree};
 use crate::clock::Clock;
 use crate::executor_queue::ExecutorQueue;
@@ -261,7 +260,7 @@ impl Core {
             Message::Complaint(complaint) if is_to_sequencer => self.handle_complaint(from, complaint),
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
-            Message::Tips { view, tips } if is_to_sequencer => self.record_report(from, view, tips),
+            Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
             Message::Dissent(dissent) if is_to_sequencer => self.handle_dissent(from, *dissent),
             Message::Vote { .. }
             | Message::Timeout(_)

@@ -7,7 +7,7 @@ use attestlog_types::NodeIndex;
 use super::Core;
 use crate::tally::Tally;
 use crate::{
-    Evidence, HandoverCertificate, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature,
+    Evidence, HandoverCertificate, Message, Recipients, Timeout, TimeoutSet, TimeoutSignature, TipReport,
 };
 
 #[derive(Debug, Default)]
@@ -17,7 +17,7 @@ pub(super) struct TimeoutCollector {
     /// Timeouts of the current view that name a higher lock than this node has.
     unproven: BTreeMap<NodeIndex, TimeoutSignature>,
     /// By verifier, its latest report, and the view below which the report is complete.
-    reports: BTreeMap<NodeIndex, (u64, Vec<Proposal>)>,
+    reports: BTreeMap<NodeIndex, (u64, TipReport)>,
 }
 
 impl TimeoutCollector {
@@ -27,15 +27,15 @@ impl TimeoutCollector {
     }
 
     /// Iterates over the reports that cover every view below `view`. Their signatures are not verified.
-    pub fn iter_reports(&self, view: u64) -> impl Iterator<Item = (NodeIndex, &[Proposal])> {
+    pub fn iter_reports(&self, view: u64) -> impl Iterator<Item = (NodeIndex, &TipReport)> {
         let reports = self.reports.iter().filter(move |(_, (report_view, _))| *report_view >= view);
-        reports.map(|(verifier, (_, tips))| (*verifier, &tips[..]))
+        reports.map(|(verifier, (_, report))| (*verifier, report))
     }
 }
 
 impl Core {
     pub(super) fn handle_timeout(&mut self, from: NodeIndex, timeout: Timeout) {
-        let Timeout { view, signature, lock, handover, tips } = timeout;
+        let Timeout { view, signature, lock, handover, report } = timeout;
         if signature.verifier != from {
             return;
         }
@@ -48,7 +48,7 @@ impl Core {
         if view > self.rules.get_view() {
             return;
         }
-        self.record_report(from, view.saturating_add(1), tips);
+        self.record_report(from, view.saturating_add(1), report);
         if view < self.rules.get_view() {
             // Right after a handover, the timeouts beyond the quorum are late and not stale.
             if self.clock.get_now_us() >= self.view.entered_us + self.config.resend_interval_us {
@@ -119,19 +119,19 @@ impl Core {
         })
     }
 
-    /// `tips` is complete for the views below `view`.
-    pub(super) fn record_report(&mut self, from: NodeIndex, view: u64, tips: Vec<Proposal>) {
+    /// `report` is complete for the views below `view`.
+    pub(super) fn record_report(&mut self, from: NodeIndex, view: u64, report: TipReport) {
         let is_newer = self.timeouts.reports.get(&from).is_none_or(|(known_view, _)| view > *known_view);
         if !is_newer || view > self.rules.get_view().saturating_add(1) {
             return;
         }
-        for tip in &tips {
+        for tip in &report.tips {
             if let Some(known) = self.proposals.find_proposal(tip.view, tip.height)
                 && known.block_hash != tip.block_hash
             {
                 self.handle_evidence(Evidence::Proposals([*known, *tip]));
             }
         }
-        self.timeouts.reports.insert(from, (view, tips));
+        self.timeouts.reports.insert(from, (view, report));
     }
 }

@@ -11,6 +11,7 @@ use crate::rules::{BlockEpoch, Chain, Refusal, Rule, SigningRules, ViewBlock};
 use crate::safety_store::{SafetyWriter, StoredVotes};
 use crate::{
     ComplaintReason, MAX_REPORTED_TIPS, Message, Proposal, Recipients, Timeout, TimeoutSet, TimeoutSignature,
+    TipReport,
 };
 
 #[derive(Debug)]
@@ -29,6 +30,8 @@ pub(super) struct VerifierState {
     /// The sequence and the start of one sync that is running.
     timed_sync: Option<(u64, u64)>,
     last_sync_duration_us: u64,
+    /// Since when the newest block of the current view has had a stale timestamp.
+    pub stale_since_us: Option<u64>,
 }
 
 impl Default for VerifierState {
@@ -43,6 +46,7 @@ impl Default for VerifierState {
             requested_report_view: None,
             timed_sync: None,
             last_sync_duration_us: 0,
+            stale_since_us: None,
         }
     }
 }
@@ -53,6 +57,7 @@ impl VerifierState {
         self.sent_votes.clear();
         self.sent_timeout = None;
         self.has_blocking_timeouts = false;
+        self.stale_since_us = None;
     }
 
     pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
@@ -184,8 +189,13 @@ impl Core {
         tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
     }
 
-    fn get_report(&self) -> Vec<Proposal> {
-        self.verifier.tips.iter().filter(|tip| !self.tree.is_obsolete(tip.get_block())).copied().collect()
+    fn create_tip_report(&self) -> TipReport {
+        let tips = self.verifier.tips.iter().filter(|tip| !self.tree.is_obsolete(tip.get_block()));
+        TipReport {
+            tips: tips.copied().collect(),
+            failed_hashes: self.tree.iter_failed_blocks().take(MAX_REPORTED_TIPS).map(|id| id.hash).collect(),
+            time_us: self.clock.now.wall_us,
+        }
     }
 
     fn commit_locks(&mut self, batch: &mut SignedBatch) {
@@ -283,7 +293,7 @@ impl Core {
             signature: TimeoutSignature::sign(&self.committee, self.node, &self.key, view, lock_rank),
             lock: self.certificates.highest.lock.clone().filter(|_| self.rules.is_enforced(Rule::C3)),
             handover: self.get_opening_handover().cloned(),
-            tips: self.get_report(),
+            report: self.create_tip_report(),
         });
         self.verifier.sent_timeout = Some(timeout.clone());
         // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
@@ -353,7 +363,7 @@ impl Core {
         if let Some(view) = self.verifier.requested_report_view.take_if(|view| *view <= self.rules.get_view())
         {
             let to = Recipients::Node(self.committee.get_view_sequencer(view));
-            self.outbox.send(to, Message::Tips { view, tips: self.get_report() });
+            self.outbox.send(to, Message::Tips { view, report: self.create_tip_report() });
         }
     }
 }

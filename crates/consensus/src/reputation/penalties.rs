@@ -94,7 +94,7 @@ impl Penalties {
         // The longer a failed probation stalls payments, the rarer it must be to stay out of the 99th percentile.
         let min_doubling_count = match reason {
             ComplaintReason::Censoring | ComplaintReason::Lying => 2,
-            ComplaintReason::Stalled => 1,
+            ComplaintReason::Stalled | ComplaintReason::Backdating => 1,
             _ => 0,
         };
         let doubling_count = doubling_count.clamp(min_doubling_count, MAX_DOUBLINGS);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
     Evidence, EvidenceError, HandoverCertificate, Input, Message, Proposal, Report, StallReason, Timeout,
-    TimeoutSet, TimeoutSignature,
+    TimeoutSet, TimeoutSignature, TipReport,
 };
 use attestlog_types::testing::{TestCluster, build_unexecuted_block, derive_test_key};
 use attestlog_types::{
@@ -142,7 +142,8 @@ fn timeout_with_an_unproven_lock_is_discarded() {
     let view = cluster.get_view();
     cluster.pause_node(0);
     let signature = sign_timeout(&cluster, 0, view, Rank { view, height: u64::MAX });
-    let timeout = Box::new(Timeout { view, signature, lock: None, handover: None, tips: Vec::new() });
+    let timeout =
+        Box::new(Timeout { view, signature, lock: None, handover: None, report: TipReport::default() });
     for sequencer in cluster.committee.get_sequencers() {
         cluster
             .apply_input(sequencer, Input::Message { from: 0, message: Message::Timeout(timeout.clone()) });
@@ -231,6 +232,7 @@ fn extreme_numbers_from_peers_cause_no_panic() {
             view: number,
             signatures: vec![TimeoutSignature { verifier: u16::MAX, ..signature }],
         };
+        let report = TipReport { tips: vec![proposal], failed_hashes: vec![Hash::ZERO], time_us: number };
         let messages = [
             Message::Proposal { proposal, block: None },
             Message::Vote { vote, signature: proposal.signature },
@@ -242,12 +244,12 @@ fn extreme_numbers_from_peers_cause_no_panic() {
                 signature,
                 lock: None,
                 handover: None,
-                tips: vec![proposal],
+                report: report.clone(),
             })),
             Message::BlockingTimeouts(timeouts.clone()),
             Message::Handover(HandoverCertificate { timeouts, lock: None }),
             Message::TipsRequest { view: number },
-            Message::Tips { view: number, tips: vec![proposal] },
+            Message::Tips { view: number, report },
             Message::BlockRequest { height: number, block_hash: Hash::ZERO },
             Message::FinalBlocksRequest { from_height: number, max_blocks: u32::MAX },
             Message::BlocksUnavailable { from_height: number, final_height: number },

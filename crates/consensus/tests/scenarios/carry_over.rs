@@ -3,11 +3,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use attestlog_consensus::Message;
+use attestlog_consensus::{Input, MAX_REPORTED_TIPS, Message, TipReport};
 use attestlog_types::{Hash, NodeIndex, Phase};
 
 use crate::block_time::advance_clocks;
 use crate::cluster::{Cluster, MS, SECOND};
+use crate::executor::ExecutionFault;
+use crate::lying_sequencers::sign_proposal;
 
 const VERIFIER_COUNT: NodeIndex = 7;
 
@@ -89,19 +91,123 @@ fn withheld_block_is_passed_over() {
     assert_eq!(cluster.get_view(), view + 1);
 }
 
+/// Requires that the next view finalizes `block` at its height.
+#[track_caller]
+fn require_carry_over(cluster: &mut Cluster, (height, block_hash): (usize, Hash), timeout_us: u64) {
+    cluster.wait_until(timeout_us, |cluster| cluster.get_height() > height as u64);
+    assert_eq!(cluster.final_headers[height].compute_hash(), block_hash);
+}
+
 #[test]
-fn old_block_is_passed_over_unless_it_is_the_base() {
-    for (last_message, is_kept) in
-        [(LastMessage::Proposal, false), (LastMessage::Certificate(Phase::Attest), true)]
-    {
+fn old_block_keeps_its_height_and_causes_no_complaint() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 1);
+    let (view, nodes) = (cluster.get_view(), cluster.committee.get_nodes());
+    advance_clocks(&mut cluster, nodes, 30 * SECOND);
+    require_carry_over(&mut cluster, block, 300 * MS);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_view(), view + 1);
+}
+
+#[test]
+fn successor_whose_time_is_behind_keeps_the_block() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let successor = cluster.get_sequencer(1);
+    let other_nodes = cluster.committee.get_nodes().filter(|node| *node != successor);
+    advance_clocks(&mut cluster, other_nodes, 2 * SECOND);
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 1);
+    require_carry_over(&mut cluster, block, 300 * MS);
+}
+
+#[test]
+fn successor_whose_execution_differs_keeps_a_block_that_a_blocking_set_signed() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let successor = cluster.get_sequencer(1);
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 3);
+    let amount = cluster.get_next_amount() - 1;
+    cluster.get_process(successor).executor.fault =
+        Some(ExecutionFault { amount, salt: 1, affects_plain_path: true });
+    require_carry_over(&mut cluster, block, 3 * SECOND);
+    assert!(!cluster.get_node(successor).state_syncs.is_empty());
+}
+
+#[test]
+fn block_keeps_its_height_after_many_views_without_a_lock() {
+    for recipient_count in [1, VERIFIER_COUNT] {
         let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
-        let (height, block_hash) = kill_during_block(&mut cluster, last_message, 3);
-        let (view, nodes) = (cluster.get_view(), cluster.committee.get_nodes());
-        advance_clocks(&mut cluster, nodes, 30 * SECOND);
-        cluster.wait_until_healthy(300 * MS);
-        assert_eq!(cluster.final_headers[height].compute_hash() == block_hash, is_kept);
-        assert_eq!(cluster.get_view(), view + 1);
+        let block = kill_during_block(&mut cluster, LastMessage::Proposal, recipient_count);
+        let view = cluster.get_view();
+        cluster.filter = Box::new(|_, _, message| !matches!(message, Message::Vote { .. }));
+        cluster.wait_until(20 * SECOND, |cluster| cluster.get_view() > view + 6);
+        cluster.filter = Box::new(|_, _, _| true);
+        require_carry_over(&mut cluster, block, 3 * SECOND);
     }
+}
+
+#[test]
+fn block_that_a_blocking_set_signed_is_awaited_beyond_the_fetch_timeout() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 3);
+    cluster.filter = Box::new(|_, _, message| !matches!(message, Message::Block(_)));
+    cluster.run_for(3 * SECOND);
+    cluster.filter = Box::new(|_, _, _| true);
+    require_carry_over(&mut cluster, block, 3 * SECOND);
+}
+
+#[test]
+fn block_is_awaited_although_another_verifier_withheld_one_of_the_same_sequencer() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let sequencer = cluster.get_sequencer(0);
+    kill_during_block(&mut cluster, LastMessage::Proposal, 1);
+    cluster.filter = Box::new(|_, _, message| !matches!(message, Message::Block(_)));
+    cluster.wait_until_healthy(300 * MS);
+    cluster.start_node(sequencer);
+    cluster.wait_until(20 * SECOND, |cluster| cluster.get_status(sequencer).leading);
+    let height = cluster.get_height();
+    cluster.wait_until(SECOND, |cluster| cluster.get_height() > height + 2);
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 2);
+    cluster.get_extra_delay_us =
+        Box::new(|_, _, message| if matches!(message, Message::Block(_)) { 50 * MS } else { 0 });
+    require_carry_over(&mut cluster, block, SECOND);
+}
+
+#[test]
+fn late_report_is_awaited_if_the_sequencer_died_after_announcing_the_end_of_its_term() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let (sequencer, successor, view) =
+        (cluster.get_sequencer(0), cluster.get_sequencer(1), cluster.get_view());
+    cluster.apply_input(successor, Input::Message { from: sequencer, message: Message::TermEnding { view } });
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 1);
+    cluster.get_extra_delay_us = Box::new(|from, _, _| if from == 0 { 10 * MS } else { 0 });
+    require_carry_over(&mut cluster, block, SECOND);
+}
+
+#[test]
+fn tips_that_do_not_exist_displace_no_signed_block() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let (liar, successor, view) = (VERIFIER_COUNT - 1, cluster.get_sequencer(1), cluster.get_view());
+    cluster.pause_node(liar);
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 1);
+    let heights = (block.0 as u64 + 1..).take(MAX_REPORTED_TIPS);
+    let tips = heights.map(|height| sign_proposal(&cluster, view, height, Hash::ZERO)).collect();
+    let message = Message::Tips { view: view + 1, report: TipReport { tips, ..TipReport::default() } };
+    cluster.apply_input(successor, Input::Message { from: liar, message });
+    require_carry_over(&mut cluster, block, SECOND);
+}
+
+/// The dissent of one verifier is not blocking, but two others are down.
+#[test]
+fn block_that_no_quorum_can_reproduce_is_passed_over() {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    cluster.load_interval_us = None;
+    cluster.run_for(310 * MS);
+    (0..2).for_each(|verifier| cluster.kill_node(verifier));
+    let (amount, height) = (cluster.get_next_amount(), cluster.get_height());
+    cluster.get_process(2).executor.fault =
+        Some(ExecutionFault { amount, salt: 1, affects_plain_path: true });
+    cluster.submit_transfer();
+    cluster.wait_until(3 * SECOND, |cluster| cluster.get_height() > height + 2);
+    assert!(!cluster.latencies_us.contains_key(&amount));
 }
 
 #[test]

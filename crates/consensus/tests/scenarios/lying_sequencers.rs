@@ -8,6 +8,7 @@ use std::sync::Arc;
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
     CoreConfig, HandoverCertificate, Input, Message, Proposal, Timeout, TimeoutSet, TimeoutSignature,
+    TipReport,
 };
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{
@@ -50,7 +51,7 @@ pub fn build_block(
     Arc::new(cluster.get_process(0).executor.compute_block(parent, timestamp_us, body, true).0)
 }
 
-fn sign_proposal(cluster: &Cluster, view: u64, height: u64, block_hash: Hash) -> Proposal {
+pub fn sign_proposal(cluster: &Cluster, view: u64, height: u64, block_hash: Hash) -> Proposal {
     let key = &cluster.keys.node_keys[usize::from(cluster.committee.get_view_sequencer(view))];
     Proposal::sign(&cluster.committee, key, view, height, block_hash)
 }
@@ -261,8 +262,8 @@ fn run_with_early_timeouts(
                 view,
                 Rank::default(),
             );
-            let timeout =
-                Timeout { view, signature, lock: None, handover: None, tips: create_tips(cluster, view) };
+            let report = TipReport { tips: create_tips(cluster, view), ..TipReport::default() };
+            let timeout = Timeout { view, signature, lock: None, handover: None, report };
             send_message(cluster, 0, cluster.committee.get_sequencers(), Message::Timeout(Box::new(timeout)));
         }
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use attestlog_consensus::rules::Rank;
-use attestlog_consensus::{HandoverCertificate, Input, Message, TimeoutSet, TimeoutSignature};
+use attestlog_consensus::{HandoverCertificate, Input, Message, TimeoutSet, TimeoutSignature, TipReport};
 use attestlog_types::{NodeIndex, Phase, Vote};
 
 use crate::cluster::{Cluster, MS, SECOND};
@@ -20,7 +20,6 @@ fn create_hidden_lock(cluster: &mut Cluster, holder: NodeIndex, isolated: Option
             recorded_lock.set(Some(certificate.vote));
             to == holder
         }
-        // The next sequencer then builds a rival instead of carrying the block over.
         Message::Block(_) => false,
         Message::Proposal { .. } => to < 4,
         _ => from != holder || recorded_lock.get().is_none(),
@@ -29,6 +28,12 @@ fn create_hidden_lock(cluster: &mut Cluster, holder: NodeIndex, isolated: Option
     let lock = lock.get().unwrap();
     cluster.run_for(MS);
     cluster.kill_node(cluster.committee.get_view_sequencer(lock.view));
+    // With these empty reports, the next sequencer builds a rival instead of carrying the block over.
+    let view = lock.view + 1;
+    for from in cluster.committee.get_verifiers() {
+        let message = Message::Tips { view, report: TipReport::default() };
+        cluster.apply_input(cluster.committee.get_view_sequencer(view), Input::Message { from, message });
+    }
     lock
 }
 

@@ -87,8 +87,8 @@ impl SequencerFault {
                 return false;
             }
             // Without reports, the core builds a rival instead of carrying the last block over.
-            (Self::HideLock, Message::Timeout(timeout)) => timeout.tips.clear(),
-            (Self::HideLock, Message::Tips { tips, .. }) => tips.clear(),
+            (Self::HideLock, Message::Timeout(timeout)) => timeout.report.tips.clear(),
+            (Self::HideLock, Message::Tips { report, .. }) => report.tips.clear(),
             _ => {}
         }
         true

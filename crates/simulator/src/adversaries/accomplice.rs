@@ -3,7 +3,7 @@
 
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
-    Complaint, ComplaintReason, Message, Proposal, Recipients, Timeout, TimeoutSignature,
+    Complaint, ComplaintReason, Message, Proposal, Recipients, Timeout, TimeoutSignature, TipReport,
 };
 use attestlog_types::{Hash, NodeIndex};
 
@@ -62,7 +62,8 @@ impl Adversary for Accomplice {
                 Rank::default(),
             );
             let tips = sign_false_tip(context, proposal).into_iter().collect();
-            let timeout = Timeout { view, signature, lock: None, handover: None, tips };
+            let report = TipReport { tips, ..TipReport::default() };
+            let timeout = Timeout { view, signature, lock: None, handover: None, report };
             context.broadcast_message(Recipients::Sequencers, &Message::Timeout(Box::new(timeout)));
         }
     }

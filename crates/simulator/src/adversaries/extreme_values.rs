@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_catchup::{SyncMessage, SyncRequest};
-use attestlog_consensus::{Dissent, ExecutionTrace, Message, Proposal, Recipients};
+use attestlog_consensus::{Dissent, ExecutionTrace, Message, Proposal, Recipients, TipReport};
 use attestlog_types::{Block, Certificate, Hash, Header, NodeIndex, Phase, Vote};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -61,7 +61,10 @@ impl ExtremeValues {
             3 => Message::TermEnding { view },
             4 => Message::EndTerm { view, lock: None },
             5 => Message::TipsRequest { view },
-            6 => Message::Tips { view, tips: self.proposals.clone() },
+            6 => Message::Tips {
+                view,
+                report: TipReport { tips: self.proposals.clone(), failed_hashes: Vec::new(), time_us: view },
+            },
             7 => Message::BlockRequest { height, block_hash },
             8 => Message::Block(block),
             9 => Message::FinalBlocksRequest { from_height: height, max_blocks: view as u32 },

@@ -2,7 +2,7 @@
 
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
-    Certificates, HandshakeReply, Message, Proposal, Recipients, Timeout, TimeoutSignature,
+    Certificates, HandshakeReply, Message, Proposal, Recipients, Timeout, TimeoutSignature, TipReport,
 };
 use attestlog_types::{Hash, NodeIndex};
 use rand::Rng;
@@ -24,7 +24,8 @@ fn create_timeout(context: &mut Context, view: u64) -> Message {
     let (committee, key) = (context.get_committee(), context.get_key());
     let signature = TimeoutSignature::sign(committee, context.node, key, view, lock_rank);
     let tips = vec![Proposal::sign(committee, key, view, height, Hash::ZERO)];
-    Message::Timeout(Box::new(Timeout { view, signature, lock: None, handover: None, tips }))
+    let report = TipReport { tips, failed_hashes: Vec::new(), time_us: u64::MAX };
+    Message::Timeout(Box::new(Timeout { view, signature, lock: None, handover: None, report }))
 }
 
 impl Adversary for FalseTimeouts {

@@ -74,7 +74,6 @@ pub(crate) struct Checker {
     /// The latest epoch of which a node has proposed a boundary.
     pub last_boundary_epoch: Option<u64>,
     pub keys: TestKeys,
-    block_times: block_time::BlockTimes,
     /// Byzantine verifiers are assumed to sign every vote and timeout, whether or not they send it.
     byzantine_nodes: BTreeSet<NodeIndex>,
     /// Verifiers with an injected execution fault, which may attest an invalid block.
@@ -100,7 +99,6 @@ impl Checker {
         Self {
             now_us: 0,
             violation: None,
-            block_times: Default::default(),
             chain: ReferenceChain::new(cluster.genesis.clone()),
             epochs: EpochChain::new(cluster.genesis.clone()),
             planned_config: None,

@@ -20,7 +20,6 @@ impl Checker {
             let header = block.get_header();
             self.last_boundary_epoch =
                 self.last_boundary_epoch.max(header.is_boundary().then_some(header.epoch));
-            self.record_proposal_time(block.get_hash());
         }
         match message {
             _ if self.is_byzantine(from) => {}
@@ -116,7 +115,7 @@ impl Checker {
 
     fn check_block(&self, hash: Hash) -> Result<(), String> {
         self.chain.compute_state(hash)?;
-        self.check_block_times(hash)
+        self.check_block_time(hash)
     }
 
     /// Iterates over the votes that honest verifiers sent, each with its signers.

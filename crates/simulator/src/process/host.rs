@@ -6,7 +6,7 @@ use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, Role, SigningKey};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
 use super::workers::{Completion, Workers};
 use super::{Exit, Machine};
@@ -119,11 +119,6 @@ impl Host for SimulatedHost<'_> {
             .adversary
             .iter()
             .for_each(|adversary| adversary.update_config(self.world, core.get_config_mut()));
-        if self.world.get_role(self.machine.node) == Role::Verifier
-            && !self.world.checker.is_byzantine(self.machine.node)
-        {
-            self.world.checker.observe_max_block_age(core.get_max_block_age_us());
-        }
         let block_count = core.count_uncertified_blocks() as u64;
         self.world.record_usage(self.machine.index, |usage| usage.retained_blocks = block_count);
     }
