@@ -105,6 +105,7 @@ impl Simulation {
         let process = &mut self.processes[usize::from(node)];
         if process.runtime.is_some() {
             process.paused_tasks.get_or_insert_default();
+            self.world.pause_processor(node.into(), duration_us);
             self.world.schedule_event(duration_us, Event::Resume(node.into()));
         }
     }

@@ -11,7 +11,7 @@ use attestlog_types::epoch::EpochChain;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{GenesisNode, NodeIndex, Role};
 
-use crate::{Behavior, MILLISECOND, Strategy, Usage};
+use crate::{Behavior, CostModel, MILLISECOND, Strategy, Traffic, Usage};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -57,6 +57,10 @@ pub struct Setup {
     pub submitter_count: usize,
     /// The mean time between two payments of each.
     pub payment_interval_us: u64,
+    pub traffic: Option<Traffic>,
+    /// Replaces `max_execution_delay_us` for the executor. It is off by default because faults need no heavy load,
+    /// and tests of overload turn it on. See `journal/simulated-overload.md`.
+    pub cost_model: Option<CostModel>,
     /// Uses Ed25519, and passes every message through its wire encoding.
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
@@ -97,6 +101,8 @@ impl Setup {
             submission_interval_us: 100 * MILLISECOND,
             submitter_count: 0,
             payment_interval_us: 50 * MILLISECOND,
+            traffic: None,
+            cost_model: None,
             uses_real_signatures: false,
             prints_trace: false,
         }
@@ -109,7 +115,14 @@ impl Setup {
     pub(crate) fn create_storage_config(&self, seed: u64) -> StorageConfig {
         let create_retention =
             |age_us| RetentionConfig { max_age: Duration::from_micros(age_us), archive_directory: None };
-        StorageConfig { retention: self.retention_us.map(create_retention), ..StorageConfig::new_small(seed) }
+        let mut config = StorageConfig::new_small(seed);
+        if self.traffic.is_some() {
+            // Compressing and merging small files would dominate the wall time.
+            (config.frame_bytes, config.segment_bytes, config.journal_file_bytes) =
+                (64 << 10, 4 << 20, 1 << 20);
+            config.scrub_interval = StorageConfig::default().scrub_interval;
+        }
+        StorageConfig { retention: self.retention_us.map(create_retention), ..config }
     }
 
     pub(crate) fn list_byzantine_nodes(&self) -> BTreeSet<NodeIndex> {

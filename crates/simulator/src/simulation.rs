@@ -88,6 +88,7 @@ impl Simulation {
                 }
             }
             Event::Submitter(event) => submitters.handle_event(world, processes, event),
+            Event::Processor(event) => world.handle_processor_event(event),
             Event::RunClient => client.run_step(world, processes),
             Event::RunOperators => self.run_operators(),
             Event::ResendEnvelopes => client.send_envelopes(world, processes),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use attestlog_catchup::SyncMessage;
 use attestlog_consensus::Message;
 use attestlog_driver::{CatchUpEvent, DriverEvent, PeerFrame};
+use attestlog_network::Lane;
 use attestlog_network::dissemination::SessionId;
 use attestlog_types::epoch::{EpochConfig, Member};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
@@ -18,6 +19,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::adversaries::Coalition;
 use crate::checks::Checker;
+use crate::costs::{Connection, Contents, FrameSize, Processor, ProcessorEvent};
 use crate::network::Network;
 use crate::process::RelayTask;
 use crate::submitters::SubmitterEvent;
@@ -46,6 +48,7 @@ pub(crate) enum Event {
     RunOperators,
     ResendEnvelopes,
     Submitter(SubmitterEvent),
+    Processor(ProcessorEvent),
 }
 
 #[derive(Debug)]
@@ -92,7 +95,11 @@ pub(crate) struct World {
     pub now_us: u64,
     pub rng: SmallRng,
     pub network: Network,
+    /// By process index. They are idle without `Setup::cost_model`.
+    pub processors: Vec<Processor>,
     pub checker: Checker,
+    /// The mock signatures that the checker verified during a step of a driver, for which no node is charged.
+    pub checker_signature_count: u64,
     pub coalition: Coalition,
     pub usage: UsageMeter,
     /// Keyed by time, then by order of scheduling.
@@ -121,8 +128,10 @@ impl World {
             first_members,
             now_us: 0,
             rng: SmallRng::seed_from_u64(setup.seed),
+            processors: nodes.iter().map(|_| Processor::default()).collect(),
             network: Network::new(nodes),
             checker,
+            checker_signature_count: 0,
             coalition: Coalition::default(),
             usage: UsageMeter::default(),
             events: BTreeMap::new(),
@@ -231,7 +240,8 @@ impl World {
             false => frame,
         };
         let create_task = |from| Task::Frame { from, frame: Box::new(frame.clone()) };
-        self.send_task(from, to, delay_us, frame.compute_length(), create_task);
+        let size = FrameSize { byte_count: frame.compute_length(), contents: Contents::from_frame(&frame) };
+        self.send_task(from, to, delay_us, frame.select_lane(), size, create_task);
     }
 
     pub fn send_message(&mut self, from: ProcessIndex, to: NodeIndex, message: Message, delay_us: u64) {
@@ -253,10 +263,11 @@ impl World {
         from: ProcessIndex,
         to: NodeIndex,
         delay_us: u64,
-        byte_count: usize,
+        lane: Lane,
+        size: FrameSize,
         create_task: impl Fn(NodeIndex) -> Task,
     ) {
-        let delay_us = delay_us + self.draw_uplink_delay(from, byte_count);
+        let delay_us = delay_us + self.draw_uplink_delay(from, size.byte_count);
         for index in self.network.list_processes(to) {
             if self.network.get_boot(index).is_some() && !self.can_connect(from, index) {
                 continue;
@@ -265,7 +276,8 @@ impl World {
             let base_delay_us = delay_us + self.draw_link_delay(self.network.get_node(from), to);
             for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
                 let task = create_task(self.network.get_node(from));
-                self.schedule_event(delay_us, Event::Process { index, boot: None, task });
+                let event = Event::Process { index, boot: None, task };
+                self.transmit_frame(Connection::Peer { from, to: index, lane }, size, delay_us, event);
             }
         }
     }
@@ -291,6 +303,7 @@ impl World {
 
     /// A peer notices a closed socket at once, but not a machine that lost power.
     pub fn disconnect_process(&mut self, index: ProcessIndex, is_noticed: bool) {
+        self.processors[index] = Processor::default();
         for peer in self.network.get_processes() {
             if self.network.close_connection(index, peer) && is_noticed {
                 self.notify_process(peer, Task::Disconnected(self.network.get_node(index)));

@@ -10,6 +10,7 @@ use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, Sign
 
 use super::workers::{Completion, Workers};
 use super::{Exit, Machine};
+use crate::costs::count_signatures;
 use crate::world::{Task, World};
 
 pub(super) struct SimulatedHost<'a> {
@@ -127,7 +128,8 @@ impl Host for SimulatedHost<'_> {
         self.machine.begin_action(self.world, action)?;
         match action {
             Action::Send { message, .. } | Action::Disseminate(message) => {
-                self.world.checker.observe_message(self.machine.node, message);
+                let observe = || self.world.checker.observe_message(self.machine.node, message);
+                self.world.checker_signature_count += count_signatures(observe).1;
                 Ok(())
             }
             Action::Crash => Err(Exit::CrashPoint),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_driver::PeerFrame;
-use attestlog_network::RoutePolicy;
 use attestlog_network::dissemination::{Action, DisseminationMethod, Disseminator, SessionId, Transmission};
+use attestlog_network::{Lane, RoutePolicy};
 use attestlog_replica::Replica;
 use attestlog_types::{Membership, NodeIndex, Roster};
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use rand::Rng;
 
 use super::Machine;
 use super::timer::Timer;
+use crate::costs::{Contents, FrameSize};
 use crate::world::{Task, World};
 
 #[derive(Debug)]
@@ -143,5 +144,6 @@ fn send_message(machine: &Machine, world: &mut World, to: NodeIndex, mut message
         _ => {}
     }
     let create_task = |from| Task::Relay(RelayTask::Message { from, message: message.clone() });
-    world.send_task(machine.index, to, 0, message.len(), create_task);
+    let size = FrameSize { byte_count: message.len(), contents: Contents::default() };
+    world.send_task(machine.index, to, 0, Lane::Bulk, size, create_task);
 }

@@ -17,6 +17,7 @@ use super::timer::Timer;
 use super::workers::Workers;
 use super::{Exit, Machine};
 use crate::client::Connection;
+use crate::costs::{Thread, count_signatures};
 use crate::world::{Task, World};
 use crate::{MILLISECOND, ViolationKind};
 
@@ -134,7 +135,15 @@ impl NodeRuntime {
         run: impl FnOnce(&mut Driver, &mut SimulatedHost) -> Result<(), Exit>,
     ) -> Result<(), Exit> {
         let driver = self.driver.as_mut().expect("the start-up has ended");
-        run(driver, &mut SimulatedHost { machine, world, workers: &mut self.workers })?;
+        world.checker_signature_count = 0;
+        let host = &mut SimulatedHost { machine, world, workers: &mut self.workers };
+        let (result, signature_count) = count_signatures(|| run(driver, host));
+        world.charge_signatures(
+            machine.index,
+            Thread::Control,
+            signature_count - world.checker_signature_count,
+        );
+        result?;
         self.driver_timer.schedule_at(machine, world, driver.get_next_deadline_us(), Task::Tick);
         Ok(())
     }
@@ -166,7 +175,10 @@ impl NodeRuntime {
             return Ok(());
         }
         let permission = summary.classify(&nodes, from, self.replica.node);
-        match permission.and_then(|_| route_frame(&self.replica, from, frame)) {
+        let (delivery, signature_count) =
+            count_signatures(|| permission.and_then(|_| route_frame(&self.replica, from, frame)));
+        world.charge_signatures(machine.index, Thread::Bulk, signature_count);
+        match delivery {
             Ok(delivery) => return self.deliver(machine, world, from, delivery),
             Err(_) if world.checker.is_byzantine(from) => {}
             Err(error) => {
@@ -197,7 +209,9 @@ impl NodeRuntime {
             Delivery::CatchUp(event) => self.handle_catch_up_event(machine, world, event),
             Delivery::Pool { admission, .. } if admission.has_pool_grown => {
                 world.record_coverage("forwarded envelope");
-                while self.replica.verify_pooled_envelopes() {}
+                let ((), signature_count) =
+                    count_signatures(|| while self.replica.verify_pooled_envelopes() {});
+                world.charge_signatures(machine.index, Thread::Bulk, signature_count);
                 self.handle_event(machine, world, DriverEvent::PoolGrew)
             }
             Delivery::Pool { .. } | Delivery::SilentVerifiers(_) => Ok(()),

@@ -12,7 +12,8 @@ use super::relay::Relay;
 use super::timer::Timer;
 use super::{Exit, Machine, NodeRuntime};
 use crate::MILLISECOND;
-use crate::world::{Task, World};
+use crate::costs::{Contents, count_signatures};
+use crate::world::{Event, Task, World};
 
 /// The node syncs records and finalizes the ledger at least this often.
 const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
@@ -97,6 +98,8 @@ pub(super) struct ExecutionQueue {
     request_count: usize,
     /// A result that is computed but has not reached the core.
     delayed_result: Option<ExecutionResult>,
+    /// The processor time of `delayed_result` that has not been charged.
+    cost_ns: u64,
     is_scheduled: bool,
     /// The last request was for a block more than `MIN_REPLAY_DEPTH` below the head.
     is_replaying: bool,
@@ -110,6 +113,7 @@ impl ExecutionQueue {
             batch: ExecutionBatch::default(),
             request_count: 0,
             delayed_result: None,
+            cost_ns: 0,
             is_scheduled: false,
             is_replaying: false,
         }
@@ -125,6 +129,11 @@ impl ExecutionQueue {
     fn schedule_step(&mut self, machine: &Machine, world: &mut World) {
         if !self.is_scheduled && (self.delayed_result.is_some() || self.request_count > 0) {
             self.is_scheduled = true;
+            if world.setup.cost_model.is_some() {
+                let (index, cost_ns) = (machine.index, std::mem::take(&mut self.cost_ns) * machine.slowdown);
+                let event = Event::Process { index, boot: Some(machine.boot_count), task: Task::Execute };
+                return world.schedule_after_execution(index, cost_ns, event);
+            }
             let speedup = if self.is_replaying { world.setup.replay_speedup } else { 1 };
             let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown / speedup);
             machine.schedule_task(world, delay_us, Task::Execute);
@@ -176,10 +185,22 @@ impl NodeRuntime {
             }
             let head_height = world.checker.chain.get_head().get_header().height;
             queue.is_replaying = matches!(&request, ExecutionRequest::Execute { block, .. } if block.get_height() < head_height.saturating_sub(MIN_REPLAY_DEPTH));
-            queue.delayed_result = Some(queue.executor.handle_request(request));
+            let executed_block = match &request {
+                ExecutionRequest::Execute { block, .. } | ExecutionRequest::Trace { block } => {
+                    Some(block.clone())
+                }
+                _ => None,
+            };
+            let (result, signature_count) = count_signatures(|| queue.executor.handle_request(request));
+            if let Some(model) = &world.setup.cost_model {
+                let block = if let ExecutionResult::Built(block) = &result { block } else { &executed_block };
+                queue.cost_ns = model.compute_execution_ns(Contents::from_blocks(block), signature_count);
+            }
+            queue.delayed_result = Some(result);
             queue.finalize_if_idle();
         }
-        let result = result.or_else(|| queue.delayed_result.take_if(|_| world.rng.random_ratio(3, 4)));
+        let result = result
+            .or_else(|| queue.delayed_result.take_if(|_| queue.cost_ns == 0 && world.rng.random_ratio(3, 4)));
         queue.schedule_step(machine, world);
         if let Some(ExecutionResult::Built(Some(block))) = &result {
             world.checker.chain.insert_block(block);

@@ -1,7 +1,8 @@
-//! Wallet backends that run the production submitter, each sending single payments at random times.
+//! Wallet backends that run the production submitter.
 
 mod link;
 mod payments;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,20 +11,21 @@ use std::time::{Duration, Instant};
 use attestlog_client::engine::{
     Engine, Event as EngineEvent, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes,
 };
-use attestlog_client::{LookupResult, NodeError, SubmitterConfig};
+use attestlog_client::{LookupResult, NodeError};
 use attestlog_driver::DriverEvent;
 use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
 use attestlog_types::wire::{Answer, ClientRequest, MAX_LOOKUP_IDS, Query, ServerMessage, encode_frame};
 use attestlog_types::{FinalityProof, NodeIndex};
 use bytes::Bytes;
-use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::link::{Link, LinkId, LinkSink, Outbox, Stream};
 pub use self::payments::Payment;
 use self::payments::{Payments, has_expired};
+pub use self::traffic::Traffic;
 use crate::MILLISECOND;
 use crate::adversaries::Treatment;
+use crate::costs::{Connection, Contents, FrameSize, Thread, decode_request_envelopes};
 use crate::process::Process;
 use crate::world::{Event, Task, World};
 
@@ -74,7 +76,8 @@ impl Submitters {
             order.shuffle(&mut world.rng);
             let links = order.iter().map(|_| None).collect();
             let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world));
-            let engine = Engine::new(&world.checker.epochs, signer, SubmitterConfig::default(), order, now);
+            let config = traffic::create_config(&world.setup, index);
+            let engine = Engine::new(&world.checker.epochs, signer, config, order, now);
             schedule_payment(world, index);
             Submitter { engine, links, lookups: Vec::new(), timer_us: u64::MAX }
         };
@@ -101,8 +104,9 @@ impl Submitters {
         match event {
             SubmitterEvent::Pay(_) => {
                 if self.is_paying {
-                    let (operation, on_outcome) = self.payments.create_payment(world, index);
-                    submitter.engine.submit_operations(vec![operation], on_outcome);
+                    let transfers = traffic::draw_transfers(world, index);
+                    let on_outcome = self.payments.add_payments(index, &transfers, world.now_us);
+                    submitter.engine.submit_operations(transfers, on_outcome);
                 }
                 // An adversary adds its claims to any write.
                 let links = submitter.links.iter().flatten().map(|link| link.id);
@@ -122,7 +126,7 @@ impl Submitters {
             SubmitterEvent::Frames(id, frames) => submitter.receive_frames(world, id, frames),
             SubmitterEvent::AnswerLookups(_) => submitter.answer_lookups(world, processes),
         }
-        submitter.run_due_work(world, index, self.origin);
+        submitter.run_due_work(world, &mut self.payments, index, self.origin);
         self.payments.check_outcomes(world);
     }
 
@@ -135,7 +139,11 @@ impl Submitters {
                 let byte_count = frames.iter().map(Bytes::len).sum();
                 let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(), byte_count);
                 let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us) + lie_delay_us;
-                world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Frames(id, frames)));
+                let connection =
+                    Connection::ToSubmitter { from: id.get_process_index(), submitter: id.submitter };
+                let size = FrameSize { byte_count, contents: Contents::default() };
+                let event = Event::Submitter(SubmitterEvent::Frames(id, frames));
+                world.transmit_frame(connection, size, delay_us, event);
             }
         }
     }
@@ -182,7 +190,7 @@ impl Submitters {
 }
 
 fn schedule_payment(world: &mut World, index: usize) {
-    let delay_us = world.rng.random_range(1..=2 * world.setup.payment_interval_us);
+    let delay_us = traffic::draw_interval_us(world, index);
     world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Pay(index)));
 }
 
@@ -245,12 +253,19 @@ impl Submitter {
         result.expect("no simulated sequencer sends a false receipt");
     }
 
-    fn run_due_work(&mut self, world: &mut World, index: usize, origin: Instant) {
+    fn run_due_work(&mut self, world: &mut World, payments: &mut Payments, index: usize, origin: Instant) {
         let deadline = self.engine.run_due_work(|sequencer, frame| {
             let Some(link) = &mut self.links[sequencer] else { return false };
             if !link.is_broken {
                 let delay_us = link.to_sequencer.draw_delay(world, link.id, 0);
-                world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Request(link.id, frame)));
+                let envelopes = decode_request_envelopes(&frame);
+                payments.record_sent_envelopes(&envelopes);
+                let connection =
+                    Connection::FromSubmitter { submitter: index, to: link.id.get_process_index() };
+                let size =
+                    FrameSize { byte_count: frame.len(), contents: Contents::from_envelopes(&envelopes) };
+                let event = Event::Submitter(SubmitterEvent::Request(link.id, frame));
+                world.transmit_frame(connection, size, delay_us, event);
             }
             true
         });
@@ -273,6 +288,9 @@ impl Submitter {
     fn answer_lookups(&mut self, world: &mut World, processes: &[Process]) {
         for request in std::mem::take(&mut self.lookups) {
             let process = processes.choose(&mut world.rng).expect("a cluster has nodes");
+            world.charge_thread(process.machine.index, Thread::Clients, |model| {
+                request.ids.len() as u64 * model.operation_scale * model.lookup_ns
+            });
             let is_ready = process.get_status().is_some_and(|status| status.ready);
             let query = Query::Lookup { ids: request.ids.iter().take(MAX_LOOKUP_IDS).copied().collect() };
             let runtime = process.runtime.as_ref().filter(|_| is_ready);

@@ -1,11 +1,11 @@
 //! The record of the submitters' payments, and the check of their outcomes.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use attestlog_client::Outcome;
-use attestlog_types::{Operation, TransferId};
+use attestlog_types::{Envelope, Operation, TransferId};
 use parking_lot::Mutex;
-use rand::Rng;
 
 use crate::ViolationKind;
 use crate::world::World;
@@ -22,6 +22,9 @@ pub struct Payment {
 #[derive(Default)]
 pub(crate) struct Payments {
     pub records: Vec<Payment>,
+    /// Counts each send of a transfer after its first.
+    pub resent_count: u64,
+    sent_ids: HashSet<TransferId>,
     /// By index in `records`. The engine's callbacks append to it.
     outcomes: Arc<Mutex<Vec<(usize, Outcome)>>>,
 }
@@ -37,28 +40,37 @@ pub(super) fn has_expired(world: &World, id: &TransferId) -> bool {
 }
 
 impl Payments {
-    /// Returns a new transfer, and the callback for its outcome.
-    pub(super) fn create_payment(
+    /// Returns the callback for the outcomes of `operations`.
+    pub(super) fn add_payments(
         &mut self,
-        world: &mut World,
         submitter: usize,
-    ) -> (Operation, impl FnMut(usize, Outcome) + Send + use<>) {
-        let id = TransferId::new(world.get_wall_us() / 1000, world.rng.random());
-        let [debit, credit] = [(); 2].map(|()| world.rng.random_range(1..=world.setup.account_count));
-        let operation = Operation::new_transfer(id, debit, credit, 1);
-        let (index, outcomes) = (self.records.len(), self.outcomes.clone());
-        self.records.push(Payment { submitter, operation, sent_us: world.now_us, receipt_us: None });
-        (operation, move |_, outcome| outcomes.lock().push((index, outcome)))
+        operations: &[Operation],
+        sent_us: u64,
+    ) -> impl FnMut(usize, Outcome) + Send + use<> {
+        let (first_index, outcomes) = (self.records.len(), self.outcomes.clone());
+        let create_payment = |&operation| Payment { submitter, operation, sent_us, receipt_us: None };
+        self.records.extend(operations.iter().map(create_payment));
+        move |index, outcome| outcomes.lock().push((first_index + index, outcome))
+    }
+
+    pub(super) fn record_sent_envelopes(&mut self, envelopes: &[Envelope]) {
+        let operations = envelopes.iter().flat_map(Envelope::get_operations);
+        self.resent_count += operations.filter(|it| !self.sent_ids.insert(it.id)).count() as u64;
     }
 
     pub(super) fn check_outcomes(&mut self, world: &mut World) {
-        for (index, outcome) in std::mem::take(&mut *self.outcomes.lock()) {
-            let payment = &mut self.records[index];
-            match &outcome {
+        let (outcomes, mut checked_receipt) = (std::mem::take(&mut *self.outcomes.lock()), None);
+        for (index, outcome) in &outcomes {
+            let payment = &mut self.records[*index];
+            match outcome {
                 Outcome::Committed(receipt) | Outcome::Rejected { receipt, .. }
                     if receipt.get_entry().operation == payment.operation =>
                 {
-                    world.checker.observe_receipt(payment.submitter, receipt.get_block_receipt().0);
+                    // Consecutive outcomes share one receipt, whose check covers all of its entries.
+                    let receipt = receipt.get_block_receipt().0;
+                    if !checked_receipt.replace(receipt).is_some_and(|it| std::ptr::eq(it, receipt)) {
+                        world.checker.observe_receipt(payment.submitter, receipt);
+                    }
                     world.record_coverage("payment of the production submitter");
                     payment.receipt_us = Some(world.now_us);
                 }

@@ -10,6 +10,7 @@ mod divergence;
 mod epochs;
 mod history;
 mod outages;
+mod overload;
 mod random;
 mod restart;
 mod sequencer_faults;
