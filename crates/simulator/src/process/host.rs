@@ -6,10 +6,11 @@ use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::Route;
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, Role, SigningKey};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
 use super::workers::{Completion, Workers};
 use super::{Exit, Machine};
+use crate::costs::count_signatures;
 use crate::world::{Task, World};
 
 pub(super) struct SimulatedHost<'a> {
@@ -119,11 +120,6 @@ impl Host for SimulatedHost<'_> {
             .adversary
             .iter()
             .for_each(|adversary| adversary.update_config(self.world, core.get_config_mut()));
-        if self.world.get_role(self.machine.node) == Role::Verifier
-            && !self.world.checker.is_byzantine(self.machine.node)
-        {
-            self.world.checker.observe_max_block_age(core.get_max_block_age_us());
-        }
         let block_count = core.count_uncertified_blocks() as u64;
         self.world.record_usage(self.machine.index, |usage| usage.retained_blocks = block_count);
     }
@@ -132,7 +128,8 @@ impl Host for SimulatedHost<'_> {
         self.machine.begin_action(self.world, action)?;
         match action {
             Action::Send { message, .. } | Action::Disseminate(message) => {
-                self.world.checker.observe_message(self.machine.node, message);
+                let observe = || self.world.checker.observe_message(self.machine.node, message);
+                self.world.checker_signature_count += count_signatures(observe).1;
                 Ok(())
             }
             Action::Crash => Err(Exit::CrashPoint),
