@@ -47,8 +47,6 @@ pub fn create_overload_setup(seed: u64, model: CostModel, transfers_per_second: 
         if has_single_signatures { MAX_BLOCK_ENVELOPES } else { core.max_block_operations } / scale;
     core.backlog_operations /= scale;
     let max_envelope_operations = if has_single_signatures { 1 } else { core.max_block_operations / 4 };
-    // The 40 submitters represent 400, to which the standbys offer forwarding.
-    setup.tuning.forwarding_min_connections = Some(6);
     Setup {
         cost_model: Some(model),
         traffic: Some(Traffic { transfers_per_second, max_envelope_operations }),

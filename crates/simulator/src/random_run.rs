@@ -123,7 +123,6 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
     setup.retention_us =
         choose(rng, &[None, None, None, Some(2 * 1000 * u64::from(setup.id_window_after_ms))]);
-    setup.tuning.forwarding_min_connections = choose(rng, &[None, Some(1)]);
     if rng.random_ratio(1, 4) {
         setup.tuning.dissemination.method = DisseminationMethod::Stripes;
         setup.tuning.dissemination.max_direct_egress_bytes = choose(rng, &[0, 3_000]);
@@ -227,8 +226,7 @@ impl RandomRun {
         setup.core.faults.disabled_rule = options.disabled_rule;
         (setup.uses_real_signatures, setup.prints_trace) =
             (options.uses_real_signatures, options.prints_trace);
-        let mut simulation = Simulation::new(setup);
-        simulation.client.hedges = true;
+        let simulation = Simulation::new(setup);
         simulation.world.print_trace(format_args!("{:?}", simulation.world.setup));
         Self { simulation, rng, changes_epochs: options.changes_epochs, old_disks: BTreeMap::new() }
     }

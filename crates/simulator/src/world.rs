@@ -11,6 +11,7 @@ use attestlog_consensus::Message;
 use attestlog_driver::{CatchUpEvent, DriverEvent, PeerFrame};
 use attestlog_network::Lane;
 use attestlog_network::dissemination::SessionId;
+use attestlog_replica::StreamMessage;
 use attestlog_types::epoch::{EpochConfig, Member};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use attestlog_types::{Membership, NodeIndex, Role};
@@ -77,8 +78,9 @@ pub(crate) enum Task {
     CatchUpEvent(Box<CatchUpEvent>),
     CatchUp,
     Serve,
-    /// Ends the pause after a forwarded batch.
-    Forward,
+    Intake,
+    /// A batch that an adversary gives to its own node, as if from a further sequencer.
+    Padding(StreamMessage),
     /// The timeout of the state probe.
     EndProbe,
     /// Kills a node that is shutting down.
@@ -235,7 +237,8 @@ impl World {
 
     /// Sends `frame` to every process of the node `to`, at least `delay_us` from now.
     pub fn send_frame(&mut self, from: ProcessIndex, to: NodeIndex, frame: PeerFrame, delay_us: u64) {
-        let frame = match self.setup.uses_real_signatures {
+        // A shared envelope would tell the recipient that the sender has verified its signature.
+        let frame = match self.setup.uses_real_signatures || matches!(frame, PeerFrame::Stream(_)) {
             true => PeerFrame::decode(&frame.encode()).expect("an encoded frame decodes"),
             false => frame,
         };

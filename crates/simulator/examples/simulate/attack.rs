@@ -23,9 +23,7 @@ pub struct AttackArguments {
     /// Otherwise two of the seven verifiers are faulty
     #[arg(long)]
     honest_verifiers: bool,
-    /// Honest sequencers offer forwarding, as they do with many clients
     #[arg(long)]
-    forwarding: bool,
     /// Four sites with a round trip of 30 ms
     #[arg(long)]
     sites: bool,
@@ -46,7 +44,6 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         seed: arguments.seed,
         faulty_sequencer_count: arguments.sequencers,
         has_faulty_verifiers: !arguments.honest_verifiers,
-        offers_forwarding: arguments.forwarding,
         has_sites: arguments.sites,
         is_busy: arguments.busy,
         duration_us: arguments.seconds * SECOND,

@@ -1,4 +1,4 @@
-//! A sequencer that finalizes blocks on time, takes no envelope from clients or standbys, and never ends its term.
+//! A sequencer that finalizes blocks on time, takes no envelope from clients or streams, and never ends its term.
 
 use attestlog_consensus::Message;
 use attestlog_types::NodeIndex;

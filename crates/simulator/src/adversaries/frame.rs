@@ -1,5 +1,5 @@
 //! A censor that includes what the verifiers time, and accuses every honest leader of censoring. Its evidence is a
-//! valid envelope that it never forwarded, backdated with a client's key.
+//! valid envelope that it never sent to the leader, backdated with a client's key.
 
 use attestlog_consensus::{Message, Recipients};
 use attestlog_types::{NodeIndex, Operation, TransferId};

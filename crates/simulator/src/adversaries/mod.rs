@@ -29,6 +29,8 @@ use std::sync::Arc;
 
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::{CoreConfig, Message, Proposal, Recipients};
+use attestlog_driver::PeerFrame;
+use attestlog_replica::StreamMessage;
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{Refusal, ServerMessage};
 use attestlog_types::{Block, Committee, Envelope, Hash, Membership, NodeIndex, SigningKey};
@@ -138,14 +140,12 @@ impl Behavior {
     }
 }
 
-/// What a sequencer does with an envelope from a submitter or a standby.
+/// What a sequencer does with an envelope from a submitter or in a stream.
 pub(crate) enum Treatment {
     Admit,
     /// It arrives again after this many microseconds.
     Delay(u64),
     Refuse(Refusal),
-    /// Also includes a standby's copy, which the standby then cannot report.
-    Throttle(Refusal),
     Drop,
 }
 
@@ -168,6 +168,10 @@ pub(crate) trait Adversary {
         reply: SyncReply,
     ) {
         context.send_sync_reply(0, to, request, reply);
+    }
+
+    fn send_stream_message(&mut self, context: &mut Context, to: NodeIndex, message: StreamMessage) {
+        context.world.send_frame(context.index, to, PeerFrame::Stream(message), 0);
     }
 
     /// Sees each message before the wrapped node does.

@@ -23,8 +23,6 @@ pub struct Attack {
     pub faulty_sequencer_count: NodeIndex,
     /// Whether two of the seven verifiers are faulty.
     pub has_faulty_verifiers: bool,
-    /// Whether the honest sequencers offer forwarding, as they do with many clients.
-    pub offers_forwarding: bool,
     /// Whether the nodes are in four sites with a round trip of 30 ms.
     pub has_sites: bool,
     /// Whether there are four times as many payments, and the executors work most of the time.
@@ -61,7 +59,6 @@ impl Attack {
             (setup.core.max_block_operations, setup.core.backlog_operations) = (200, 50);
         }
         (setup.site_count, setup.site_delay_us) = (if self.has_sites { 4 } else { 1 }, 15 * MILLISECOND);
-        setup.tuning.forwarding_min_connections = self.offers_forwarding.then_some(1);
         setup
     }
 

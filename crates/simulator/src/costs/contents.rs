@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
+use attestlog_replica::StreamMessage;
 use attestlog_types::wire::ClientRequest;
 use attestlog_types::{Block, Envelope};
 
@@ -36,8 +37,8 @@ impl Contents {
             PeerFrame::Consensus(Message::FinalBlocks { blocks, .. } | Message::Chain(blocks)) => {
                 Self::from_blocks(blocks)
             }
-            PeerFrame::Forwarded(batch) => {
-                Self::from_envelopes(batch.envelopes.iter().map(|(_, pooled)| &pooled.envelope))
+            PeerFrame::Stream(StreamMessage::Update { batch: Some(batch), .. }) => {
+                Self::from_envelopes(batch.iter().map(|hashed| &hashed.envelope))
             }
             _ => Self::default(),
         }

@@ -1,10 +1,11 @@
 //! Lets an adversary see, hold and drop the frames that arrive for its own node.
 
+use std::sync::Arc;
+
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
-use attestlog_replica::ForwardedBatch;
-use attestlog_types::wire::Refusal;
-use attestlog_types::{Hash, NodeIndex, Role};
+use attestlog_replica::StreamMessage;
+use attestlog_types::{NodeIndex, Role};
 
 use super::Machine;
 use crate::adversaries::Treatment;
@@ -27,33 +28,26 @@ impl Machine {
             }
             PeerFrame::Consensus(message) => self
                 .run_adversary(world, |adversary, context| adversary.observe_message(context, from, message)),
-            PeerFrame::Forwarded(batch) => self.intercept_batch(world, from, batch),
+            PeerFrame::Stream(StreamMessage::Update { position, batch: Some(batch) }) => {
+                world.coalition.stream_positions.insert(from, *position);
+                let mut delay_us = 0;
+                Arc::make_mut(batch).retain(|hashed| {
+                    match adversary.treat_envelope(world, &hashed.envelope) {
+                        Treatment::Admit => true,
+                        Treatment::Delay(envelope_delay_us) => {
+                            delay_us = delay_us.max(envelope_delay_us);
+                            true
+                        }
+                        Treatment::Refuse(_) | Treatment::Drop => false,
+                    }
+                });
+                if !batch.is_empty() {
+                    self.schedule_task(world, delay_us, Task::HeldFrame { from, frame: Box::new(frame) });
+                }
+                return None;
+            }
             _ => {}
         }
         Some(frame)
-    }
-
-    fn send_refusal(&self, world: &mut World, standby: NodeIndex, hash: Hash, refusal: Refusal) {
-        let batch = ForwardedBatch { envelopes: Vec::new(), refusals: vec![(hash, refusal)] };
-        world.send_frame(self.index, standby, PeerFrame::Forwarded(batch), 0);
-    }
-
-    fn intercept_batch(&self, world: &mut World, from: NodeIndex, batch: &mut ForwardedBatch) {
-        for (client, pooled) in std::mem::take(&mut batch.envelopes) {
-            match self.treat_envelope(world, &pooled.envelope) {
-                Treatment::Admit => batch.envelopes.push((client, pooled)),
-                Treatment::Delay(delay_us) => {
-                    let held = ForwardedBatch { envelopes: vec![(client, pooled)], refusals: Vec::new() };
-                    let frame = Box::new(PeerFrame::Forwarded(held));
-                    self.schedule_task(world, delay_us, Task::HeldFrame { from, frame });
-                }
-                Treatment::Refuse(refusal) => self.send_refusal(world, from, pooled.hash, refusal),
-                Treatment::Throttle(refusal) => {
-                    self.send_refusal(world, from, pooled.hash, refusal);
-                    batch.envelopes.push((client, pooled));
-                }
-                Treatment::Drop => {}
-            }
-        }
     }
 }

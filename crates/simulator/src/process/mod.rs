@@ -4,6 +4,7 @@ mod catch_up;
 mod clock;
 mod epochs;
 mod host;
+mod intake;
 mod interception;
 mod relay;
 mod runtime;
@@ -103,6 +104,9 @@ impl Machine {
             }
             PeerFrame::Sync(SyncMessage::Reply(request, reply)) if self.adversary.is_some() => {
                 self.run_adversary(world, |it, context| it.send_sync_reply(context, to, request, reply));
+            }
+            PeerFrame::Stream(message) if self.adversary.is_some() => {
+                self.run_adversary(world, |it, context| it.send_stream_message(context, to, message));
             }
             frame => world.send_frame(self.index, to, frame, 0),
         }

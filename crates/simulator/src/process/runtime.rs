@@ -1,17 +1,16 @@
 //! A running node: the production driver, and tasks in place of the threads of `attestlog-node`.
 
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 
 use attestlog_consensus::{CoreStatus, Input};
 use attestlog_driver::{
-    BATCH_INTERVAL_US, Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, poll_forwarded_frames,
-    route_disconnection, route_frame,
+    Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, route_disconnection, route_frame,
 };
 use attestlog_replica::Replica;
 use attestlog_types::NodeIndex;
 
 use super::host::SimulatedHost;
+use super::intake::IntakeThread;
 use super::startup::Startup;
 use super::timer::Timer;
 use super::workers::Workers;
@@ -32,8 +31,7 @@ pub(crate) struct NodeRuntime {
     pub(super) driver: Option<Driver>,
     pub(super) workers: Workers,
     pub(super) driver_timer: Timer,
-    /// The pause after a forwarded batch has not ended.
-    pub(super) is_forwarding_paused: bool,
+    pub(super) intake: Option<IntakeThread>,
     /// The time and the final height of the last poll for epoch proofs.
     pub(super) last_poll: (u64, u64),
 }
@@ -60,7 +58,7 @@ impl NodeRuntime {
                 self.handle_input(machine, world, Input::PeerConnected(peer))?;
             }
             Task::Disconnected(peer) => {
-                for delivery in route_disconnection(&self.replica, peer) {
+                for delivery in route_disconnection(peer) {
                     self.deliver(machine, world, peer, delivery)?;
                 }
             }
@@ -82,7 +80,8 @@ impl NodeRuntime {
                 self.poll_epoch_proofs(machine, world);
                 self.run_background_work(machine, world)?
             }
-            Task::Forward => self.is_forwarding_paused = false,
+            Task::Intake => self.run_intake_step(machine, world)?,
+            Task::Padding(message) => self.handle_stream_message(machine, world, NodeIndex::MAX, message)?,
             Task::EndProbe => self.finish_startup(machine, world, true)?,
             Task::Exit => return Err(Exit::PlannedCrash),
             Task::Misbehave if machine.adversary.is_none() => {}
@@ -92,7 +91,7 @@ impl NodeRuntime {
                 machine.schedule_task(world, delay_us, Task::Misbehave);
             }
         }
-        self.send_forwarded_batches(machine, world);
+        self.schedule_intake_step(machine, world);
         Ok(())
     }
 
@@ -175,10 +174,7 @@ impl NodeRuntime {
             return Ok(());
         }
         let permission = summary.classify(&nodes, from, self.replica.node);
-        let (delivery, signature_count) =
-            count_signatures(|| permission.and_then(|_| route_frame(&self.replica, from, frame)));
-        world.charge_signatures(machine.index, Thread::Bulk, signature_count);
-        match delivery {
+        match permission.and_then(|_| route_frame(&self.replica, from, frame)) {
             Ok(delivery) => return self.deliver(machine, world, from, delivery),
             Err(_) if world.checker.is_byzantine(from) => {}
             Err(error) => {
@@ -207,29 +203,11 @@ impl NodeRuntime {
                 Ok(())
             }
             Delivery::CatchUp(event) => self.handle_catch_up_event(machine, world, event),
-            Delivery::Pool { admission, .. } if admission.has_pool_grown => {
-                world.record_coverage("forwarded envelope");
-                let ((), signature_count) =
-                    count_signatures(|| while self.replica.verify_pooled_envelopes() {});
-                world.charge_signatures(machine.index, Thread::Bulk, signature_count);
-                self.handle_event(machine, world, DriverEvent::PoolGrew)
-            }
-            Delivery::Pool { .. } | Delivery::SilentVerifiers(_) => Ok(()),
+            Delivery::Stream(message) => self.handle_stream_message(machine, world, from, message),
+            Delivery::SilentVerifiers(_) => Ok(()),
             Delivery::Reply(_) | Delivery::CommitHeight { .. } => {
                 unreachable!("no simulated node runs a freshness round")
             }
-        }
-    }
-
-    fn send_forwarded_batches(&mut self, machine: &Machine, world: &mut World) {
-        if self.connection.is_some()
-            && !self.is_forwarding_paused
-            && let Poll::Ready(frames) =
-                poll_forwarded_frames(&self.replica, &Context::from_waker(Waker::noop()))
-        {
-            frames.for_each(|(peer, frame)| world.send_frame(machine.index, peer, frame, 0));
-            self.is_forwarding_paused = true;
-            machine.schedule_task(world, BATCH_INTERVAL_US, Task::Forward);
         }
     }
 }

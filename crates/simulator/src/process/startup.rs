@@ -14,6 +14,7 @@ use attestlog_types::state::generate_accounts;
 use rand::Rng;
 
 use super::epochs::load_membership;
+use super::intake::IntakeThread;
 use super::relay::Relay;
 use super::timer::Timer;
 use super::workers::{ExecutionQueue, Journal, Workers};
@@ -62,6 +63,7 @@ impl NodeRuntime {
         world.set_membership(machine.index, membership.clone());
         let replica = Arc::new(Replica::new(membership, store.reader, &recovered));
         let settings = create_settings(machine, world, &replica);
+        replica.configure_intake(settings.get_intake_limits(), world.rng.random());
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
         let resources = Resources {
             replica: replica.clone(),
@@ -85,13 +87,13 @@ impl NodeRuntime {
         let probe_request = probe.as_ref().map(|probe| (probe.create_request(), settings.probe.timeout_us));
         let (queued_events, snapshots) = (Vec::new(), store.snapshots);
         let mut runtime = Self {
+            intake: IntakeThread::start(&replica),
             connection: (replica.role == Role::Sequencer).then(|| Connection::open(&replica)),
             replica,
             startup: Some(Startup { queued_events, probe, settings, recovered, ledger_config, snapshots }),
             driver: None,
             workers,
             driver_timer: Timer::default(),
-            is_forwarding_paused: false,
             last_poll: (world.now_us, 0),
         };
         machine.schedule_task(world, 0, Task::Maintain);

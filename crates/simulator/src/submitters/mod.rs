@@ -12,8 +12,7 @@ use attestlog_client::engine::{
     Engine, Event as EngineEvent, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes,
 };
 use attestlog_client::{LookupResult, NodeError};
-use attestlog_driver::DriverEvent;
-use attestlog_replica::{ClientId, ClientSink, PooledEnvelope, Submissions};
+use attestlog_replica::{ClientId, ClientSink, HashedEnvelope, TokenId};
 use attestlog_types::wire::{Answer, ClientRequest, MAX_LOOKUP_IDS, Query, ServerMessage, encode_frame};
 use attestlog_types::{FinalityProof, NodeIndex};
 use bytes::Bytes;
@@ -27,10 +26,11 @@ use crate::MILLISECOND;
 use crate::adversaries::Treatment;
 use crate::costs::{Connection, Contents, FrameSize, Thread, decode_request_envelopes};
 use crate::process::Process;
-use crate::world::{Event, Task, World};
+use crate::world::{Event, World};
 
 /// How often a frame for a paused sequencer is delivered again.
 const PAUSE_POLL_INTERVAL_US: u64 = 5 * MILLISECOND;
+const SUBMITTER_TOKEN: TokenId = 1;
 
 #[derive(Debug)]
 pub(crate) enum SubmitterEvent {
@@ -159,7 +159,12 @@ impl Submitters {
             let process = &processes[usize::from(node)];
             let boot = world.network.get_boot(process.machine.index);
             let is_reachable = !self.unreachable_nodes.contains(&process.machine.node);
-            if slot.take_if(|link| is_reachable && (link.is_broken || Some(link.boot) != boot)).is_some() {
+            if let Some(link) =
+                slot.take_if(|link| is_reachable && (link.is_broken || Some(link.boot) != boot))
+            {
+                if let Some(runtime) = process.runtime.as_ref().filter(|_| Some(link.boot) == boot) {
+                    runtime.replica.intake.lock().remove_client(link.client);
+                }
                 engine.handle_disconnect(sequencer, &NodeError::Unreachable("the connection closed".into()));
             }
             match (slot.as_mut(), process.runtime.as_ref().zip(boot)) {
@@ -176,7 +181,7 @@ impl Submitters {
                     *slot = Some(Link {
                         id,
                         boot,
-                        client: runtime.replica.submissions.lock().add_client(sink),
+                        client: runtime.replica.intake.lock().add_client(sink, SUBMITTER_TOKEN),
                         decoder: EventDecoder::default(),
                         is_broken: false,
                         to_sequencer: Stream::default(),
@@ -210,12 +215,14 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         let event = Event::Submitter(SubmitterEvent::Request(sink.id, frame));
         return world.schedule_event(PAUSE_POLL_INTERVAL_US, event);
     }
-    let Some(runtime) = process.runtime.as_ref() else { return };
-    let Ok(ClientRequest::Submit { request_id, may_forward, envelope }) = borsh::from_slice(&frame) else {
+    let Some(runtime) = process.runtime.as_mut() else { return };
+    let Ok(ClientRequest::Submit { request_id, backlog_weight, envelope }) = borsh::from_slice(&frame) else {
         panic!("a submitter sends only envelopes");
     };
     let (submitter, index) = (sink.id.submitter, process.machine.index);
-    world.print_trace(format_args!("process {index} <- submitter {submitter}: {request_id}, {may_forward}"));
+    world.print_trace(format_args!(
+        "process {index} <- submitter {submitter}: {request_id}, {backlog_weight}"
+    ));
     let refuse =
         |refusal| sink.send_frames(vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
     match process.machine.treat_envelope(world, &envelope) {
@@ -223,18 +230,13 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         Treatment::Delay(delay_us) => {
             return world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Request(sink.id, frame)));
         }
-        Treatment::Refuse(refusal) | Treatment::Throttle(refusal) => return refuse(refusal),
+        Treatment::Refuse(refusal) => return refuse(refusal),
         Treatment::Drop => return,
     }
-    let pooled = PooledEnvelope::new(envelope);
-    let submit =
-        if may_forward { Submissions::submit_or_forward_envelope } else { Submissions::submit_envelope };
-    let admission = submit(&mut runtime.replica.submissions.lock(), client, request_id, pooled);
-    match admission {
-        // This also starts the sending of a forwarded batch.
-        Ok(_) => process.run_task(world, Task::Driver(Box::new(DriverEvent::PoolGrew))),
-        Err(refusal) => refuse(refusal),
-    }
+    let hashed = HashedEnvelope::new(envelope);
+    let admission = runtime.replica.intake.lock().submit_envelope(client, request_id, backlog_weight, hashed);
+    admission.unwrap_or_else(refuse);
+    runtime.schedule_intake_step(&process.machine, world);
 }
 
 impl Submitter {
@@ -254,9 +256,8 @@ impl Submitter {
     }
 
     fn run_due_work(&mut self, world: &mut World, payments: &mut Payments, index: usize, origin: Instant) {
-        let deadline = self.engine.run_due_work(|sequencer, frame| {
-            let Some(link) = &mut self.links[sequencer] else { return false };
-            if !link.is_broken {
+        let deadline = self.engine.run_due_work(false, |sequencer, frame| {
+            if let Some(link) = self.links[sequencer].as_mut().filter(|link| !link.is_broken) {
                 let delay_us = link.to_sequencer.draw_delay(world, link.id, 0);
                 let envelopes = decode_request_envelopes(&frame);
                 payments.record_sent_envelopes(&envelopes);
@@ -267,7 +268,6 @@ impl Submitter {
                 let event = Event::Submitter(SubmitterEvent::Request(link.id, frame));
                 world.transmit_frame(connection, size, delay_us, event);
             }
-            true
         });
         while let Some(request) = self.engine.pop_lookup_request() {
             self.lookups.push(request);

@@ -11,7 +11,6 @@ pub fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
         seed: 1,
         faulty_sequencer_count,
         has_faulty_verifiers: faulty_sequencer_count > 1,
-        offers_forwarding: false,
         has_sites: false,
         is_busy: false,
         duration_us: 20 * SECOND,
@@ -46,22 +45,22 @@ fn long_chain_that_few_verifiers_hold_is_fetched_within_a_view() {
 #[test]
 fn liars_that_frame_the_honest_sequencer_and_rotate_quickly_do_not_lock_it_out() {
     let attack = create_attack(3, "term=10 padding=own envelope_delay=never false_reports=own");
-    require_max_delay(Attack { seed: 2, offers_forwarding: true, ..attack }, RESUME_TIMEOUT_US);
+    require_max_delay(Attack { seed: 2, ..attack }, RESUME_TIMEOUT_US);
 }
 
 #[test]
 fn false_refusals_of_one_sequencer_delay_no_payment_by_a_second() {
-    for refusal in ["already_logged", "overloaded"] {
-        let strategy = format!("envelope_delay=never refusal={refusal} offers_forwarding=yes");
+    for refusal in ["already_logged", "exceeds_credit", "partly_logged"] {
+        let strategy = format!("envelope_delay=never refusal={refusal} credit_claim=unlimited");
         require_max_delay(create_attack(1, &strategy), SECOND);
     }
 }
 
 #[test]
-fn false_overload_and_false_claims_to_accept_keep_no_envelope_from_the_honest_sequencer() {
+fn false_refusals_and_false_claims_to_accept_keep_no_envelope_from_the_honest_sequencer() {
     let strategy = "term=never short_term=never finality_delay=290 handover_delay=480 end_term_delay=never \
-        certificate_targets=blocking_set envelope_delay=never victim_ratio=2 refusal=overloaded overdue_delay=40 \
-        receipt_delay=40 accepting_claim=alternating false_reports=distinct forwards_forgeries=yes timeout_delay=never";
+        certificate_targets=blocking_set envelope_delay=never victim_ratio=2 refusal=exceeds_credit overdue_delay=40 \
+        receipt_delay=40 accepting_claim=alternating false_reports=distinct stream_flood=forged timeout_delay=never";
     require_max_delay(Attack { seed: 3, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
 }
 
@@ -82,7 +81,7 @@ fn three_censors_exceed_five_seconds_only_without_overdue_reports() {
 fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
     type GetField = fn(&mut Usage) -> &mut u64;
     let flood = "proposal_delay=never false_proposals=yes heartbeat_claim=behind accepting_claim=always \
-        false_reports=latest forwards_forgeries=yes vote_delay=never false_relays=yes";
+        false_reports=latest stream_flood=forged vote_delay=never false_relays=yes";
     let cases: [(GetField, u64, &str); 5] = [
         (|it| &mut it.retained_blocks, 12, "proposal_targets=minority finality_delay=950 reply_delay=never"),
         (|it| &mut it.queued_jobs, 12, flood),
@@ -110,8 +109,8 @@ fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
 }
 
 #[test]
-fn leaders_that_include_only_what_the_standbys_see_cannot_throttle_clients() {
-    let strategy = "term=never short_term=never envelope_delay=never refusal=throttling false_reports=own";
+fn leaders_that_include_only_what_is_reported_cannot_throttle_clients() {
+    let strategy = "term=never short_term=never envelope_delay=never credit_claim=zero false_reports=own";
     require_max_delay(create_attack(1, strategy), SECOND);
     require_max_delay(create_attack(3, strategy), RESUME_TIMEOUT_US);
 }
@@ -122,10 +121,7 @@ fn complaints_from_before_a_starvation_do_not_cost_the_honest_sequencer_another_
         handover_delay=never end_term_delay=never certificate_targets=blocking_set reply_delay=never \
         false_proposals=yes padding=continuous envelope_delay=never refusal=not_sequencer false_reports=distinct \
         verifier_behavior=Accomplice";
-    require_max_delay(
-        Attack { seed: 6, offers_forwarding: true, ..create_attack(3, strategy) },
-        RESUME_TIMEOUT_US,
-    );
+    require_max_delay(Attack { seed: 6, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
 }
 
 /// The outage outlasts the part of the id window that precedes an id's time.

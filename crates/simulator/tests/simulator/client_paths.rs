@@ -8,10 +8,9 @@ const VERIFIER_COUNT: NodeIndex = 4;
 const LEADER: NodeIndex = VERIFIER_COUNT + 3;
 const STANDBY: NodeIndex = VERIFIER_COUNT;
 
-fn create_setup(offers_forwarding: bool) -> Setup {
+fn create_setup() -> Setup {
     let mut setup = Setup::new(1, &[1; VERIFIER_COUNT as usize], 4);
     (setup.submitter_count, setup.max_network_delay_us) = (8, 4 * MILLISECOND);
-    setup.tuning.forwarding_min_connections = offers_forwarding.then_some(1);
     setup.core.term_us = 3600 * SECOND;
     setup
 }
@@ -44,8 +43,8 @@ fn require_bounds(faulty_setup: Setup, inject_fault: impl FnOnce(&mut Simulation
 }
 
 #[test]
-fn standby_that_offers_forwarding_and_drops_everything_is_avoided() {
-    let mut setup = create_setup(true);
+fn standby_that_grants_credit_and_drops_everything_is_avoided() {
+    let mut setup = create_setup();
     setup.adversaries.insert(STANDBY, Behavior::Censor);
     require_bounds(setup, |_| {}, 150);
 }
@@ -54,17 +53,11 @@ fn standby_that_offers_forwarding_and_drops_everything_is_avoided() {
 fn slow_standby_is_avoided() {
     for delay_ms in [20, 100, 300] {
         let uplink = Uplink { delay_us: delay_ms * MILLISECOND, ..Uplink::default() };
-        require_bounds(create_setup(true), |simulation| simulation.set_uplink(STANDBY, uplink), 150);
+        require_bounds(create_setup(), |simulation| simulation.set_uplink(STANDBY, uplink), 150);
     }
 }
 
 #[test]
 fn leader_that_no_submitter_reaches_is_reached_through_standbys() {
-    for offers_forwarding in [false, true] {
-        require_bounds(
-            create_setup(offers_forwarding),
-            |simulation| simulation.cut_off_from_submitters(LEADER),
-            150,
-        );
-    }
+    require_bounds(create_setup(), |simulation| simulation.cut_off_from_submitters(LEADER), 150);
 }

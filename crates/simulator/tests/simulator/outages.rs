@@ -28,7 +28,7 @@ fn check_payments(simulation: &mut Simulation) {
 
 #[test]
 fn backlog_of_an_outage_reaches_the_honest_sequencer_within_its_short_term() {
-    for strategy in [CENSORS, "term=never short_term=never envelope_delay=never refusal=throttling"] {
+    for strategy in [CENSORS, "term=never short_term=never envelope_delay=never credit_claim=zero"] {
         let mut setup = create_attack(3, strategy).create_setup();
         (setup.max_network_delay_us, setup.core.max_block_operations) = (30 * MILLISECOND, 1_000);
         repeat_outages(setup, 10 * SECOND, check_payments);
@@ -48,7 +48,7 @@ fn liars_that_only_cause_activity_leave_the_honest_sequencer_a_block_within_five
 
 #[test]
 fn liars_that_keep_the_verifiers_busy_delay_no_payment_by_five_seconds() {
-    for lies in ["refusal=throttling", "false_term_ending=yes offers_forwarding=yes handover_delay=never"] {
+    for lies in ["credit_claim=zero", "false_term_ending=yes credit_claim=unlimited handover_delay=never"] {
         let strategy = format!("{CENSORS} padding=continuous {lies}");
         require_max_delay(Attack { is_busy: true, ..create_attack(3, &strategy) }, RESUME_TIMEOUT_US);
     }

@@ -9,7 +9,6 @@ use super::{Parameter, Strategy, Treatment};
 use crate::MILLISECOND;
 use crate::world::World;
 
-/// Just above the submitter's grace for a sequencer that is being replaced.
 const ALTERNATION_INTERVAL_US: u64 = 110 * MILLISECOND;
 
 fn is_victim(strategy: &Strategy, number: u64) -> bool {
@@ -41,8 +40,11 @@ pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatmen
             Treatment::Admit
         }
         ("not_sequencer", _) => Treatment::Refuse(Refusal::NotSequencer),
-        ("overloaded", _) => Treatment::Refuse(Refusal::Overloaded { retry_after_ms: 50 }),
-        ("throttling", _) => Treatment::Throttle(Refusal::Overloaded { retry_after_ms: 50 }),
+        ("exceeds_credit", _) => Treatment::Refuse(Refusal::ExceedsCredit),
+        ("partly_logged", _) => {
+            let is_logged = (0..envelope.get_operations().len()).map(|index| index == 0).collect();
+            Treatment::Refuse(Refusal::PartlyLogged { is_logged })
+        }
         ("already_logged", _) => Treatment::Refuse(Refusal::AlreadyLogged),
         (_, Some(delay_us)) => Treatment::Delay(delay_us),
         (_, None) => Treatment::Drop,
@@ -52,17 +54,25 @@ pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatmen
 /// Returns the delay of `messages`, which may be empty before.
 pub(super) fn alter_messages(world: &World, messages: &mut Vec<ServerMessage>) -> u64 {
     let strategy = world.get_current_strategy();
+    let is_even_interval = (world.now_us / ALTERNATION_INTERVAL_US).is_multiple_of(2);
     let claim = match strategy.get_value(Parameter::AcceptingClaim) {
         "always" => Some(true),
         NEVER => Some(false),
-        "alternating" => Some((world.now_us / ALTERNATION_INTERVAL_US).is_multiple_of(2)),
+        "alternating" => Some(is_even_interval),
         _ => None,
     };
     if let Some(is_accepting) = claim {
         messages.retain(|message| !matches!(message, ServerMessage::Accepting(_)));
         messages.push(ServerMessage::Accepting(is_accepting));
     }
-    messages.extend(strategy.is_set(Parameter::OffersForwarding).then_some(ServerMessage::Forwarding(true)));
+    if strategy.is_set(Parameter::CreditClaim) {
+        let is_unlimited = match strategy.get_value(Parameter::CreditClaim) {
+            "alternating" => is_even_interval,
+            claim => claim == "unlimited",
+        };
+        messages.retain(|message| !matches!(message, ServerMessage::Credit(_)));
+        messages.push(ServerMessage::Credit(if is_unlimited { u64::MAX } else { 0 }));
+    }
     let is_withheld = |message: &ServerMessage| matches!(message, ServerMessage::Receipt { request_id, .. } if is_victim(&strategy, *request_id));
     match strategy.get_duration_us(Parameter::ReceiptDelay) {
         Some(delay_us) if messages.iter().any(is_withheld) => delay_us,

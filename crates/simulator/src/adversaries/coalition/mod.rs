@@ -4,11 +4,13 @@ mod clients;
 mod messages;
 mod steps;
 mod strategy;
+mod streams;
 
 use std::collections::BTreeMap;
 
 use attestlog_catchup::{SyncReply, SyncRequest};
 use attestlog_consensus::{CoreConfig, Message};
+use attestlog_replica::{StreamMessage, StreamPosition};
 use attestlog_types::wire::ServerMessage;
 use attestlog_types::{Envelope, NodeIndex};
 
@@ -24,6 +26,8 @@ pub(crate) struct Coalition {
     view_start_us: u64,
     /// The last envelope that a client sent to a member.
     latest_envelope: Option<Envelope>,
+    /// By origin, the last position that a member received.
+    pub stream_positions: BTreeMap<NodeIndex, StreamPosition>,
     /// By sequencer, how many more terms it leads honestly.
     probation_terms: BTreeMap<NodeIndex, u64>,
 }
@@ -88,6 +92,8 @@ pub(super) struct Member {
     heartbeat_times_us: BTreeMap<NodeIndex, u64>,
     /// The last view in which it did what it does once in each.
     started_view: u64,
+    /// Of the stream that it invents.
+    batch_count: u64,
 }
 
 impl Member {
@@ -99,6 +105,7 @@ impl Member {
             behavior: behavior.map_or_else(|_| Box::new(Honest) as _, |it| it.create_adversary(world, node)),
             heartbeat_times_us: BTreeMap::new(),
             started_view: 0,
+            batch_count: 0,
         }
     }
 
@@ -127,6 +134,10 @@ impl Adversary for Member {
         reply: SyncReply,
     ) {
         self.run_behavior(context, |behavior, context| behavior.send_sync_reply(context, to, request, reply));
+    }
+
+    fn send_stream_message(&mut self, context: &mut Context, to: NodeIndex, message: StreamMessage) {
+        streams::send_stream_message(context, to, message);
     }
 
     fn observe_message(&mut self, context: &mut Context, from: NodeIndex, message: &Message) {

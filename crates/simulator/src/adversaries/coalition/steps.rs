@@ -1,8 +1,6 @@
 //! The messages that a member of a coalition invents.
 
 use attestlog_consensus::{Message, Proposal, Recipients};
-use attestlog_driver::PeerFrame;
-use attestlog_replica::{ForwardedBatch, PooledEnvelope};
 use attestlog_types::{Envelope, Hash, Operation, TransferId};
 use rand::Rng;
 
@@ -10,22 +8,14 @@ use super::{Context, Member, Parameter, Strategy};
 
 /// Marks the transfers of the coalition's client.
 pub(super) const OWN_AMOUNT: u64 = 0;
-/// Bounds the cost of a seed. A block of the production size cannot be filled.
-const MAX_PADDING_OPERATIONS: usize = 100;
 
-fn create_envelope(context: &mut Context, operation_count: usize, is_forged: bool) -> Envelope {
+pub(super) fn create_envelope(context: &mut Context, operation_count: usize, is_forged: bool) -> Envelope {
     let time_ms = context.world.get_wall_us() / 1000;
     let create_transfer =
         |_| Operation::new_transfer(TransferId::new(time_ms, context.world.rng.random()), 1, 2, OWN_AMOUNT);
     let operations = (0..operation_count).map(create_transfer).collect();
     let key = if is_forged { context.get_key() } else { &context.cluster.signer_key };
     Envelope::sign(&context.cluster.genesis, 0, key, operations).expect("the operations are valid")
-}
-
-fn forward_to_leader(context: &mut Context, envelope: Envelope) {
-    let envelopes = vec![(0, PooledEnvelope::new(envelope))];
-    let frame = PeerFrame::Forwarded(ForwardedBatch { envelopes, refusals: Vec::new() });
-    context.world.send_frame(context.index, context.world.get_coalition_leader(), frame, 0);
 }
 
 fn send_false_reports(context: &mut Context, kind: &str) {
@@ -55,10 +45,10 @@ impl Member {
             return;
         }
         if strategy != Strategy::default() && std::mem::replace(&mut self.started_view, view) < view {
-            start_view(context, &strategy);
+            self.start_view(context, &strategy);
         }
         if leader == context.node && strategy.get_value(Parameter::Padding) == "continuous" {
-            send_padding(context);
+            self.send_padding(context);
         }
         if leader == context.node && strategy.is_set(Parameter::FalseProposals) {
             let height = u64::MAX / 2 + context.world.now_us;
@@ -69,32 +59,28 @@ impl Member {
         if !is_own_view && strategy.is_set(Parameter::FalseReports) {
             send_false_reports(context, strategy.get_value(Parameter::FalseReports));
         }
-        if !is_own_view && strategy.is_set(Parameter::ForwardsForgeries) {
-            let envelope = create_envelope(context, 1, true);
-            forward_to_leader(context, envelope);
+        if strategy.is_set(Parameter::StreamFlood) {
+            for sequencer in context.get_committee().get_sequencers() {
+                if !context.world.checker.is_byzantine(sequencer) {
+                    self.flood_sequencer(context, sequencer, strategy.get_value(Parameter::StreamFlood));
+                }
+            }
         }
     }
-}
 
-fn start_view(context: &mut Context, strategy: &Strategy) {
-    let is_leader = context.world.get_coalition_leader() == context.node;
-    if is_leader && strategy.is_set(Parameter::FalseTermEnding) {
-        let view = context.world.coalition.view;
-        context.broadcast_message(Recipients::Sequencers, &Message::TermEnding { view });
+    fn start_view(&mut self, context: &mut Context, strategy: &Strategy) {
+        let is_leader = context.world.get_coalition_leader() == context.node;
+        if is_leader && strategy.is_set(Parameter::FalseTermEnding) {
+            let view = context.world.coalition.view;
+            context.broadcast_message(Recipients::Sequencers, &Message::TermEnding { view });
+        }
+        let is_padded = match strategy.get_value(Parameter::Padding) {
+            "own" => is_leader,
+            "honest" => !context.world.is_coalition_leading(),
+            _ => false,
+        };
+        if is_padded {
+            self.send_padding(context);
+        }
     }
-    let is_padded = match strategy.get_value(Parameter::Padding) {
-        "own" => is_leader,
-        "honest" => !context.world.is_coalition_leading(),
-        _ => false,
-    };
-    if is_padded {
-        send_padding(context);
-    }
-}
-
-fn send_padding(context: &mut Context) {
-    let operation_count =
-        (context.world.setup.core.max_block_operations / 2).clamp(1, MAX_PADDING_OPERATIONS);
-    let envelope = create_envelope(context, operation_count, false);
-    forward_to_leader(context, envelope);
 }

@@ -49,7 +49,7 @@ pub enum Parameter {
     CertificateTargets,
     /// Of the answers to requests for blocks and certificates.
     ReplyDelay,
-    /// Announces the end of its term on entering it, so that its successor accepts envelopes.
+    /// Announces the end of its term on entering it, so that the streams go to its successor.
     FalseTermEnding,
     /// Proposes blocks that do not exist, which count as activity.
     FalseProposals,
@@ -69,12 +69,18 @@ pub enum Parameter {
     OverdueDelay,
     ReceiptDelay,
     AcceptingClaim,
-    OffersForwarding,
+    CreditClaim,
     /// What a standby reports as overdue in honest views: a client's latest envelope, one of the coalition's
     /// client, a different one of those for each verifier, or a forgery.
     FalseReports,
-    /// A standby forwards forged envelopes to the leader.
-    ForwardsForgeries,
+
+    /// Of the batches of its own stream.
+    BatchDelay,
+    /// Honest sequencers get other batches under the same numbers.
+    EquivocatesBatches,
+    /// What honest sequencers get about every 10 ms: half a block of valid transfers, a forgery, a new session, a batch
+    /// with the highest number, a client's latest envelope, or a request for their whole stream.
+    StreamFlood,
 
     /// A `Behavior` that each verifier adds.
     VerifierBehavior,
@@ -121,20 +127,22 @@ impl Parameter {
             | Self::EnvelopeDelay
             | Self::OverdueDelay
             | Self::ReceiptDelay
+            | Self::BatchDelay
             | Self::VoteDelay
             | Self::TimeoutDelay => DELAYS_MS,
             Self::ProposalTargets | Self::CertificateTargets => TARGETS,
             Self::OmitsBodies
             | Self::FalseTermEnding
             | Self::FalseProposals
-            | Self::OffersForwarding
-            | Self::ForwardsForgeries
+            | Self::EquivocatesBatches
             | Self::FalseRelays => SWITCH,
             Self::HeartbeatInterval => &["0", "90", "140", "420"],
             Self::HeartbeatClaim => &["true", "behind", "ahead"],
             Self::Padding => &["none", "own", "honest", "continuous"],
             Self::VictimRatio => &["1", "2", "16", "256"],
-            Self::Refusal => &["none", "not_sequencer", "overloaded", "already_logged", "throttling"],
+            Self::Refusal => &["none", "not_sequencer", "exceeds_credit", "already_logged", "partly_logged"],
+            Self::CreditClaim => &["true", "zero", "alternating", "unlimited"],
+            Self::StreamFlood => &["none", "forged", "sessions", "gaps", "copies", "requests", "valid"],
             Self::AcceptingClaim => &["true", "always", NEVER, "alternating"],
             Self::FalseReports => &["none", "latest", "own", "distinct", "forged"],
             Self::VerifierBehavior => &[

@@ -1,0 +1,83 @@
+//! A task in place of a sequencer's intake thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Wake, Waker};
+
+use attestlog_driver::{DriverEvent, PeerFrame};
+use attestlog_replica::{Replica, StreamMessage};
+use attestlog_types::{NodeIndex, Role};
+
+use super::timer::Timer;
+use super::{Exit, Machine, NodeRuntime};
+use crate::costs::{Thread, count_signatures};
+use crate::world::{Task, World};
+
+struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+pub(super) struct IntakeThread {
+    wake_flag: Arc<WakeFlag>,
+    timer: Timer,
+}
+
+impl IntakeThread {
+    /// Returns `None` unless `replica` is a sequencer.
+    pub fn start(replica: &Replica) -> Option<Self> {
+        (replica.role == Role::Sequencer).then(|| {
+            let wake_flag = Arc::new(WakeFlag(AtomicBool::new(true)));
+            replica.intake.lock().set_waker(Waker::from(wake_flag.clone()));
+            Self { wake_flag, timer: Timer::default() }
+        })
+    }
+}
+
+impl NodeRuntime {
+    /// Must follow every call that can wake the intake.
+    pub fn schedule_intake_step(&mut self, machine: &Machine, world: &mut World) {
+        if let Some(intake) = self.intake.as_mut().filter(|it| it.wake_flag.0.swap(false, Relaxed)) {
+            intake.timer.schedule_at(machine, world, 0, Task::Intake);
+        }
+    }
+
+    pub(super) fn run_intake_step(&mut self, machine: &mut Machine, world: &mut World) -> Result<(), Exit> {
+        let intake = self.intake.as_mut().expect("only a sequencer schedules the task");
+        if !intake.timer.expire(world) {
+            return Ok(());
+        }
+        let now_us = machine.read_clocks(world).monotonic_us;
+        let (step, signature_count) = count_signatures(|| self.replica.run_intake_step(now_us));
+        world.charge_signatures(machine.index, Thread::Clients, signature_count);
+        intake.timer.schedule_at(machine, world, step.deadline_us, Task::Intake);
+        for (peer, message) in step.messages {
+            machine.send_frame(world, peer, PeerFrame::Stream(message));
+        }
+        if step.has_new_weight { self.handle_event(machine, world, DriverEvent::StreamsGrew) } else { Ok(()) }
+    }
+
+    pub(super) fn handle_stream_message(
+        &mut self,
+        machine: &mut Machine,
+        world: &mut World,
+        origin: NodeIndex,
+        message: StreamMessage,
+    ) -> Result<(), Exit> {
+        let (index, mut has_new_weight) = (machine.index, false);
+        match &message {
+            StreamMessage::Update { position, batch } => {
+                let count = batch.as_ref().map_or(0, |batch| batch.len());
+                world
+                    .print_trace(format_args!("process {index} <- stream {origin}: {count} at {position:?}"));
+            }
+            StreamMessage::Request { .. } => world.record_coverage("request for missing batches"),
+        }
+        let handle = || self.replica.handle_stream_message(origin, message, || has_new_weight = true);
+        world.charge_signatures(index, Thread::Bulk, count_signatures(handle).1);
+        if has_new_weight { self.handle_event(machine, world, DriverEvent::StreamsGrew) } else { Ok(()) }
+    }
+}
