@@ -13,9 +13,6 @@ pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
 /// handover, and is what an overload adds to the latency of a small submitter.
 pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
-/// A stream that drains more slowly while envelopes queue for it is overdue. The promised 25,000 transfers a second,
-/// in envelopes of three, weigh 83,000.
-pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 100_000;
 /// A sequencer whose stream has waited this long serves it first, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
@@ -64,6 +61,12 @@ impl IntakeLimits {
     /// An origin appends while its window has any room, so the last envelope can exceed it.
     pub(super) fn get_max_received_weight(&self) -> usize {
         self.get_max_window() + MAX_ENVELOPE_WEIGHT
+    }
+
+    /// A stream that drains more slowly while envelopes queue for it is overdue. The promised 25,000 transfers a second,
+    /// in envelopes of three, weigh 83,000, and the default block has 32,768 operations.
+    pub(super) fn get_promised_weight_per_second(&self) -> u64 {
+        3 * self.get_max_window() as u64 / 2
     }
 
     /// A leader never lowers its block limit to less than twice this.

@@ -8,7 +8,7 @@ use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{ENVELOPE_WEIGHT, Hash};
 
-use super::limits::{PRIORITY_DELAY_US, PROMISED_WEIGHT_PER_SECOND};
+use super::limits::PRIORITY_DELAY_US;
 use super::{HashedEnvelope, Intake, RecentBlock};
 use crate::Executor;
 use crate::admission::check_ids;
@@ -66,7 +66,8 @@ impl Intake {
             self.review.priority_end_us = search.now_us + 2 * PRIORITY_DELAY_US;
         }
         // A short wait proves little while a small window holds the rest back.
-        let drain_us = self.own_stream.get_weight() as u64 * 1_000_000 / PROMISED_WEIGHT_PER_SECOND;
+        let drain_us =
+            self.own_stream.get_weight() as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
         let is_throttled = !self.queue.is_empty() && self.own_stream.get_room() == 0;
         let timeout_us = if is_throttled { search.timeout_us.min(drain_us) } else { search.timeout_us };
         if wait_us < timeout_us + search.block_interval_us {
