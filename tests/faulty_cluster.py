@@ -12,7 +12,7 @@ from local_cluster import LocalCluster, make_transfer
 
 from harness.cluster import wait_until
 
-# Runs every case, at the production load, and checks the 5 s limit. It needs about 16 idle cores.
+# Runs every case, at the production load. It needs about 16 idle cores.
 IS_FULL_SCALE = bool(os.environ.get("ATTESTLOG_FULL_SCALE"))
 full_scale_only = pytest.mark.skipif(not IS_FULL_SCALE, reason="set ATTESTLOG_FULL_SCALE=1")
 
@@ -29,7 +29,7 @@ MAX_GAP_SECONDS = 5
 
 def check_gap(description, seconds):
     print(f"{description}: {seconds:.2f} s")
-    assert not IS_FULL_SCALE or seconds <= MAX_GAP_SECONDS
+    assert seconds <= MAX_GAP_SECONDS
 
 
 class FaultyCluster(LocalCluster):

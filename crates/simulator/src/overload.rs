@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use attestlog_consensus::MAX_BLOCK_ENVELOPES;
+use attestlog_replica::IntakeLimits;
 use attestlog_types::NodeIndex;
 
 use crate::{CostModel, MILLISECOND, Payment, SECOND, Setup, Simulation, Traffic, Violation};
@@ -42,12 +43,15 @@ pub fn create_overload_setup(seed: u64, model: CostModel, transfers_per_second: 
     let mut setup = Setup::new(seed, &[1; 4], 4);
     let (scale, core) = (model.operation_scale as usize, &mut setup.core);
     let has_single_signatures = model.operation_scale == model.envelope_scale;
+    // `ENVELOPE_WEIGHT` is not scaled, which about doubles the weight of a batched envelope.
+    let block_operations = core.max_block_operations / scale * if has_single_signatures { 1 } else { 2 };
     // A block takes as long as a real one.
     core.max_block_operations =
         if has_single_signatures { MAX_BLOCK_ENVELOPES } else { core.max_block_operations } / scale;
     core.backlog_operations /= scale;
     let max_envelope_operations = if has_single_signatures { 1 } else { core.max_block_operations / 4 };
     Setup {
+        intake_limits: Some(IntakeLimits { block_operations }),
         cost_model: Some(model),
         traffic: Some(Traffic { transfers_per_second, max_envelope_operations }),
         submitter_count: 41,

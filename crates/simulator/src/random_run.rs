@@ -132,11 +132,9 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     }
     setup.submitter_count = choose(rng, &[0, 1, 2]);
     setup.payment_interval_us = choose(rng, &[50, 200]) * MILLISECOND;
-    // Beyond the capacity no delay is promised, and every payment can expire in the queue.
+    // Beyond the capacity no delay is promised.
     if setup.id_window_after_ms == TIMED_ID_WINDOW_MS {
         (setup.submitter_count, setup.core.max_block_operations) = (setup.submitter_count.max(1), 200);
-    } else if setup.block_interval_ms.is_some() || setup.max_network_delay_us > 10 * MILLISECOND {
-        setup.core.max_block_operations *= 8;
     }
     choose_adversaries(&mut setup, rng);
     // Valid payments have no quota, so a coalition's signer can fill every block.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use attestlog_config::TuningConfig;
 use attestlog_consensus::CoreConfig;
 use attestlog_driver::{NodeSettings, ProbeSettings};
+use attestlog_replica::IntakeLimits;
 use attestlog_storage::{RetentionConfig, StorageConfig};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::testing::{TestCluster, derive_test_key};
@@ -28,6 +29,8 @@ pub struct Setup {
     /// `core` replaces the part of it that configures the core.
     pub tuning: TuningConfig,
     pub core: CoreConfig,
+    /// Replaces the limits that follow from `core`.
+    pub intake_limits: Option<IntakeLimits>,
     pub probe: ProbeSettings,
     pub snapshot_interval_entries: u64,
     /// The age at which nodes prune their logs.
@@ -83,6 +86,7 @@ impl Setup {
             block_interval_ms: None,
             tuning,
             core,
+            intake_limits: None,
             probe,
             snapshot_interval_entries: 1_000,
             retention_us: None,

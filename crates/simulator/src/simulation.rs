@@ -212,7 +212,9 @@ impl Simulation {
     /// Submits one envelope, and returns its index for `has_receipt`.
     pub fn submit_operations(&mut self, operations: Vec<Operation>) -> usize {
         self.world.schedule_event(0, Event::ResendEnvelopes);
-        self.client.add_submission(&self.world, operations)
+        let index = self.client.add_submission(&self.world, operations);
+        self.client.submissions[index].prefers_leader = true;
+        index
     }
 
     pub fn has_receipt(&self, submission_index: usize) -> bool {

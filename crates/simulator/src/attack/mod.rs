@@ -11,7 +11,7 @@ const VERIFIER_COUNT: NodeIndex = 7;
 const FAULTY_VERIFIER_COUNT: NodeIndex = 2;
 const SEQUENCER_COUNT: NodeIndex = 4;
 /// The coalition is honest at first, so that the others learn the normal pace.
-const START_US: u64 = 5 * SECOND;
+const START_US: u64 = 9 * SECOND;
 /// The 99th percentile leaves out the payments of this long after the start.
 const DETECTION_US: u64 = 10 * SECOND;
 const DRAIN_TIMEOUT_US: u64 = 20 * SECOND;
@@ -50,10 +50,10 @@ impl Attack {
         let sequencers = (VERIFIER_COUNT..).take(self.faulty_sequencer_count.into());
         setup.adversaries.extend(verifiers.chain(sequencers).map(|node| (node, Behavior::Coalition)));
         (setup.strategy, setup.strategy_start_us) = (self.strategy, START_US);
-        (setup.submitter_count, setup.payment_interval_us) = (2, 50 * MILLISECOND);
+        (setup.submitter_count, setup.payment_interval_us) = (2, 25 * MILLISECOND);
         (setup.submission_interval_us, setup.snapshot_interval_entries) = (10 * SECOND, u64::MAX);
         // As at 25,000 transfers a second, a block holds the payments of 1.3 s.
-        (setup.core.max_block_operations, setup.core.backlog_operations) = (52, 13);
+        (setup.core.max_block_operations, setup.core.backlog_operations) = (104, 26);
         if self.is_busy {
             (setup.payment_interval_us, setup.max_execution_delay_us) = (12 * MILLISECOND, 10 * MILLISECOND);
             (setup.core.max_block_operations, setup.core.backlog_operations) = (200, 50);

@@ -13,6 +13,9 @@ use super::{Exit, Machine, NodeRuntime};
 use crate::costs::{Thread, count_signatures};
 use crate::world::{Task, World};
 
+/// The origin of every `Task::Padding`. No node has this index.
+pub(super) const PADDING_ORIGIN: NodeIndex = NodeIndex::MAX;
+
 struct WakeFlag(AtomicBool);
 
 impl Wake for WakeFlag {
@@ -54,7 +57,7 @@ impl NodeRuntime {
         let (step, signature_count) = count_signatures(|| self.replica.run_intake_step(now_us));
         world.charge_signatures(machine.index, Thread::Clients, signature_count);
         intake.timer.schedule_at(machine, world, step.deadline_us, Task::Intake);
-        for (peer, message) in step.messages {
+        for (peer, message) in step.messages.into_iter().filter(|(peer, _)| *peer != PADDING_ORIGIN) {
             machine.send_frame(world, peer, PeerFrame::Stream(message));
         }
         if step.has_new_weight { self.handle_event(machine, world, DriverEvent::StreamsGrew) } else { Ok(()) }

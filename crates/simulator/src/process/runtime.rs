@@ -10,7 +10,7 @@ use attestlog_replica::Replica;
 use attestlog_types::NodeIndex;
 
 use super::host::SimulatedHost;
-use super::intake::IntakeThread;
+use super::intake::{IntakeThread, PADDING_ORIGIN};
 use super::startup::Startup;
 use super::timer::Timer;
 use super::workers::Workers;
@@ -81,7 +81,7 @@ impl NodeRuntime {
                 self.run_background_work(machine, world)?
             }
             Task::Intake => self.run_intake_step(machine, world)?,
-            Task::Padding(message) => self.handle_stream_message(machine, world, NodeIndex::MAX, message)?,
+            Task::Padding(message) => self.handle_stream_message(machine, world, PADDING_ORIGIN, message)?,
             Task::EndProbe => self.finish_startup(machine, world, true)?,
             Task::Exit => return Err(Exit::PlannedCrash),
             Task::Misbehave if machine.adversary.is_none() => {}

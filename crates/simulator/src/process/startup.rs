@@ -63,7 +63,10 @@ impl NodeRuntime {
         world.set_membership(machine.index, membership.clone());
         let replica = Arc::new(Replica::new(membership, store.reader, &recovered));
         let settings = create_settings(machine, world, &replica);
-        replica.configure_intake(settings.get_intake_limits(), world.rng.random());
+        replica.configure_intake(
+            world.setup.intake_limits.unwrap_or(settings.get_intake_limits()),
+            world.rng.random(),
+        );
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
         let resources = Resources {
             replica: replica.clone(),

@@ -5,11 +5,18 @@ use std::sync::Arc;
 use attestlog_client::engine::EventDecoder;
 use attestlog_replica::{ClientId, ClientSink};
 use attestlog_types::NodeIndex;
+use attestlog_types::wire::{ClientRequest, encode_frame};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::world::{ProcessIndex, RETRANSMISSION_DELAY_US, World};
+use super::SubmitterEvent;
+use crate::costs::{Connection, Contents, FrameSize};
+use crate::world::{Event, ProcessIndex, RETRANSMISSION_DELAY_US, World};
+use crate::{MILLISECOND, SECOND};
+
+const MIN_PING_INTERVAL_US: u64 = 125 * MILLISECOND;
+const MAX_PING_INTERVAL_US: u64 = 2 * SECOND;
 
 /// Names one connection for good, so that the frames of a closed one are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +55,39 @@ pub(super) struct Link {
     pub decoder: EventDecoder,
     /// The connection was cut off without notice, and carries nothing any more.
     pub is_broken: bool,
+    /// The time of the unanswered ping, and the earliest time of the next one.
+    pub ping_us: Option<u64>,
+    pub next_ping_us: u64,
+    pub ping_interval_us: u64,
     pub to_sequencer: Stream,
     pub to_submitter: Stream,
+}
+
+impl Link {
+    /// Follows the schedule of the production connection.
+    pub fn send_due_ping(&mut self, world: &mut World) {
+        if self.ping_us.is_none() && world.now_us >= self.next_ping_us {
+            self.ping_interval_us =
+                (2 * self.ping_interval_us).clamp(MIN_PING_INTERVAL_US, MAX_PING_INTERVAL_US);
+            (self.ping_us, self.next_ping_us) = (Some(world.now_us), world.now_us + self.ping_interval_us);
+            self.send_frame(world, encode_frame(&ClientRequest::Ping), Contents::default());
+        }
+    }
+
+    pub fn send_frame(&mut self, world: &mut World, frame: Bytes, contents: Contents) {
+        if !self.is_broken {
+            let delay_us = self.to_sequencer.draw_delay(world, self.id, 0);
+            let connection =
+                Connection::FromSubmitter { submitter: self.id.submitter, to: self.id.get_process_index() };
+            let size = FrameSize { byte_count: frame.len(), contents };
+            world.transmit_frame(
+                connection,
+                size,
+                delay_us,
+                Event::Submitter(SubmitterEvent::Request(self.id, frame)),
+            );
+        }
+    }
 }
 
 #[derive(Default)]

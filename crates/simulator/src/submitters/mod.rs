@@ -171,11 +171,6 @@ impl Submitters {
                 (Some(link), _) => link.is_broken |= !is_reachable,
                 (None, Some((runtime, boot))) if is_reachable && process.paused_tasks.is_none() => {
                     self.link_count += 1;
-                    let delay_us =
-                        world.draw_link_delay(index as NodeIndex, process.machine.index as NodeIndex);
-                    // Stands in for the connection's pings.
-                    let round_trip = EngineEvent::RoundTrip(Duration::from_micros(2 * delay_us));
-                    engine.handle_event(sequencer, round_trip).expect("only a receipt can be invalid");
                     let id = LinkId { submitter: index, sequencer, node, serial: self.link_count };
                     let sink = Arc::new(LinkSink { id, outbox: self.outbox.clone() });
                     *slot = Some(Link {
@@ -184,6 +179,9 @@ impl Submitters {
                         client: runtime.replica.intake.lock().add_client(sink, SUBMITTER_TOKEN),
                         decoder: EventDecoder::default(),
                         is_broken: false,
+                        ping_us: None,
+                        next_ping_us: 0,
+                        ping_interval_us: 0,
                         to_sequencer: Stream::default(),
                         to_submitter: Stream::default(),
                     });
@@ -217,7 +215,8 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
     }
     let Some(runtime) = process.runtime.as_mut() else { return };
     let Ok(ClientRequest::Submit { request_id, backlog_weight, envelope }) = borsh::from_slice(&frame) else {
-        panic!("a submitter sends only envelopes");
+        // A submitter sends only envelopes and pings.
+        return sink.send_frames(vec![encode_frame(&ServerMessage::Pong)]);
     };
     let (submitter, index) = (sink.id.submitter, process.machine.index);
     world.print_trace(format_args!(
@@ -245,7 +244,13 @@ impl Submitter {
         let verify_finality = |proof: &mut FinalityProof| Ok(world.checker.epochs.verify_finality(proof)?);
         let result = frames.iter().try_for_each(|frame| {
             let message = borsh::from_slice(frame).expect("a sequencer's frame decodes");
-            let event = link.decoder.decode_message(message, verify_finality)?;
+            let event = match message {
+                ServerMessage::Pong => link
+                    .ping_us
+                    .take()
+                    .map(|sent_us| EngineEvent::RoundTrip(Duration::from_micros(world.now_us - sent_us))),
+                message => link.decoder.decode_message(message, verify_finality)?,
+            };
             world.print_trace(format_args!(
                 "submitter {} <- sequencer {}: {event:?}",
                 id.submitter, id.sequencer
@@ -257,18 +262,12 @@ impl Submitter {
 
     fn run_due_work(&mut self, world: &mut World, payments: &mut Payments, index: usize, origin: Instant) {
         let deadline = self.engine.run_due_work(false, |sequencer, frame| {
-            if let Some(link) = self.links[sequencer].as_mut().filter(|link| !link.is_broken) {
-                let delay_us = link.to_sequencer.draw_delay(world, link.id, 0);
-                let envelopes = decode_request_envelopes(&frame);
-                payments.record_sent_envelopes(&envelopes);
-                let connection =
-                    Connection::FromSubmitter { submitter: index, to: link.id.get_process_index() };
-                let size =
-                    FrameSize { byte_count: frame.len(), contents: Contents::from_envelopes(&envelopes) };
-                let event = Event::Submitter(SubmitterEvent::Request(link.id, frame));
-                world.transmit_frame(connection, size, delay_us, event);
-            }
+            let envelopes = decode_request_envelopes(&frame);
+            payments.record_sent_envelopes(&envelopes);
+            let link = self.links[sequencer].as_mut().expect("the engine uses only open connections");
+            link.send_frame(world, frame, Contents::from_envelopes(&envelopes));
         });
+        self.links.iter_mut().flatten().for_each(|link| link.send_due_ping(world));
         while let Some(request) = self.engine.pop_lookup_request() {
             self.lookups.push(request);
             let delay_us = world.draw_delay(2 * world.setup.max_network_delay_us);

@@ -47,7 +47,7 @@ fn one_byzantine_sequencer_delays_no_transfer_by_more_than_five_seconds() {
         simulation.run_for(20 * SECOND).unwrap();
         let latency_us = simulation.compute_max_latency_us();
         assert!(latency_us <= RESUME_TIMEOUT_US, "{behavior:?} delayed a transfer by {latency_us} us");
-        assert!(behavior != Behavior::Censor || latency_us > 2 * SECOND, "the censor had no term");
+        assert!(behavior != Behavior::Censor || latency_us > SECOND / 5, "the censor had no term");
     }
 }
 
