@@ -177,7 +177,7 @@ impl Intake {
         } else if let Some(open) = self.open_envelopes.get_mut(&hashed.hash) {
             open.requests.push(request);
         } else {
-            let queue_key = Some(self.queue.push_envelope(token, client, hashed.clone()));
+            let queue_key = Some(self.queue.push_envelope(token, hashed.clone()));
             self.review.add_envelope(hashed.hash);
             self.open_envelopes
                 .insert(hashed.hash, OpenEnvelope { hashed, requests: vec![request], queue_key });
@@ -229,19 +229,19 @@ impl Intake {
         self.streams.get_untaken_weight()
     }
 
-    /// Returns whether `batch` was accepted, and whether the core should be told the untaken weight.
+    /// Returns whether the core should be told the untaken weight.
     fn apply_update(
         &mut self,
         origin: NodeIndex,
         position: StreamPosition,
         batch: Option<&message::Batch>,
-    ) -> (bool, bool) {
+    ) -> bool {
         let count_steps = |streams: &Streams| streams.get_untaken_weight().div_ceil(REPORT_STEP_WEIGHT);
         // Closed batches go first, so that they cannot hide the arrival of a new one.
         self.streams.apply_update(origin, position, None, self.now_us);
         let previous_steps = count_steps(&self.streams);
-        let is_accepted = self.streams.apply_update(origin, position, batch, self.now_us);
-        (is_accepted, self.is_builder() && count_steps(&self.streams) > previous_steps)
+        self.streams.apply_update(origin, position, batch, self.now_us);
+        self.is_builder() && count_steps(&self.streams) > previous_steps
     }
 
     /// Returns the envelopes for a child of the parent, each with its origin. `excluded` holds those that it has already.

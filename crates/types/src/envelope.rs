@@ -24,7 +24,7 @@ pub const MAX_ENVELOPE_BYTES: usize =
 
 /// What an envelope weighs beside its operations, which weigh 1 each. Its signature and receipt cost about as much
 /// processor time as this many operations.
-pub const ENVELOPE_WEIGHT: usize = 7;
+pub const ENVELOPE_WEIGHT: usize = 15;
 /// The bytes of an attachment that take the same share of a block as one operation.
 const BYTES_PER_WEIGHT: usize = crate::MAX_BLOCK_BODY_BYTES / crate::MAX_BLOCK_ENTRIES;
 

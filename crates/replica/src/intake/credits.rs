@@ -15,6 +15,8 @@ pub type TokenId = u64;
 
 /// A credit grows by at most this factor in a round trip. The first of many clients in a burst would otherwise get all.
 const MAX_GROWTH_FACTOR: usize = 4;
+/// A grant of this weight fills packets well enough, whatever the connection has in flight.
+const SUFFICIENT_GRANT: usize = 1024;
 
 /// The sending half of a client connection. It must not block.
 pub trait ClientSink: Send + Sync {
@@ -166,6 +168,10 @@ impl Credits {
         let requested =
             connection.backlog_weight.min(MAX_GROWTH_FACTOR * connection.unanswered_weight.max(spare));
         let room = (spare + requested).min(token.level.saturating_sub(connection.unanswered_weight));
+        // A backlog would follow each small grant in a packet of its own, and so would each receipt.
+        if room < connection.backlog_weight.min(connection.unanswered_weight / 2).min(SUFFICIENT_GRANT) {
+            return None;
+        }
         // The client may have sent its backlog elsewhere, and repeats it with its next envelope otherwise.
         if connection.unanswered_weight == 0 {
             connection.backlog_weight = 0;

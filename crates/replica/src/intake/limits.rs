@@ -13,13 +13,14 @@ pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
 /// handover, and is what an overload adds to the latency of a small submitter.
 pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
-/// A stream that drains more slowly while envelopes queue for it is overdue. The promised 25,000 transfers a second,
-/// in envelopes of three, weigh 83,000.
-pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 100_000;
+/// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000. The rest clears a backlog.
+pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 160_000;
+/// A stream is reported once it is this far behind, even if every block has served it.
+pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long serves it first, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
-pub(super) const MAX_BATCH_WEIGHT: usize = 2048;
+pub(super) const MAX_BATCH_WEIGHT: usize = 4096;
 /// The largest attachment weighs no more than the most operations do.
 pub(super) const MAX_ENVELOPE_WEIGHT: usize = ENVELOPE_WEIGHT + 1 + MAX_ENVELOPE_OPERATIONS;
 
@@ -38,7 +39,7 @@ impl Default for IntakeLimits {
 impl IntakeLimits {
     /// Four streams of this size hold what 2,000,000 operations a second have in flight.
     pub(super) fn get_max_window(&self) -> usize {
-        2 * self.block_operations.max(16 * ENVELOPE_WEIGHT)
+        3 * self.block_operations.max(16 * ENVELOPE_WEIGHT)
     }
 
     /// Four streams of this size take two cores 150 ms.
@@ -46,14 +47,14 @@ impl IntakeLimits {
         self.get_max_window() / 16
     }
 
-    /// Returns the sum of all credits. The half beyond the window refills it while receipts travel.
+    /// Returns the sum of all credits. The quarter beyond the window refills it while receipts travel.
     pub(super) fn get_total_credit(window: usize) -> usize {
-        window + window / 2
+        window + window / 4
     }
 
     /// Returns the sum of the credits that connections hold without having asked, so that they can send at once.
     pub(super) fn get_spare_credit(&self) -> usize {
-        self.get_max_window()
+        self.get_max_window() / 2
     }
 
     /// Beyond this, the idle connections of a token lose their right to one envelope of any size.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, REPAIR_INTERVAL_US};
+use super::limits::{IntakeLimits, MAX_LAG_US, PROMISED_WEIGHT_PER_SECOND, REPAIR_INTERVAL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -35,6 +35,8 @@ pub(super) struct OwnStream {
     batches: VecDeque<OpenBatch>,
     weight: usize,
     pub window: Window,
+    /// How far it has fallen behind the promised rate while its window held envelopes back.
+    pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
 }
 
@@ -46,6 +48,7 @@ impl OwnStream {
             batches: VecDeque::new(),
             weight: 0,
             window: Window::new(limits),
+            deficit_us: 0,
             recipients: BTreeMap::new(),
         }
     }
@@ -56,6 +59,15 @@ impl OwnStream {
 
     pub fn get_room(&self) -> usize {
         self.window.size.saturating_sub(self.weight)
+    }
+
+    /// `has_queue` says whether envelopes waited for the stream during `elapsed_us`.
+    pub fn update_deficit(&mut self, elapsed_us: u64, has_queue: bool) {
+        self.deficit_us = if has_queue && self.get_room() == 0 {
+            (self.deficit_us + elapsed_us).min(2 * MAX_LAG_US)
+        } else {
+            self.deficit_us.saturating_sub(elapsed_us)
+        };
     }
 
     pub fn get_position(&self) -> StreamPosition {
@@ -106,6 +118,8 @@ impl OwnStream {
                 let sample = Sample { weight, stream_weight, latency_us: now_us - append_us };
                 self.window.record_sample(sample, block_interval_us);
             }
+            let repaid_us = batch.weight as u64 * 1_000_000 / PROMISED_WEIGHT_PER_SECOND;
+            self.deficit_us = self.deficit_us.saturating_sub(repaid_us);
             self.weight -= batch.weight;
             self.first_open_number += 1;
             self.batches.pop_front();

@@ -8,7 +8,7 @@ use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{ENVELOPE_WEIGHT, Hash};
 
-use super::limits::{PRIORITY_DELAY_US, PROMISED_WEIGHT_PER_SECOND};
+use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US};
 use super::{HashedEnvelope, Intake, RecentBlock};
 use crate::Executor;
 use crate::admission::check_ids;
@@ -65,13 +65,6 @@ impl Intake {
         if wait_us >= PRIORITY_DELAY_US + search.block_interval_us {
             self.review.priority_end_us = search.now_us + 2 * PRIORITY_DELAY_US;
         }
-        // A short wait proves little while a small window holds the rest back.
-        let drain_us = self.own_stream.get_weight() as u64 * 1_000_000 / PROMISED_WEIGHT_PER_SECOND;
-        let is_throttled = !self.queue.is_empty() && self.own_stream.get_room() == 0;
-        let timeout_us = if is_throttled { search.timeout_us.min(drain_us) } else { search.timeout_us };
-        if wait_us < timeout_us + search.block_interval_us {
-            return None;
-        }
         let is_overdue = |(_, append_us): &(_, u64)| {
             search.view_start_us.max(*append_us) + search.timeout_us + search.block_interval_us
                 <= search.now_us
@@ -80,6 +73,11 @@ impl Intake {
             self.own_stream.iter_envelopes().take_while(is_overdue).find(|it| self.is_waiting(&it.0.hash));
         let omitted =
             omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
+        // A short wait proves little while a small window holds the rest back.
+        let lag_us = wait_us.max(self.own_stream.deficit_us);
+        if omitted.is_none() && lag_us < MAX_LAG_US + search.block_interval_us {
+            return None;
+        }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();
         Some(OverdueEnvelope { envelope, blames_leader: omitted.is_some() })
     }

@@ -107,8 +107,7 @@ impl Intake {
     fn finish_step(&mut self, envelopes: Vec<Arc<HashedEnvelope>>) -> IntakeStep {
         let batch = (!envelopes.is_empty()).then(|| Arc::new(envelopes));
         batch.iter().for_each(|batch| self.own_stream.append_batch(batch.clone(), self.now_us));
-        let (_, has_new_weight) =
-            self.apply_update(self.node, self.own_stream.get_position(), batch.as_ref());
+        let has_new_weight = self.apply_update(self.node, self.own_stream.get_position(), batch.as_ref());
         let mut messages = mem::take(&mut self.messages);
         for &peer in self.builders.iter().filter(|peer| **peer != self.node) {
             let updates =
@@ -133,7 +132,9 @@ impl Replica {
             final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof)).collect();
         let block_interval_us = u64::from(self.get_committee().block_interval_ms.unwrap_or(0)) * 1000;
         let mut intake = self.intake.lock();
-        intake.now_us = now_us;
+        let elapsed_us = now_us.saturating_sub(mem::replace(&mut intake.now_us, now_us));
+        let has_queue = !intake.queue.is_empty();
+        intake.own_stream.update_deficit(elapsed_us, has_queue);
         intake.close_batches(block_interval_us);
         let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
         drop(intake);
@@ -183,7 +184,7 @@ impl Replica {
     }
 
     /// Handles a message of the sequencer `peer`, on the thread that received it. It calls `report_weight` if the core
-    /// must be told `Intake::get_untaken_weight`, and only then verifies signatures, so that the builder need not.
+    /// must be told `Intake::get_untaken_weight`.
     pub fn handle_stream_message(
         &self,
         peer: NodeIndex,
@@ -200,16 +201,10 @@ impl Replica {
                 return intake.request_step();
             }
         };
-        let (is_accepted, has_new_weight) = intake.apply_update(peer, position, batch.as_ref());
+        let has_new_weight = intake.apply_update(peer, position, batch.as_ref());
         drop(intake);
         if has_new_weight {
             report_weight();
-        }
-        if let Some(batch) = batch.filter(|_| is_accepted) {
-            let invalid = verify_envelopes(&self.genesis, &self.get_final_signers(), &batch, None);
-            if invalid.iter().any(|(_, refusal)| *refusal == Refusal::InvalidSignature) {
-                self.intake.lock().record_forgery(peer);
-            }
         }
     }
 }

@@ -101,17 +101,17 @@ impl Streams {
         self.streams.values().map(|stream| stream.untaken_weight).sum()
     }
 
-    /// Returns whether `batch` is new and fits into the window.
+    /// Keeps `batch` if it is new and fits into the window.
     pub fn apply_update(
         &mut self,
         origin: NodeIndex,
         position: StreamPosition,
         batch: Option<&Batch>,
         now_us: u64,
-    ) -> bool {
+    ) {
         let stream = self.streams.entry(origin).or_default();
         if stream.is_ignored {
-            return false;
+            return;
         }
         if stream.position.session != position.session {
             *stream = Stream { position, start_time: stream.start_time, ..Stream::default() };
@@ -120,7 +120,7 @@ impl Streams {
         stream.position.first_open_number = stream.position.first_open_number.max(position.first_open_number);
         stream.position.end_number = stream.position.end_number.max(position.end_number);
         stream.drop_closed_batches();
-        let Some((batch, number)) = batch.zip(position.end_number.checked_sub(1)) else { return false };
+        let Some((batch, number)) = batch.zip(position.end_number.checked_sub(1)) else { return };
         let weight = batch.iter().map(|hashed| hashed.get_weight()).sum();
         let is_accepted = number >= stream.position.first_open_number
             && !stream.batches.contains_key(&number)
@@ -132,7 +132,6 @@ impl Streams {
             stream.untaken_weight += weight;
             stream.start_time = stream.start_time.max(self.virtual_time);
         }
-        is_accepted
     }
 
     /// For an origin that has sent a forgery, which an honest one would have found itself.

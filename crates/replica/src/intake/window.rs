@@ -21,7 +21,7 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_max_window() / 2, idle_latency_us: None }
+        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: None }
     }
 
     pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
@@ -66,7 +66,7 @@ mod tests {
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = Window::new(LIMITS);
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 25_000), (20, 50_000, 5_000), (120, 250_000, 50_000), (20, 5_000_000, 65_536)]
+            [(20, 250_000, 25_000), (20, 80_000, 8_000), (120, 250_000, 50_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");

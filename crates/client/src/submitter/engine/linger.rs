@@ -12,7 +12,7 @@ const QUEUEING_PER_INTERVAL: u32 = 4;
 /// The interval is at least this fraction of the latency, because a client that starts in an overload sees no queueing.
 const LATENCY_PER_INTERVAL: u32 = 16;
 /// The limit on the interval, in multiples of `SubmitterConfig::linger`.
-const MAX_INTERVAL_FACTOR: u32 = 32;
+const MAX_INTERVAL_FACTOR: u32 = 16;
 /// With fewer unresolved envelopes, the next operation is unlikely to arrive within the interval.
 const MIN_BUSY_ENVELOPE_COUNT: usize = 4;
 
@@ -72,7 +72,7 @@ mod tests {
         let (now, mut linger) = (Instant::now(), Linger::new(MILLISECOND, Duration::ZERO));
         assert_eq!(linger.get_send_time(now, 100, false), now);
         linger.record_send(now);
-        for (latency_ms, expected_ms) in [(8, 1), (48, 10), (5_000, 32), (16, 2)] {
+        for (latency_ms, expected_ms) in [(8, 1), (48, 10), (5_000, 16), (16, 2)] {
             linger.record_receipt(latency_ms * MILLISECOND);
             let get_wait_ms = |count, is_full| {
                 ((linger.get_send_time(now, count, is_full) - now).as_secs_f64() * 1e3).round()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Beyond the block interval. It is the client's part of the 5 s bound, and exceeds the latency of an overload.
-const MAX_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_TIMEOUT: Duration = Duration::from_millis(500);
 /// Covers the scheduling noise that does not shrink with the latency.
 const SLACK: Duration = Duration::from_millis(10);
 /// The peak latency moves a sixteenth of the way to a lower sample, at most once in this time.
@@ -22,7 +22,7 @@ impl RetryTimer {
     pub fn new(block_interval: Duration) -> Self {
         Self {
             max_timeout: MAX_TIMEOUT + block_interval,
-            peak_latency: MAX_TIMEOUT / 4 + block_interval,
+            peak_latency: MAX_TIMEOUT / 2 + block_interval,
             next_decay_time: None,
         }
     }
