@@ -11,9 +11,11 @@ use super::RequestId;
 const MAX_UNANSWERED_WEIGHT: usize = 1 << 17;
 /// The shortest of this many pings counts, because a busy process delays some.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
-/// How long a sequencer that has failed an envelope is avoided. Each further failure doubles it.
+/// How long a sequencer that has failed an envelope is avoided. Each further failure multiplies it.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(64);
+/// Each attempt delays the envelopes of one retry timeout, which must stay below 1% of all.
+const AVOIDANCE_FACTOR: u32 = 16;
 
 /// The state of one connection.
 #[derive(Default)]
@@ -86,7 +88,8 @@ impl Avoidance {
     pub fn record_failure(&mut self, now: Instant) {
         if !self.is_active(now) {
             let is_repeated = self.end_time.is_some_and(|time| now < time + MAX_AVOIDANCE);
-            self.duration = if is_repeated { MAX_AVOIDANCE.min(2 * self.duration) } else { MIN_AVOIDANCE };
+            self.duration =
+                if is_repeated { MAX_AVOIDANCE.min(AVOIDANCE_FACTOR * self.duration) } else { MIN_AVOIDANCE };
             self.end_time = Some(now + self.duration);
         }
     }
