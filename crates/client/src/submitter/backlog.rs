@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
+use std::time::Duration;
 
 use attestlog_types::{ENVELOPE_WEIGHT, Envelope, MAX_ENVELOPE_OPERATIONS, Operation};
 use tokio::time::Instant;
@@ -9,16 +10,25 @@ use tokio::time::Instant;
 use super::router::Demand;
 use super::submission::{Content, Part, push_part};
 
+/// Exceeds the time from sending to the receipt in an overload.
+const MIN_REMAINING_TIME: Duration = Duration::from_secs(1);
+
 struct WaitingPart {
     part: Part,
     content: Content,
     arrival_time: Instant,
+    /// The timeout or the end of the id window, whichever is earlier.
     deadline: Instant,
     /// See `Demand::pin`.
     pin: Option<(usize, Instant)>,
 }
 
 impl WaitingPart {
+    /// Whether its receipt would probably miss `deadline` if it were sent at `now`.
+    fn is_stale(&self, now: Instant) -> bool {
+        self.deadline - now <= MIN_REMAINING_TIME.min(now - self.arrival_time)
+    }
+
     /// Returns how many operations leave together next. Only a part that exceeds an envelope is split, so that a
     /// submission keeps its order.
     fn count_next_operations(&self, max_operations: usize) -> usize {
@@ -68,7 +78,9 @@ impl Backlog {
         self.operation_count += part.range.len();
         let queue = self.queues.entry(content.get_operations()[part.range.start].origin).or_default();
         match queue.back_mut() {
-            Some(last) if last.part.is_continued_by(&part) => last.part.range.end = part.range.end,
+            Some(last) if last.part.is_continued_by(&part) => {
+                (last.part.range.end, last.deadline) = (part.range.end, last.deadline.max(deadline))
+            }
             _ => queue.push_back(WaitingPart {
                 part,
                 content: content.clone(),
@@ -79,14 +91,23 @@ impl Backlog {
         }
     }
 
-    /// Drops the leading parts that nobody waits for any more.
-    pub fn remove_timed_out(&mut self, now: Instant) {
+    /// Removes the leading parts that are past their deadline, or are stale while a later one is not. In a long overload,
+    /// every operation would otherwise leave just before its deadline, and none would get a receipt.
+    /// Returns each with its deadline.
+    pub fn take_stale_parts(&mut self, now: Instant) -> Vec<(Part, Instant)> {
+        let mut parts = Vec::new();
         self.queues.retain(|_, queue| {
-            while let Some(waiting) = queue.pop_front_if(|waiting| waiting.deadline <= now) {
+            let has_fresh_part = queue.back().is_some_and(|last| !last.is_stale(now));
+            let is_removed = |waiting: &mut WaitingPart| {
+                waiting.deadline <= now || (has_fresh_part && waiting.is_stale(now))
+            };
+            while let Some(waiting) = queue.pop_front_if(is_removed) {
                 self.operation_count -= waiting.part.range.len();
+                parts.push((waiting.part, waiting.deadline));
             }
             !queue.is_empty()
         });
+        parts
     }
 
     fn peek_part(&self) -> Option<(u64, &WaitingPart)> {

@@ -22,7 +22,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// never decides an outcome.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Timing {
-    Current,
+    /// Holds the time until the window ends.
+    Current(Duration),
     /// Every id is older than the window.
     Past,
     /// Some id is valid only after this delay. Sent earlier, it would make the rest of its group fail.
@@ -43,7 +44,7 @@ pub(super) fn classify_timing<'a>(
     match (window_us.start() + margin_us).checked_sub(now_us) {
         Some(delay_us) if delay_us > 0 => Timing::Future(Duration::from_micros(delay_us)),
         _ if now_us > *window_us.end() => Timing::Past,
-        _ => Timing::Current,
+        _ => Timing::Current(Duration::from_micros(window_us.end() - now_us)),
     }
 }
 
@@ -227,7 +228,7 @@ impl Recovery {
             let operations = unresolved.map(|(_, operation)| operation);
             let step = match classify_timing(&self.genesis, now.wall_us, operations) {
                 Timing::Past => Step::LookUp(Lookup::from_part(part)),
-                Timing::Current | Timing::Future(_) => Step::Resend(part),
+                Timing::Current(_) | Timing::Future(_) => Step::Resend(part),
             };
             self.schedule_step(time, step);
         }
