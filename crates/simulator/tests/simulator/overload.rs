@@ -14,7 +14,7 @@ fn load_below_the_capacity_is_carried() {
         let outcome = measure_load(model, rate);
         assert!(outcome.final_rate.abs_diff(rate) < rate / 10, "{outcome:?}");
         assert!(outcome.p99_us.max(outcome.small_submitter_p99_us) <= MAX_NORMAL_P99_US, "{outcome:?}");
-        assert!(outcome.resend_ratio < 0.05, "{outcome:?}");
+        assert_eq!(outcome.resend_ratio, 0.0, "{outcome:?}");
         assert_eq!((outcome.listed_sequencer_count, outcome.recovery_us), (0, Some(0)), "{outcome:?}");
     }
 }
@@ -38,4 +38,36 @@ fn each_cost_bounds_the_final_rate() {
         let outcome = measure_load(model, RATE);
         assert!(outcome.final_rate <= RATE / 2, "{model:?} gave {outcome:?}");
     }
+}
+
+/// Returns the highest multiple of `step` that is carried, searching upwards from ten times `step`.
+fn find_highest_rate(model: CostModel, step: u64) -> u64 {
+    let is_carried = |rate: &u64| measure_load(model, *rate).p99_us <= MAX_NORMAL_P99_US;
+    (10..).map(|factor| factor * step).take_while(is_carried).last().expect("the first rate is carried")
+}
+
+fn check_overload(model: CostModel, step: u64) {
+    let highest_rate = find_highest_rate(model, step);
+    // At four times the rate, the backlog outgrows the submitters' timeout within this time.
+    for (factor, duration_us) in [(2, 6 * SECOND), (4, 20 * SECOND)] {
+        let outcome =
+            run_overload(create_overload_setup(0, model, factor * highest_rate), duration_us, false).unwrap();
+        println!("highest rate {highest_rate}: {outcome:?}");
+        assert!(outcome.final_rate * 10 >= highest_rate * 9 && outcome.resend_ratio <= 0.05, "{outcome:?}");
+        assert_eq!(outcome.listed_sequencer_count, 0, "{outcome:?}");
+    }
+    let outcome =
+        run_overload(create_overload_setup(0, model, highest_rate * 4 / 5), 13 * SECOND, true).unwrap();
+    assert!(outcome.recovery_us.is_some_and(|time_us| time_us <= 10 * SECOND), "{outcome:?}");
+    assert_eq!(outcome.listed_sequencer_count, 0, "{outcome:?}");
+}
+
+#[test]
+fn overload_of_batched_transfers_keeps_the_rate_and_lists_nobody() {
+    check_overload(CostModel::new(100, 10), 500);
+}
+
+#[test]
+fn overload_of_single_signatures_keeps_the_rate_and_lists_nobody() {
+    check_overload(CostModel::new(50, 50), 75);
 }
