@@ -30,6 +30,9 @@ pub struct AttackArguments {
     /// More payments, and executors that work most of the time
     #[arg(long)]
     busy: bool,
+    /// The last faulty sequencer ends an epoch, which restarts the rotation
+    #[arg(long)]
+    epoch: bool,
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(11..=3600))]
     seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -37,6 +40,9 @@ pub struct AttackArguments {
     /// Print every input and action of the last run
     #[arg(long)]
     trace: bool,
+    /// Print every run of the search
+    #[arg(long)]
+    verbose: bool,
 }
 
 pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
@@ -45,12 +51,22 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         faulty_sequencer_count: arguments.sequencers,
         has_faulty_verifiers: !arguments.honest_verifiers,
         has_sites: arguments.sites,
+        changes_epoch: arguments.epoch,
         is_busy: arguments.busy,
         duration_us: arguments.seconds * SECOND,
         strategy: arguments.strategy,
     };
     if let Some(goal) = arguments.maximize {
-        let run_attacks = |attacks: Vec<Attack>| attacks.par_iter().map(Attack::run).collect();
+        let run_attacks = |attacks: Vec<Attack>| {
+            let run_attack = |attack: &Attack| {
+                let outcome = attack.run();
+                if arguments.verbose {
+                    println!("{:?}: {outcome:?}", attack.strategy);
+                }
+                outcome
+            };
+            attacks.par_iter().map(run_attack).collect()
+        };
         attack.strategy =
             search_attacks(attack, goal, arguments.generations, &arguments.without, run_attacks);
     }

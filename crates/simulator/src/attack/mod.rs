@@ -27,6 +27,8 @@ pub struct Attack {
     pub has_sites: bool,
     /// Whether there are four times as many payments, and the executors work most of the time.
     pub is_busy: bool,
+    /// Whether the last faulty sequencer ends an epoch late in its term, so that the others lead again before the honest one.
+    pub changes_epoch: bool,
     /// How long the coalition lies. It must exceed `DETECTION_US`.
     pub duration_us: u64,
     pub strategy: Strategy,
@@ -39,7 +41,9 @@ pub struct AttackOutcome {
     pub max_us: u64,
     /// The share of the time in which an honest verifier skipped an honest sequencer.
     pub deposed_percent: u64,
+    /// In the last epoch.
     pub view_count: u64,
+    pub epoch: u64,
     pub usage: Usage,
 }
 
@@ -47,7 +51,9 @@ impl Attack {
     pub fn create_setup(&self) -> Setup {
         let mut setup = Setup::new(self.seed, &[1; VERIFIER_COUNT as usize], SEQUENCER_COUNT.into());
         let verifiers = (1..=FAULTY_VERIFIER_COUNT).filter(|_| self.has_faulty_verifiers);
-        let sequencers = (VERIFIER_COUNT..).take(self.faulty_sequencer_count.into());
+        // Every epoch starts at the second sequencer.
+        let sequencers =
+            (VERIFIER_COUNT + NodeIndex::from(self.changes_epoch)..).take(self.faulty_sequencer_count.into());
         setup.adversaries.extend(verifiers.chain(sequencers).map(|node| (node, Behavior::Coalition)));
         (setup.strategy, setup.strategy_start_us) = (self.strategy, START_US);
         (setup.submitter_count, setup.payment_interval_us) = (2, 25 * MILLISECOND);
@@ -72,6 +78,10 @@ impl Attack {
         let mut simulation = Simulation::new(setup);
         simulation.client.is_submitting = false;
         simulation.run_for(START_US)?;
+        if self.changes_epoch {
+            simulation.start_epoch_change(simulation.create_next_config(), false);
+            simulation.operators.boundary_sequencer = Some(VERIFIER_COUNT + self.faulty_sequencer_count);
+        }
         let get_view = |simulation: &Simulation| simulation.get_status(0).map_or(0, |status| status.view);
         let (first_view, mut deposed_percent) = (get_view(&simulation), 0);
         for _ in 0..SAMPLE_COUNT {
@@ -79,7 +89,8 @@ impl Attack {
             let mut skipped = simulation.processes[0].machine.skipped_sequencers.keys();
             deposed_percent += u64::from(skipped.any(|node| !simulation.world.checker.is_byzantine(*node)));
         }
-        let view_count = get_view(&simulation) - first_view;
+        let view_count = get_view(&simulation)
+            .saturating_sub(first_view.max(simulation.world.checker.get_committee().get_base_view()));
         // Later payments keep the load up, and do not count.
         let payment_count = simulation.get_payments().len();
         let deadline_us = simulation.get_now_us() + DRAIN_TIMEOUT_US;
@@ -95,6 +106,7 @@ impl Attack {
             max_us: simulation.list_payment_latencies_us(START_US).pop().unwrap_or(0),
             deposed_percent,
             view_count,
+            epoch: simulation.get_epoch(),
             usage: simulation.world.usage.peak,
         })
     }

@@ -13,6 +13,7 @@ pub fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
         has_faulty_verifiers: faulty_sequencer_count > 1,
         has_sites: false,
         is_busy: false,
+        changes_epoch: false,
         duration_us: 20 * SECOND,
         strategy: strategy.parse().unwrap(),
     }

@@ -17,7 +17,7 @@ fn is_victim(strategy: &Strategy, number: u64) -> bool {
 
 pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatment {
     let (strategy, operation) = (world.get_current_strategy(), envelope.get_operations()[0]);
-    if operation.amount == OWN_AMOUNT {
+    if operation.amount == OWN_AMOUNT || envelope.get_attachment().is_some() {
         return Treatment::Admit;
     }
     // The refusal of a second copy would make the client look its outcome up.
