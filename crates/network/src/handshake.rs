@@ -17,6 +17,9 @@ use crate::frame::{Frame, FrameDecoder, write_frames};
 use crate::socket::{FailureDetection, configure_socket, connect_socket};
 use crate::tls::get_remote_key;
 
+/// Is added to the protocol version in a `Hello`. Binaries before 0.2.0 add nothing: they follow the same rules for
+/// blocks, but submit and forward envelopes with other messages, so they must not connect.
+const VERSION_OFFSET: u16 = 100;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 4096;
 /// rustls asks its socket for 4 KiB at a time. This buffer turns that into one system call for 16 reads.
@@ -54,7 +57,8 @@ impl Dialer<'_> {
         configure_socket(&socket, self.detection)?;
         limit_handshake_time(async {
             let mut stream = self.connect_tls(socket).await?;
-            let hello = Hello { version: get_latest_version(), cluster_id: self.cluster_id, request };
+            let version = VERSION_OFFSET + get_latest_version();
+            let hello = Hello { version, cluster_id: self.cluster_id, request };
             write_message(&mut stream, borsh::to_vec(&hello)?).await?;
             let frame = FrameDecoder::new(MAX_HELLO_BYTES).read_frame(&mut stream).await?;
             let reply: Result<Reply, Rejection> = borsh::from_slice(&frame.payload)?;
@@ -108,8 +112,9 @@ pub(crate) async fn accept_connection<Request: BorshDeserialize, Reply: BorshSer
 
 fn parse_hello<Request: BorshDeserialize>(bytes: &[u8], cluster_id: Hash) -> Result<Request, Rejection> {
     let version = u16::deserialize(&mut &bytes[..]).map_err(|_| Rejection::MalformedHello)?;
-    if !has_common_version(version) {
-        return Err(Rejection::UnsupportedVersion { expected: get_latest_version(), actual: version });
+    if !has_common_version(version.saturating_sub(VERSION_OFFSET)) {
+        let expected = VERSION_OFFSET + get_latest_version();
+        return Err(Rejection::UnsupportedVersion { expected, actual: version });
     }
     let hello: Hello<Request> = borsh::from_slice(bytes).map_err(|_| Rejection::MalformedHello)?;
     if hello.cluster_id != cluster_id {
@@ -135,12 +140,11 @@ mod tests {
 
     #[test]
     fn version_is_checked_before_the_rest_of_the_hello() {
-        let parse = |bytes| parse_hello::<u8>(bytes, Hash::ZERO);
-        let expected = Rejection::UnsupportedVersion { expected: get_latest_version(), actual: 999 };
-        assert_eq!(parse(&const { 999u16.to_le_bytes() }), Err(expected));
-        assert_eq!(parse(&const { 2u16.to_le_bytes() }), Err(Rejection::MalformedHello));
-        assert_eq!(parse(&const { 3u16.to_le_bytes() }), Err(Rejection::MalformedHello));
-        assert!(matches!(parse(&const { 1u16.to_le_bytes() }), Err(Rejection::UnsupportedVersion { .. })));
-        assert_eq!(parse(&[]), Err(Rejection::MalformedHello));
+        let parse = |version: u16| parse_hello::<u8>(&version.to_le_bytes(), Hash::ZERO);
+        for actual in [1, 2, 101, 999] {
+            assert_eq!(parse(actual), Err(Rejection::UnsupportedVersion { expected: 102, actual }));
+        }
+        assert_eq!([parse(102), parse(103)], [const { Err(Rejection::MalformedHello) }; 2]);
+        assert_eq!(parse_hello::<u8>(&[], Hash::ZERO), Err(Rejection::MalformedHello));
     }
 }

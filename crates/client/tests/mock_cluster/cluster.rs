@@ -186,6 +186,7 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
     {
         let node = &mut state.lock().nodes[usize::from(index)];
         node.senders.push(connection.sender.clone());
+        send_message(&connection.sender, &ServerMessage::Credit(u64::MAX));
         send_message(&connection.sender, &ServerMessage::Accepting(node.is_accepting));
     }
     while let Ok(frame) = connection.reader.read_frame().await {

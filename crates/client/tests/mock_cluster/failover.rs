@@ -65,10 +65,9 @@ async fn crash_between_finality_and_receipt_gives_the_first_outcome() {
 
 #[tokio::test]
 async fn no_refusal_is_final() {
-    let overloaded = Refusal::Overloaded { retry_after_ms: u32::MAX };
     for refusal in [
         Refusal::NotSequencer,
-        overloaded,
+        Refusal::ExceedsCredit,
         Refusal::AlreadyLogged,
         Refusal::UnknownSigner,
         Refusal::Quarantined,
@@ -108,17 +107,19 @@ async fn lasting_refusal_ends_as_pending_with_its_cause() {
 }
 
 #[tokio::test]
-async fn overloaded_sequencer_gets_the_envelope_again() {
+async fn refusing_sequencer_gets_the_envelope_again_and_a_silent_one_gets_it_once() {
     let cluster = MockCluster::start();
+    cluster.set_submit_handler(SECOND_SEQUENCER, |_, _, _| Vec::new());
     let mut refusals = 0..3;
     cluster.set_submit_handler(FIRST_SEQUENCER, move |chain, request_id, envelope| match refusals.next() {
-        Some(_) => create_refusal(request_id, Refusal::Overloaded { retry_after_ms: 1 }),
+        Some(_) => create_refusal(request_id, Refusal::ExceedsCredit),
         None => chain.include_envelope(request_id, envelope),
     });
     let submitter = cluster.start_submitter().await;
     assert_eq!(describe_outcomes(&submitter.submit(vec![create_transfer(5)]).await.unwrap()), ["committed"]);
     let statistics = submitter.get_statistics();
-    assert_eq!((statistics.envelope_count, statistics.refused_count, statistics.resent_count), (1, 3, 3));
+    assert_eq!((statistics.envelope_count, statistics.refused_count, statistics.resent_count), (1, 3, 4));
+    assert_eq!(cluster.get_submit_count(SECOND_SEQUENCER), 1);
 }
 
 #[tokio::test]

@@ -260,11 +260,12 @@ impl Cluster {
         self.send_envelopes();
     }
 
-    /// A sequencer that stops accepting returns its pool to the clients.
+    /// Stands in for the streams: the sequencer that builds holds every waiting envelope.
     fn send_envelopes(&mut self) {
         for sequencer in self.committee.get_sequencers() {
             let Some(process) = &mut self.nodes[usize::from(sequencer)].process else { continue };
-            if !process.core.get_status().accepting || process.paused_inputs.is_some() {
+            let status = process.core.get_status();
+            if !status.ready || status.builder != Some(sequencer) || process.paused_inputs.is_some() {
                 self.unsent_envelopes.extend(process.executor.pool.drain(..));
             } else if !self.unsent_envelopes.is_empty() {
                 process.executor.pool.extend(self.unsent_envelopes.drain(..));

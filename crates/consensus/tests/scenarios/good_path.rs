@@ -112,7 +112,7 @@ fn clean_shutdown_hands_over_at_once() {
     cluster.apply_input(sequencer, Input::EndTerm);
     cluster.wait_until(10 * MS, |cluster| !cluster.get_status(sequencer).leading);
     cluster.run_for(9 * SECOND);
-    assert!(!cluster.get_status(sequencer).accepting);
+    assert!(!cluster.get_status(sequencer).leading);
     assert!(cluster.get_longest_gap_us(start_us) < 30 * MS);
 }
 

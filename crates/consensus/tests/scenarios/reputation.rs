@@ -189,8 +189,8 @@ fn false_reports_of_censorship_only_shorten_terms() {
         (record_complainers(&mut cluster), cluster.get_view(), cluster.now_us);
     run_with_false_reports(&mut cluster, 4, 14 * SECOND);
     assert_eq!(*complainers.borrow(), BTreeSet::new());
-    // The envelopes count as starved, so the reporter's own terms are short too.
-    assert!((33..=37).contains(&(cluster.get_view() - view)), "{} views", cluster.get_view() - view);
+    // A cycle has three terms of 0.4 s and the reporter's own of 2 s.
+    assert!((17..=20).contains(&(cluster.get_view() - view)), "{} views", cluster.get_view() - view);
     assert!(cluster.get_longest_gap_us(start_us) < 60 * MS);
 }
 

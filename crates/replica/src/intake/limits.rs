@@ -12,7 +12,7 @@ pub(super) const REPAIR_INTERVAL_US: u64 = 100_000;
 pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
 /// handover, and is what an overload adds to the latency of a small submitter.
-pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
+pub(super) const TARGET_QUEUEING_US: u64 = 60_000;
 /// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000. The rest clears a backlog.
 pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 160_000;
 /// A stream is reported once it is this far behind, even if every block has served it.

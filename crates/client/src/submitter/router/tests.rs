@@ -1,1 +1,132 @@
+use super::*;
 
+const MS: Duration = Duration::from_millis(1);
+const WEIGHT: usize = 20;
+
+struct Client {
+    router: Router,
+    now: Instant,
+    next_request_id: RequestId,
+}
+
+impl Client {
+    /// Four sequencers each grant credit for `envelope_count` envelopes.
+    fn connect(envelope_count: usize) -> Self {
+        let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO);
+        for index in 0..4 {
+            router.handle_credit(index, (envelope_count * WEIGHT) as u64);
+            router.handle_accepting(index, true);
+        }
+        Self { router, now: Instant::now(), next_request_id: 0 }
+    }
+
+    /// Returns the sequencer that gets a new envelope which has waited for `wait`.
+    fn send_envelope(&mut self, wait: Duration) -> Option<usize> {
+        let demand =
+            Demand { min_weight: WEIGHT, max_weight: WEIGHT, waiting_since: self.now - wait, pin: None };
+        let (index, _) = self.router.select_sequencer(demand, self.now)?;
+        self.router.add_envelope(self.next_request_id, WEIGHT, self.now);
+        self.router.record_first_send(index, self.next_request_id);
+        self.next_request_id += 1;
+        Some(index)
+    }
+
+    fn send_envelopes(&mut self, max_count: usize) -> Vec<usize> {
+        (0..max_count).map_while(|_| self.send_envelope(Duration::ZERO)).collect()
+    }
+
+    /// Returns the copies that are sent, each as its sequencer index and request id.
+    fn advance_time(&mut self, duration: Duration) -> Vec<(usize, RequestId)> {
+        self.now += duration;
+        self.router.copy_late_envelopes(self.now);
+        let mut sends = Vec::new();
+        self.router.send_waiting_envelopes(self.now, |index, request_id, _| sends.push((index, request_id)));
+        sends
+    }
+
+    fn deliver_receipt(&mut self, index: usize, request_id: RequestId) {
+        assert!(self.router.handle_answer(index, request_id));
+        self.router.handle_receipt(request_id, self.now);
+        self.router.remove_envelope(request_id);
+    }
+}
+
+#[test]
+fn further_sequencers_are_used_only_once_the_credit_is_spent() {
+    let mut client = Client::connect(2);
+    assert_eq!(client.send_envelopes(100), [0, 0, 1, 1, 2, 2, 3, 3]);
+    client.deliver_receipt(1, 2);
+    assert!(client.send_envelopes(100).is_empty(), "a receipt is no credit");
+    client.router.handle_credit(1, 3 * WEIGHT as u64);
+    assert_eq!(client.send_envelopes(100), [1]);
+}
+
+#[test]
+fn idle_connection_sends_one_envelope_without_credit() {
+    assert_eq!(Client::connect(0).send_envelopes(100), [0, 1, 2, 3]);
+}
+
+#[test]
+fn false_credit_attracts_a_bounded_weight() {
+    let mut client = Client::connect(0);
+    client.router.handle_credit(0, u64::MAX);
+    assert_eq!(client.send_envelopes(1 << 17).len(), (1 << 17) / WEIGHT + 3);
+}
+
+#[test]
+fn late_envelopes_are_copied_once_to_each_other_sequencer_within_its_credit() {
+    let mut client = Client::connect(2);
+    client.router.handle_credit(3, 0);
+    client.send_envelopes(2);
+    assert_eq!(client.advance_time(499 * MS), []);
+    assert_eq!(client.advance_time(MS), [(1, 0), (1, 1), (2, 0), (2, 1), (3, 0)]);
+    assert_eq!(client.advance_time(60_000 * MS), []);
+    client.router.handle_credit(3, 1000);
+    assert_eq!(client.advance_time(MS), [(3, 1)]);
+}
+
+#[test]
+fn sequencer_is_avoided_only_if_a_copy_did_better() {
+    for (copy_latency_ms, expected_index) in [(20, 1), (1_200, 0)] {
+        let mut client = Client::connect(10);
+        client.send_envelopes(1);
+        client.advance_time(500 * MS);
+        client.advance_time(copy_latency_ms * MS);
+        client.deliver_receipt(2, 0);
+        assert_eq!(client.send_envelopes(1), [expected_index]);
+    }
+}
+
+#[test]
+fn slow_receipts_cannot_raise_the_timeout_above_its_limit() {
+    let mut client = Client::connect(100);
+    for request_id in 0..20 {
+        client.send_envelopes(1);
+        assert_eq!(client.advance_time(499 * MS), []);
+        client.deliver_receipt(0, request_id);
+    }
+    client.send_envelopes(1);
+    assert_eq!(client.advance_time(500 * MS).len(), 3);
+}
+
+#[test]
+fn closed_connection_moves_its_envelopes_without_restarting_their_timer() {
+    let mut client = Client::connect(10);
+    client.send_envelopes(1);
+    client.advance_time(400 * MS);
+    client.router.handle_disconnect(0, client.now);
+    assert_eq!(client.advance_time(Duration::ZERO), [(1, 0)]);
+    assert_eq!(client.advance_time(100 * MS), [(2, 0), (3, 0)]);
+    client.router.handle_accepting(0, true);
+    assert_eq!(client.advance_time(Duration::ZERO), [(0, 0)]);
+}
+
+#[test]
+fn distant_sequencer_is_used_once_waiting_has_cost_as_much_as_the_detour() {
+    let mut client = Client::connect(1);
+    for (index, round_trip_ms) in [32, 32, 2, 32].into_iter().enumerate() {
+        client.router.handle_round_trip(index, round_trip_ms * MS);
+    }
+    assert_eq!(client.send_envelopes(100), [2]);
+    assert_eq!([client.send_envelope(29 * MS), client.send_envelope(30 * MS)], [None, Some(0)]);
+}
