@@ -13,8 +13,6 @@ pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
 /// handover, and is what an overload adds to the latency of a small submitter.
 pub(super) const TARGET_QUEUEING_US: u64 = 60_000;
-/// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000. The rest clears a backlog.
-pub(super) const PROMISED_WEIGHT_PER_SECOND: u64 = 160_000;
 /// A stream is reported once it is this far behind, even if every block has served it.
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long serves it first, for twice as long.
@@ -65,6 +63,12 @@ impl IntakeLimits {
     /// An origin appends while its window has any room, so the last envelope can exceed it.
     pub(super) fn get_max_received_weight(&self) -> usize {
         self.get_max_window() + MAX_ENVELOPE_WEIGHT
+    }
+
+    /// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000, and the default block has 32,768
+    /// operations. The rest clears a backlog.
+    pub(super) fn get_promised_weight_per_second(&self) -> u64 {
+        5 * self.get_max_window() as u64 / 3
     }
 
     /// A leader never lowers its block limit to less than twice this.

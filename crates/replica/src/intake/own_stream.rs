@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, PROMISED_WEIGHT_PER_SECOND, REPAIR_INTERVAL_US};
+use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -29,6 +29,7 @@ struct Recipient {
 }
 
 pub(super) struct OwnStream {
+    limits: IntakeLimits,
     session: u64,
     /// The number of the first of `batches`.
     first_open_number: u64,
@@ -43,6 +44,7 @@ pub(super) struct OwnStream {
 impl OwnStream {
     pub fn new(limits: IntakeLimits, session: u64) -> Self {
         Self {
+            limits,
             session,
             first_open_number: 0,
             batches: VecDeque::new(),
@@ -118,7 +120,7 @@ impl OwnStream {
                 let sample = Sample { weight, stream_weight, latency_us: now_us - append_us };
                 self.window.record_sample(sample, block_interval_us);
             }
-            let repaid_us = batch.weight as u64 * 1_000_000 / PROMISED_WEIGHT_PER_SECOND;
+            let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
             self.deficit_us = self.deficit_us.saturating_sub(repaid_us);
             self.weight -= batch.weight;
             self.first_open_number += 1;
