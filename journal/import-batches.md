@@ -86,6 +86,29 @@ compare-and-set to a retry of the same batch would then close that retry.
 
 What the choice costs: an unfinished batch whose blocks every node has pruned is refused, not resumed. It is never paid twice.
 
+## A new name was too easy a way to pay twice
+
+"A new name pays every row" failed in three ways on commit 4fc387a. A killed import of 0.1.0, rerun with `--batch`, ignored its
+journal. A payroll with one corrected cell was refused under its name, and the refusal advised a new name, which paid everyone again.
+And a name in another Unicode form was a new name. All three skipped the comparison with other imports, so now every batch passes it.
+
+| How to compare | Outcome |
+| --- | --- |
+| Look up each row's id under each recent lease, as imports without a name did | Rows times leases: 22 s for 10,000 rows after 210 imports (above). It also cannot list what a batch paid once its file is edited, which a correction needs. |
+| A digest of each row in the ledger | Permanent state for each row, which the first design ruled out. Not built. |
+| Read the blocks between a lease's record and its end | Chosen. The cost is the traffic while the other imports ran, whatever this file's size. The limit of 20 million lookups went. |
+
+The period is 5 days: longer than a long weekend, and shorter than the week between two payrolls. An unfinished batch with the same
+content counts at any age, because its rerun is never a new payment.
+
+A correction keeps the name and takes a lease with another content hash. The file must still hold every paid row, so that changing a
+paid amount from 100 to 110 cannot pay 210, and may not have more unpaid rows than were rejected, so that next month's file cannot pass as a correction.
+
+Names are normalized (NFKC, case, invisible characters, spaces, dashes). Older records hold only the hash of a name that was trimmed and
+lowercased, so the import also tries the likely spellings of the name against them. A spelling that it misses still meets the comparison of rows.
+
+The dry run calls the ledger's `check_payment` and `check_room` on the accounts that it has read. A copy of the rules in the tool would drift.
+
 ## The property test
 
 Its first run of 80 seeds failed on two. In the one that was replayed, the test had put a separator inside a quoted reference and

@@ -27,6 +27,7 @@ class Payroll:
     """A file whose payer no other test uses."""
 
     def __init__(self, cluster, directory):
+        directory.mkdir(exist_ok=True)
         self.cluster, self.payer, self.path = cluster, next(PAYERS), directory / "salary.csv"
         self.journal, self.results = directory / "salary.csv.journal", directory / "salary.csv.results.csv"
         self.write_rows(self.path, (2, 100), (3, 20), (3, 20))
@@ -41,6 +42,11 @@ class Payroll:
 
     def run_refused_import(self, *options, path=None):
         return self.cluster.run_failing_command("import", "transfers", path or self.path, *options)
+
+    def run_failing_dry_run(self, *options, path=None):
+        result = self.cluster.try_command("import", "transfers", path or self.path, "--dry-run", "--json", *options)
+        assert result.returncode == 1, result
+        return json.loads(result.stdout)
 
     def read_paid_amount(self):
         return 1_000_000 - int(self.cluster.run_json("balance", self.payer)["balance"])
@@ -101,11 +107,10 @@ def test_identical_file_is_paid_again_only_under_a_new_name(payroll, tmp_path):
     result = payroll.cluster.try_command("import", "transfers", payroll.path)
     assert result.returncode == 0 and "nothing was sent" in result.stdout and "--batch" in result.stderr
 
-    result = payroll.cluster.try_command("import", "transfers", payroll.path, "--batch=Feb", "--dry-run")
-    assert "pays them again" in result.stderr
-    assert payroll.run_import("--batch=Feb")["sent_count"] == 3
+    assert "already paid 3 of these 3 rows" in payroll.run_refused_import("--batch=Feb")
+    assert payroll.run_import("--batch=Feb", "--pay-again")["sent_count"] == 3
     assert (tmp_path / "salary.csv.results.1.csv").read_text() == first_results != payroll.results.read_text()
-    assert payroll.run_import("--batch= feb")["sent_count"] == 0
+    assert payroll.run_import("--batch= feb", "--pay-again")["sent_count"] == 0
     copy = payroll.write_rows(tmp_path / "copy.csv", (2, 101))
     assert "rows changed" in payroll.run_refused_import("--batch=feb", path=copy)
     payroll.run_import("--batch=march", path=copy)
@@ -177,7 +182,7 @@ def test_journal_of_release_0_1_0_is_honoured(payroll, tmp_path):
     payroll.write_released_journal([paid_transfer["id"], generate_id()])
     journal_bytes = payroll.journal.read_bytes()
     (tmp_path / "link.csv").symlink_to(payroll.path)
-    assert "pass it as --journal" in payroll.run_refused_import(path=tmp_path / "link.csv")
+    assert "pass its journal as --journal" in payroll.run_refused_import(path=tmp_path / "link.csv")
     for length in [0, -40]:
         payroll.journal.write_bytes(journal_bytes[:length])
         assert "empty or truncated" in payroll.run_refused_import()
@@ -196,7 +201,7 @@ def test_results_of_release_0_1_0_are_honoured_without_the_journal(payroll):
     payroll.cluster.submit_transfers(transfer)
     header = "row,line,id,debit,credit,amount,status,reason,position,height"
     payroll.results.write_text(f"{header}\n0,2,{transfer['id']},{payroll.payer},2,100,committed,,1,1\n")
-    assert "line 2 was already paid" in payroll.run_refused_import()
+    assert "already paid 1 of these 3 rows" in (error := payroll.run_refused_import()) and "on line 2" in error
     assert payroll.read_paid_amount() == 100
 
 
@@ -223,4 +228,5 @@ def test_rerun_keeps_results_and_pays_nothing_when_the_log_cannot_answer(start_l
     copy = payroll.write_rows(tmp_path / "other" / "copy.csv", (2, 100))
     assert "cannot establish" in payroll.run_refused_import(path=copy)
     assert (payroll.results.read_text(), payroll.read_paid_amount()) == (results, 140)
-    assert payroll.run_import("--batch=new", path=copy)["sent_count"] == 1
+    assert "cannot establish" in payroll.run_refused_import("--batch=new", path=copy)
+    assert payroll.run_import("--batch=new", "--pay-again", path=copy)["sent_count"] == 1

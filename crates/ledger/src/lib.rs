@@ -50,6 +50,7 @@ pub use fault::ExecutionFault;
 pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
 pub use keys::{RunBytes, RunStore};
 pub use ledger::Ledger;
+pub use rules::{preview_opening, preview_transfer};
 pub use signatures::{find_invalid_signatures, verify_block_signatures};
 pub use signer_table::SignerTable;
 pub use trace::ExecutionTrace;

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
 use attestlog_config::files::read_key;
 use attestlog_config::{ClusterDirectory, load_epoch_chain};
-use attestlog_types::MAX_ENVELOPE_OPERATIONS;
 use attestlog_types::epoch::{Checkpoint, EpochChain};
+use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Permissions, SigningKey};
 use clap::Args;
 use tokio::runtime::{Builder, Runtime};
 
@@ -76,11 +76,25 @@ pub struct SubmitArguments {
 }
 
 impl SubmitArguments {
-    pub async fn start_submitter(&self, reader: &Reader) -> Result<Submitter> {
-        let key = match &self.key {
-            Some(path) => read_key(path)?,
-            None => ClusterDirectory::open(&self.cluster.dir)?.load_operator_key()?,
+    fn load_key(&self) -> Result<SigningKey> {
+        match &self.key {
+            Some(path) => read_key(path),
+            None => ClusterDirectory::open(&self.cluster.dir)?.load_operator_key(),
+        }
+    }
+
+    /// Returns the signer's permissions, or all of them on a machine that has no key.
+    pub async fn read_permissions(&self, reader: &Reader) -> Result<Permissions> {
+        let public_key = match self.load_key() {
+            Err(_) if self.key.is_none() => return Ok(Permissions::ALL),
+            key => key?.get_public_key(),
         };
+        let signer = reader.find_signer(public_key).await?.filter(|(_, signer)| !signer.revoked);
+        Ok(signer.with_context(|| format!("signer {public_key} is unknown or revoked"))?.1.permissions)
+    }
+
+    pub async fn start_submitter(&self, reader: &Reader) -> Result<Submitter> {
+        let key = self.load_key()?;
         // One call becomes one envelope, which keeps its operations in order.
         let max_envelope_operations = MAX_ENVELOPE_OPERATIONS;
         let config = SubmitterConfig { timeout: self.timeout, max_envelope_operations, ..Default::default() };

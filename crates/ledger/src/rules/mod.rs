@@ -4,6 +4,7 @@ mod administration;
 mod epochs;
 mod holds;
 mod payments;
+mod preview;
 mod usage;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use attestlog_types::{
 };
 
 pub(crate) use holds::{list_expiries, list_expiring_slots};
+pub use preview::{preview_opening, preview_transfer};
 pub(crate) use usage::TOTAL_USAGE_SLOT;
 
 use crate::registry::Registry;

@@ -53,13 +53,7 @@ impl<S: StateStore> Interpreter<'_, S> {
     #[inline(always)]
     pub(super) fn check_parties(&self, request: Request, amount: u64) -> Result<[Party; 2], ResultCode> {
         let Operation { debit, credit, .. } = *request.operation;
-        require(amount != 0, ResultCode::ZeroAmount)?;
-        require(debit != credit, ResultCode::SameAccount)?;
-        let parties @ [debit, credit] = self.find_parties(request, debit, credit)?;
-        check_debit_permission(request, debit)?;
-        require(debit.account.currency == credit.account.currency, ResultCode::CurrencyMismatch)?;
-        check_not_frozen(parties)?;
-        Ok(parties)
+        check_payment(request, amount, || self.find_parties(request, debit, credit))
     }
 
     #[inline(always)]
@@ -97,6 +91,21 @@ impl<S: StateStore> Interpreter<'_, S> {
         }
         transfer.amount
     }
+}
+
+#[inline(always)]
+pub(super) fn check_payment(
+    request: Request,
+    amount: u64,
+    find_parties: impl FnOnce() -> Result<[Party; 2], ResultCode>,
+) -> Result<[Party; 2], ResultCode> {
+    require(amount != 0, ResultCode::ZeroAmount)?;
+    require(request.operation.debit != request.operation.credit, ResultCode::SameAccount)?;
+    let parties @ [debit, credit] = find_parties()?;
+    check_debit_permission(request, debit)?;
+    require(debit.account.currency == credit.account.currency, ResultCode::CurrencyMismatch)?;
+    check_not_frozen(parties)?;
+    Ok(parties)
 }
 
 #[inline(always)]

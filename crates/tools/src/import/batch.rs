@@ -1,17 +1,17 @@
 //! What identifies a batch and its rows, independent of the file that holds them.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
 
-use anyhow::{Result, ensure};
-use attestlog_types::{Domain, Hash, Operation, TransferId};
+use attestlog_types::{Domain, Genesis, Hash, Operation, TransferId};
 use borsh::BorshSerialize;
 
 use super::input::{InputRow, list_groups};
+use crate::cutoff::format_time;
 
 const CONTENT_DOMAIN: Domain = Domain::new("attestlog/1/import-content");
 const ROW_ID_DOMAIN: Domain = Domain::new("attestlog/1/import-row");
-const MAX_NAME_LENGTH: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize)]
 pub enum BatchName {
@@ -20,18 +20,6 @@ pub enum BatchName {
     Named(String),
     /// Release 0.1.0 began the batch. This is the first id in its journal.
     Journal(TransferId),
-}
-
-impl BatchName {
-    /// A difference in letter case or surrounding spaces must not pay again.
-    pub fn parse(text: &str) -> Result<Self> {
-        let name = text.trim().to_lowercase();
-        ensure!(
-            (1..=MAX_NAME_LENGTH).contains(&name.chars().count()) && !name.contains(char::is_control),
-            "expected 1 to {MAX_NAME_LENGTH} printable characters"
-        );
-        Ok(Self::Named(name))
-    }
 }
 
 pub struct Batch {
@@ -72,7 +60,7 @@ pub fn identify_rows(rows: &mut [InputRow]) -> Hash {
 
 /// A batch's right to send rows for one id window. Its index and time determine the id of every row, so any
 /// machine can find the outcomes, and concurrent imports send the same ids.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lease {
     /// The index of its record among those of all batches.
     pub index: u64,
@@ -83,8 +71,23 @@ pub struct Lease {
 
 impl Lease {
     pub fn derive_id(self, row: &InputRow) -> TransferId {
-        let hash = ROW_ID_DOMAIN.hash_value(&(self.index, get_payment_key(&row.operation), row.occurrence));
+        self.derive_key_id(get_payment_key(&row.operation), row.occurrence)
+    }
+
+    pub fn derive_key_id(self, key: PaymentKey, occurrence: u32) -> TransferId {
+        let hash = ROW_ID_DOMAIN.hash_value(&(self.index, key, occurrence));
         TransferId::new(self.time_ms, u128::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")))
+    }
+
+    /// Returns the timestamps of the blocks that can hold its record and its rows.
+    pub fn get_window_us(self, genesis: &Genesis) -> RangeInclusive<u64> {
+        genesis.get_id_window_us(&TransferId::new(self.time_ms, 0))
+    }
+}
+
+impl fmt::Display for Lease {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&format_time(self.time_ms * 1000))
     }
 }
 

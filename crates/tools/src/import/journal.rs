@@ -22,9 +22,8 @@ pub struct Heading {
     pub cluster_id: Hash,
     pub rows_digest: Hash,
     pub row_count: usize,
-    /// The ledger determines the ids. False for accounts, and in a journal of release 0.1.0.
-    #[serde(default)]
-    pub has_batch_record: bool,
+    /// The ledger determines the ids. False for accounts, and absent in a journal of release 0.1.0.
+    pub has_batch_record: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,7 +142,7 @@ mod tests {
         cluster_id: Hash([1; 32]),
         rows_digest: Hash([2; 32]),
         row_count: 3,
-        has_batch_record: false,
+        has_batch_record: Some(false),
     };
 
     #[test]

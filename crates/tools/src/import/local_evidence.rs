@@ -1,21 +1,22 @@
 //! What the files beside the input say. Release 0.1.0 recorded its imports nowhere else.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result, bail};
-use attestlog_client::Reader;
-use attestlog_types::{Domain, Hash, ResultCode, TransferId};
+use anyhow::{Context, Error, Result, anyhow, bail};
+use attestlog_types::{Domain, Hash, OperationKind, ResultCode, TransferId};
 
 use super::NEW_BATCH_ADVICE;
 use super::batch::{Batch, BatchName, get_payment_key};
-use super::input::InputRow;
-use super::journal::{Heading, Journal, read_heading, read_journal};
+use super::journal::{Heading, Journal, JournalContents, read_heading, read_journal};
+use super::overlap::Overlap;
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
-use super::results::visit_results;
+use super::record::BatchStore;
+use super::results::visit_released_results;
 
 const JOURNAL_DOMAIN: Domain = Domain::new("attestlog/1/import-journal");
+const TRUNCATION_PROBLEM: &str = "it is empty or truncated, so some rows may have been paid; restore it";
 
 pub struct ImportPaths {
     pub input: PathBuf,
@@ -23,11 +24,10 @@ pub struct ImportPaths {
     pub journal: PathBuf,
 }
 
-/// The default has no evidence, as for a named batch.
-#[derive(Default)]
 pub struct LocalEvidence {
-    source: Option<(ImportPaths, Heading)>,
-    /// By row index, the ids in a journal of release 0.1.0.
+    paths: ImportPaths,
+    heading: Heading,
+    /// By row index, the ids in the journal of release 0.1.0 that this import continues.
     pub released_ids: Option<Vec<Option<TransferId>>>,
     /// Why the journal is unusable. It matters only if the ledger has no record of the batch.
     journal_error: Option<Error>,
@@ -35,19 +35,20 @@ pub struct LocalEvidence {
 
 impl LocalEvidence {
     /// Call it before reading the ledger, which has the batch before a concurrent import creates the journal.
-    pub fn read(paths: ImportPaths, heading: Heading) -> Self {
-        let (released_ids, journal_error) = match read_released_ids(&paths.journal, heading) {
-            Ok(ids) => (ids, None),
-            Err(error) => (None, Some(error)),
-        };
-        Self { source: Some((paths, heading)), released_ids, journal_error }
+    /// A batch with a name continues no journal.
+    pub fn read(paths: ImportPaths, heading: Heading, is_named: bool) -> Self {
+        let (released_ids, journal_error) =
+            match if is_named { Ok(None) } else { read_released_ids(&paths.journal, heading) } {
+                Ok(ids) => (ids, None),
+                Err(error) => (None, Some(error)),
+            };
+        Self { paths, heading, released_ids, journal_error }
     }
 
     /// Identifies the batch of an import without `--batch`.
     pub fn identify_batch(&self, content_hash: Hash) -> Batch {
-        let first_id = self.released_ids.iter().flatten().flatten().next();
         Batch {
-            name: first_id.map_or(BatchName::Unnamed, |id| BatchName::Journal(*id)),
+            name: self.released_ids.as_deref().map_or(BatchName::Unnamed, name_journal),
             content_hash,
             journal_hash: self.released_ids.as_ref().map(|ids| JOURNAL_DOMAIN.hash_value(ids)),
         }
@@ -55,83 +56,123 @@ impl LocalEvidence {
 
     /// Returns `None` instead of overwriting an unusable journal.
     pub fn open_journal(&self) -> Result<Option<Journal>> {
-        let source = self.source.as_ref().filter(|_| self.journal_error.is_none());
-        source.map(|(paths, heading)| Journal::open(&paths.journal, *heading)).transpose()
+        self.journal_error.is_none().then(|| Journal::open(&self.paths.journal, self.heading)).transpose()
     }
 
-    /// For a batch that the ledger has no record of: fails if a local file suggests that `rows` were paid.
-    pub async fn check_unpaid(&self, reader: &Reader, rows: &[&InputRow]) -> Result<()> {
-        let Some((paths, heading)) = &self.source else { return Ok(()) };
-        if let Some(error) = &self.journal_error {
-            bail!(
-                "nothing was sent: cannot use the import journal {}: {error:#}. {NEW_BATCH_ADVICE}",
-                paths.journal.display()
-            );
-        }
-        let mut results_paths = BTreeSet::from([paths.results.clone()]);
+    /// For a batch that the ledger has no record of.
+    pub fn check_journal(&self) -> Result<()> {
+        let Some(error) = &self.journal_error else { return Ok(()) };
+        bail!(
+            "nothing was sent: cannot use the import journal {}: {error:#}. {NEW_BATCH_ADVICE}",
+            self.paths.journal.display()
+        )
+    }
+
+    /// Adds what release 0.1.0 paid from `min_time_ms` on, and at any time in an import that this one would continue.
+    pub async fn add_payments(
+        &self,
+        store: &BatchStore,
+        min_time_ms: u64,
+        overlap: &mut Overlap<'_>,
+    ) -> Result<()> {
         // Release 0.1.0 let a file under another name repeat rows, so its journal answers only for its own file.
-        if self.released_ids.is_none() {
-            for path in list_sibling_files(&paths.input)? {
-                let name = path.to_string_lossy();
-                if name.ends_with(".results.csv") {
-                    results_paths.insert(path);
-                } else if name.ends_with(".journal")
-                    && read_heading(&path) == Some(Heading { has_batch_record: false, ..*heading })
-                {
-                    bail!(
-                        "nothing was sent: the same rows were already imported with the journal {name}. \
-                         To continue that import, pass it as --journal. {NEW_BATCH_ADVICE}"
-                    );
-                }
+        let mut paths = match self.released_ids {
+            Some(_) => BTreeSet::new(),
+            None => &list_sibling_files(&self.paths.input)? | &BTreeSet::from([self.paths.journal.clone()]),
+        };
+        paths.insert(self.paths.results.clone());
+        // By id, because a journal and a results file may both have it.
+        let mut sources = BTreeMap::new();
+        for path in paths.iter().filter(|path| path.is_file()) {
+            if *path == self.paths.results || path.to_string_lossy().ends_with(".results.csv") {
+                // A file that is not a results file is no evidence.
+                let _ = visit_released_results(path, |result| {
+                    if overlap.has_key(&result.key) && result.id.get_time_ms() >= min_time_ms {
+                        sources.entry(result.id).or_insert(path);
+                    }
+                });
+            } else {
+                let ids = self.list_journal_ids(store, path, min_time_ms, overlap);
+                sources.extend(ids.into_iter().map(|id| (id, path)));
             }
         }
-        self.check_results_files(reader, &results_paths, rows).await
-    }
-
-    /// The ids are looked up because a results file does not name its cluster.
-    async fn check_results_files(
-        &self,
-        reader: &Reader,
-        paths: &BTreeSet<PathBuf>,
-        rows: &[&InputRow],
-    ) -> Result<()> {
-        let lines: HashMap<_, _> =
-            rows.iter().map(|row| (get_payment_key(&row.operation), row.line)).collect();
-        let own_ids: HashSet<_> = self.released_ids.iter().flatten().flatten().collect();
-        for path in paths {
-            let mut suspects = Vec::new();
-            // A file that is not a results file is no evidence.
-            let _ = visit_results(path, |result| {
-                if let Some(line) = lines
-                    .get(&result.key)
-                    .filter(|_| !result.has_batch_record && !own_ids.contains(&result.id))
-                {
-                    suspects.push((result.id, *line));
-                }
-            });
-            for suspects in suspects.chunks(LOOKUP_ID_COUNT) {
-                let ids: Vec<_> = suspects.iter().map(|(id, _)| *id).collect();
-                let advice =
-                    || format!("the rows may repeat those in {}. {NEW_BATCH_ADVICE}", path.display());
-                for ((id, line), state) in
-                    suspects.iter().zip(look_up_ids(reader, &ids).await.with_context(advice)?)
-                {
-                    let status = match state {
-                        IdState::Logged(receipt) if receipt.get_entry().result == ResultCode::Committed => {
-                            "paid"
+        self.released_ids.iter().flatten().flatten().for_each(|id| _ = sources.remove(id));
+        for sources in Vec::from_iter(sources).chunks(LOOKUP_ID_COUNT) {
+            let states =
+                match look_up_ids(&store.reader, &Vec::from_iter(sources.iter().map(|(id, _)| *id))).await {
+                    Ok(states) => states,
+                    Err(error) => {
+                        overlap.add_failure(&describe_source(sources[0].1), error);
+                        break;
+                    }
+                };
+            for ((id, path), state) in sources.iter().zip(states) {
+                match state {
+                    IdState::Logged(receipt) => {
+                        let (operation, result) = (receipt.get_entry().operation, receipt.get_entry().result);
+                        if (operation.kind, result) == (OperationKind::Transfer, ResultCode::Committed) {
+                            overlap.add_payment(get_payment_key(&operation), || describe_source(path));
                         }
-                        IdState::Open => "sent",
-                        IdState::Logged(_) | IdState::Expired => continue,
-                    };
-                    bail!(
-                        "nothing more was sent: line {line} was already {status} with id {id}; {}",
-                        advice()
-                    );
+                    }
+                    IdState::Open => {
+                        overlap.add_failure(&describe_source(path), anyhow!("id {id} is pending"))
+                    }
+                    IdState::Expired => {}
                 }
             }
         }
         Ok(())
     }
+
+    /// Returns the ids to compare, if `path` is a journal that release 0.1.0 wrote for this cluster.
+    fn list_journal_ids(
+        &self,
+        store: &BatchStore,
+        path: &Path,
+        min_time_ms: u64,
+        overlap: &mut Overlap,
+    ) -> Vec<TransferId> {
+        let is_own_path = path.canonicalize().ok() == self.paths.journal.canonicalize().ok();
+        let Some(heading) = read_heading(path) else {
+            if is_own_path {
+                overlap
+                    .add_failure(&format!("the import with {}", path.display()), anyhow!(TRUNCATION_PROBLEM));
+            }
+            return Vec::new();
+        };
+        if heading.has_batch_record.is_some() || heading.cluster_id != self.heading.cluster_id {
+            return Vec::new();
+        }
+        let has_same_rows = heading.rows_digest == self.heading.rows_digest;
+        let contents =
+            fs::File::open(path).map_err(Error::from).and_then(|file| read_journal(&file, heading));
+        let JournalContents { ids, is_torn, .. } = match contents {
+            Ok(contents) => contents,
+            Err(error) if is_own_path || has_same_rows => {
+                overlap.add_failure(&describe_source(path), error);
+                return Vec::new();
+            }
+            Err(_) => return Vec::new(),
+        };
+        // Until the ledger has it as finished, this may be the very import that the user means to repeat.
+        let is_continued = (has_same_rows || is_own_path && ids.contains(&None))
+            && !store.is_batch_finished(&name_journal(&ids));
+        if is_continued && is_torn {
+            overlap.add_failure(&describe_source(path), anyhow!(TRUNCATION_PROBLEM));
+        }
+        ids.into_iter().flatten().filter(|id| is_continued || id.get_time_ms() >= min_time_ms).collect()
+    }
+}
+
+fn describe_source(path: &Path) -> String {
+    format!(
+        "the import of release 0.1.0 that wrote {} (to finish it, omit --batch and pass its journal as --journal)",
+        path.display()
+    )
+}
+
+fn name_journal(ids: &[Option<TransferId>]) -> BatchName {
+    BatchName::Journal(ids.iter().flatten().next().copied().unwrap_or(TransferId::new(0, 0)))
 }
 
 fn read_released_ids(path: &Path, heading: Heading) -> Result<Option<Vec<Option<TransferId>>>> {
@@ -140,17 +181,18 @@ fn read_released_ids(path: &Path, heading: Heading) -> Result<Option<Vec<Option<
     }
     let contents = read_journal(&fs::File::open(path)?, heading)?;
     match contents.heading {
-        Some(heading) if heading.has_batch_record => Ok(None),
+        Some(heading) if heading.has_batch_record == Some(true) => Ok(None),
         Some(_) if !contents.is_torn && contents.ids.iter().any(Option::is_some) => Ok(Some(contents.ids)),
-        _ => bail!("it is empty or truncated, so some rows may have been paid; restore it"),
+        _ => bail!(TRUNCATION_PROBLEM),
     }
 }
 
 /// Lists the directory of `path` and, for a symbolic link, that of its target.
 fn list_sibling_files(path: &Path) -> Result<BTreeSet<PathBuf>> {
     let mut siblings = BTreeSet::new();
-    // A pipe has no canonical path.
-    for path in [std::path::absolute(path), path.canonicalize()].into_iter().flatten() {
+    // A pipe has no canonical path, and its directory has links to whatever else this process has open.
+    let Ok(target) = path.canonicalize() else { return Ok(siblings) };
+    for path in [std::path::absolute(path)?, target] {
         let Some(directory) = path.parent() else { continue };
         for entry in
             fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))?
@@ -158,6 +200,5 @@ fn list_sibling_files(path: &Path) -> Result<BTreeSet<PathBuf>> {
             siblings.insert(entry?.path());
         }
     }
-    siblings.retain(|path| path.is_file());
     Ok(siblings)
 }

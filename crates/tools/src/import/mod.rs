@@ -2,10 +2,14 @@
 
 mod accounts;
 mod batch;
+mod correction;
 mod input;
 mod journal;
+mod lease_scan;
 mod local_evidence;
+mod name;
 mod overlap;
+mod preview;
 mod progress;
 mod queries;
 mod record;
@@ -15,26 +19,30 @@ mod transfers;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::Reader;
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_config::csv_input::ColumnArguments;
-use attestlog_types::Hash;
+use attestlog_types::{Hash, ResultCode};
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
 
 use crate::connection::SubmitArguments;
 use crate::output::OutputArguments;
-use batch::{Batch, BatchName, identify_rows};
+use batch::{Batch, identify_rows};
 use input::{InputRow, compute_rows_digest, read_accounts, read_transfers};
-use journal::{Heading, Journal};
+use journal::{Heading, Journal, read_journal};
 use local_evidence::{ImportPaths, LocalEvidence};
+use name::NameArgument;
 use progress::Progress;
+use queries::AccountTable;
 use record::BatchStore;
 use totals::Expectations;
-use transfers::Payment;
+use transfers::{Payment, Refusal};
 
 const NEW_BATCH_ADVICE: &str = "To pay every row as a new batch, pass a new --batch NAME";
+/// The rejected lines that a dry run repeats in its error. The report has all.
+const MAX_NAMED_LINES: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum ImportKind {
@@ -49,13 +57,16 @@ pub struct ImportArguments {
     kind: ImportKind,
     /// The CSV file. Amounts are integers in minor units.
     file: PathBuf,
-    /// The batch's name, such as 2027-01. A new name pays the same rows again; nothing else does.
-    #[arg(long, value_name = "NAME", value_parser = BatchName::parse, conflicts_with = "journal_path")]
-    batch: Option<BatchName>,
-    /// Check the file and print its control totals. Nothing is sent or written.
+    /// The batch's name, such as 2027-01. Only a new name pays the same rows again.
+    #[arg(long, value_name = "NAME", value_parser = NameArgument::parse)]
+    batch: Option<NameArgument>,
+    /// Also pay rows that another batch has paid in the last 5 days, or since this one began.
+    #[arg(long, requires = "batch")]
+    pay_again: bool,
+    /// Print the control totals, and the rows that would be rejected or repeated. Nothing is sent or written.
     #[arg(long)]
     dry_run: bool,
-    /// Send the batch's rejected rows again, as its next attempt.
+    /// Send the batch's rejected rows again, as its next attempt. With --batch, they may have been corrected.
     #[arg(long)]
     retry_rejected: bool,
     /// Where to write the result of each row [default: FILE.results.csv].
@@ -84,8 +95,9 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     let reader = arguments.submit.cluster.create_reader()?;
     let mut report = json!({"row_count": rows.len(), "checksum": checksum});
     if arguments.kind == ImportKind::Transfers {
+        let accounts = AccountTable::read(&reader, &rows).await?;
         report["unknown_account_row_count"] =
-            totals::resolve_currencies(&reader, &arguments.file, &mut rows).await?.into();
+            totals::resolve_currencies(&accounts, &arguments.file, &mut rows)?.into();
     }
     let mut progress = Progress::new(rows);
     arguments.expectations.check_rows(&progress, checksum).context("nothing was sent")?;
@@ -95,9 +107,24 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
 
     let result = arguments.submit_rows(&reader, paths, checksum, &mut progress).await;
     // After a refusal or a failed lookup the rows' states are unknown, so none is reported.
-    let has_states = result.is_ok() || progress.sent_count > 0;
+    let has_states = progress.sent_count > 0
+        || result.as_ref().err().is_none_or(|error| arguments.dry_run && error.is::<Refusal>());
     if arguments.kind == ImportKind::Transfers {
         report["totals"] = totals::describe_totals(&progress, has_states);
+        let is_compared = result.as_ref().err().is_none_or(|error| error.is::<Refusal>());
+        let lines = progress.repeated_lines.as_ref().filter(|_| is_compared);
+        report["repeated_row_count"] = json!(lines.map(Vec::len));
+        report["repeated_lines"] = json!(lines.filter(|lines| arguments.dry_run && !lines.is_empty()));
+    }
+    let mut rejections = Vec::new();
+    if has_states && arguments.dry_run {
+        // Read after the outcomes, so that the balances include them.
+        let accounts = AccountTable::read(&reader, &progress.rows).await?;
+        let permissions = arguments.submit.read_permissions(&reader).await?;
+        rejections = preview::predict_rejections(&progress, accounts, permissions);
+        let describe =
+            |(line, reason): &(u64, ResultCode)| json!({"line": line, "reason": reason.get_name()});
+        report["rejections"] = rejections.iter().map(describe).collect();
     }
     report["sent_count"] = progress.sent_count.into();
     if has_states {
@@ -116,16 +143,28 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     if let Some(notice) = result?.filter(|_| !arguments.dry_run) {
         tracing::warn!("{notice}");
     }
+    if !rejections.is_empty() {
+        let describe = |(line, reason): &(u64, ResultCode)| format!("line {line} ({})", reason.get_name());
+        bail!(
+            "{} of {} rows would be rejected: {}{}",
+            rejections.len(),
+            progress.rows.len(),
+            Vec::from_iter(rejections.iter().take(MAX_NAMED_LINES).map(describe)).join(", "),
+            if rejections.len() > MAX_NAMED_LINES { ", and the others in the report" } else { "" }
+        );
+    }
     let rejected_count = progress.states.iter().filter(|state| state.is_rejected()).count();
     ensure!(
-        rejected_count == 0 || arguments.dry_run,
+        rejected_count == 0,
         "{rejected_count} of {} rows were rejected; see {}{}",
         progress.rows.len(),
         results_path.display(),
-        if arguments.kind == ImportKind::Transfers {
-            ". --retry-rejected sends only those again"
-        } else {
-            ""
+        match (arguments.kind, &arguments.batch) {
+            (ImportKind::Accounts, _) => "",
+            (_, Some(_)) =>
+                ". --retry-rejected sends only those again, also after you correct them in the file",
+            (_, None) =>
+                ". --retry-rejected sends only those again. Put corrected rows in a file of their own",
         }
     );
     Ok(())
@@ -174,31 +213,32 @@ impl ImportArguments {
             cluster_id: reader.get_genesis().get_cluster_id(),
             rows_digest: compute_rows_digest(&progress.rows),
             row_count: progress.rows.len(),
-            has_batch_record: self.kind == ImportKind::Transfers,
+            has_batch_record: Some(self.kind == ImportKind::Transfers),
         };
         let dry_run_notice = self.dry_run.then(|| "dry run: nothing was sent".to_owned());
         if self.kind == ImportKind::Accounts {
             if let Some(submitter) = &submitter {
                 accounts::open_accounts(progress, reader, submitter, Journal::open(&paths.journal, heading)?)
                     .await?;
+            } else if paths.journal.try_exists()? {
+                let ids = read_journal(&std::fs::File::open(&paths.journal)?, heading)?.ids;
+                progress.resume_ids(reader, None, &ids).await?;
             }
             return Ok(dry_run_notice);
         }
-        let (batch, evidence) = match self.batch.clone() {
-            Some(name) => (Batch { name, content_hash, journal_hash: None }, LocalEvidence::default()),
-            None => {
-                let evidence = LocalEvidence::read(paths, heading);
-                (evidence.identify_batch(content_hash), evidence)
-            }
-        };
+        let evidence = LocalEvidence::read(paths, heading, self.batch.is_some());
         let store = BatchStore::new(reader.clone());
-        let mut payment = Payment { store, submitter: submitter.as_ref(), batch, evidence, progress };
+        let batch = match &self.batch {
+            Some(name) => Batch { name: store.resolve_name(name).await?, content_hash, journal_hash: None },
+            None => evidence.identify_batch(content_hash),
+        };
+        let (submitter, allows_repeats) = (submitter.as_ref(), self.pay_again);
+        let mut payment = Payment { store, submitter, batch, allows_repeats, evidence, progress };
         let first_lease = payment.pay_batch(self.retry_rejected).await?;
         if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {
             return Ok(dry_run_notice);
         }
-        let time =
-            first_lease.map_or(String::new(), |lease| format!(" at {}", overlap::describe_time(lease)));
+        let time = first_lease.map_or(String::new(), |lease| format!(" at {lease}"));
         Ok(Some(format!(
             "nothing was sent: this batch was already imported{time}, and these are its results. {NEW_BATCH_ADVICE}"
         )))

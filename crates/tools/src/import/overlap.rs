@@ -1,146 +1,152 @@
-//! Keeps an edited copy of a file from paying what another batch paid.
+//! Finds the rows that another import has paid, so that neither an edited copy nor a new name repeats them unnoticed.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::fmt;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Error, Result};
+use attestlog_client::Reader;
 use attestlog_types::ResultCode;
-use futures_util::stream::{self, StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep};
+use futures_util::stream::{self, StreamExt};
 
-use super::NEW_BATCH_ADVICE;
-use super::batch::{Batch, BatchName, Lease};
+use super::batch::{Batch, BatchName, Lease, PaymentKey, get_payment_key};
 use super::input::InputRow;
-use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
-use super::record::{BatchHistory, BatchStore};
-use crate::cutoff::format_time;
+use super::lease_scan::scan_lease;
+use super::record::BatchHistory;
 use crate::output::create_progress_bar;
 
-/// The most lookups that an import without a name spends on earlier imports.
-const MAX_LOOKUP_COUNT: usize = 20_000_000;
-const MAX_CONCURRENT_LEASES: usize = 4;
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How long after its id window a lease may stay open before the log counts as stalled.
-const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long, a new name needs `--pay-again` to repeat a row. It spans a long weekend, and less than the week
+/// between two payrolls.
+const RECENT_DAYS: u64 = 5;
+const MAX_CONCURRENT_LEASES: usize = 8;
 
-/// Fails unless it is established that no other batch's lease from `start_index` on has paid any of `rows`, or
-/// ever can. A named batch may repeat other batches, so a lease is compared only if the later batch has no name.
-pub async fn check_other_batches(
-    store: &BatchStore,
-    batch: &Batch,
-    history: &BatchHistory,
-    start_index: u64,
-    rows: &[&InputRow],
-) -> Result<()> {
-    let first_index = history.leases.first().map(|lease| lease.index);
-    let mut leases = store.list_leases(history);
-    leases.retain(|(lease, _)| {
-        lease.index >= start_index.max(first_index.unwrap_or(0))
-            && history.leases.iter().all(|own| own.index != lease.index)
-    });
-    match (&batch.name, first_index) {
-        (BatchName::Named(name), None) => {
-            if let Some(time) = history.same_content_lease.map(describe_time) {
-                tracing::warn!(
-                    "the same rows were imported at {time}; the new batch {name:?} pays them again"
+/// The rows that are about to be sent, compared with what other imports paid.
+pub struct Overlap<'a> {
+    rows: &'a [&'a InputRow],
+    /// For the key of each of `rows`, how often other imports paid it.
+    paid_counts: HashMap<PaymentKey, usize>,
+    /// The first import that paid a row.
+    source: Option<String>,
+    /// Why the comparison is incomplete.
+    failure: Option<Error>,
+}
+
+/// Rows that another import paid, or may have paid.
+pub struct RepeatedRows {
+    pub lines: Vec<u64>,
+    row_count: usize,
+    source: Option<String>,
+    failure: Option<Error>,
+}
+
+impl RepeatedRows {
+    /// Returns whether `lines` has every repeated row.
+    pub fn is_complete(&self) -> bool {
+        self.failure.is_none()
+    }
+}
+
+impl fmt::Display for RepeatedRows {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let paid = self.source.as_ref().zip(self.lines.first()).map(|(source, line)| {
+            format!(
+                "{source} already paid {} of these {} rows (the same debit, credit and amount), the first on line {line}",
+                self.lines.len(),
+                self.row_count
+            )
+        });
+        let failure = self.failure.as_ref().map(|error| format!("{error:#}"));
+        formatter.write_str(&Vec::from_iter(paid.into_iter().chain(failure)).join("; "))
+    }
+}
+
+impl<'a> Overlap<'a> {
+    pub fn new(rows: &'a [&'a InputRow]) -> Self {
+        let paid_counts = rows.iter().map(|row| (get_payment_key(&row.operation), 0)).collect();
+        Self { rows, paid_counts, source: None, failure: None }
+    }
+
+    pub fn has_key(&self, key: &PaymentKey) -> bool {
+        self.paid_counts.contains_key(key)
+    }
+
+    pub fn add_payment(&mut self, key: PaymentKey, describe_source: impl FnOnce() -> String) {
+        if let Some(count) = self.paid_counts.get_mut(&key) {
+            *count += 1;
+            self.source.get_or_insert_with(describe_source);
+        }
+    }
+
+    /// Records that `source` may have paid rows, because of `error`.
+    pub fn add_failure(&mut self, source: &str, error: Error) {
+        self.failure
+            .get_or_insert_with(|| error.context(format!("cannot establish which rows {source} paid")));
+    }
+
+    /// Adds the payments of `leases`, once each has ended.
+    pub async fn add_leases(&mut self, reader: &Reader, leases: &[Lease]) {
+        let progress_bar = create_progress_bar(leases.len() as u64, "earlier imports");
+        let read_payments = async |lease: &Lease| {
+            let mut keys = Vec::new();
+            let result = scan_lease(reader, *lease, |logged| {
+                let key = get_payment_key(&logged.entry.operation);
+                keys.extend(
+                    (logged.entry.result == ResultCode::Committed && self.has_key(&key)).then_some(key),
                 );
+            });
+            (*lease, result.await.map(|()| keys))
+        };
+        // The newest first, since retention has removed the oldest.
+        let mut scans = stream::iter(leases.iter().rev()).map(read_payments).buffered(MAX_CONCURRENT_LEASES);
+        let mut results = Vec::new();
+        while results.last().is_none_or(|(_, result): &(_, Result<_>)| result.is_ok())
+            && let Some(result) = scans.next().await
+        {
+            results.push(result);
+            progress_bar.inc(1);
+        }
+        drop(scans);
+        for (lease, result) in results {
+            let source = format!("the import of {lease}");
+            match result {
+                Ok(keys) => keys.into_iter().for_each(|key| self.add_payment(key, || source.clone())),
+                Err(error) => self.add_failure(&source, error),
             }
+        }
+    }
+
+    /// Fails unless it is established that no other import paid any of the rows.
+    pub fn check_unpaid(mut self) -> Result<(), RepeatedRows> {
+        let mut lines = Vec::new();
+        for row in self.rows {
+            if let Some(count @ 1..) = self.paid_counts.get_mut(&get_payment_key(&row.operation)) {
+                *count -= 1;
+                lines.push(row.line);
+            }
+        }
+        if lines.is_empty() && self.failure.is_none() {
             return Ok(());
         }
-        (BatchName::Unnamed, None) => {
-            if let Some(time) = history.same_content_lease.map(describe_time) {
-                bail!(
-                    "nothing was sent: the same rows were imported at {time}, with --batch or by release 0.1.0. \
-                     To continue that import, pass its --batch name or its --journal. {NEW_BATCH_ADVICE}"
-                );
-            }
-            ensure!(
-                leases.len() * rows.len() <= MAX_LOOKUP_COUNT,
-                "nothing was sent: comparing {} rows with {} earlier imports exceeds {MAX_LOOKUP_COUNT} lookups. \
-                 {NEW_BATCH_ADVICE}",
-                rows.len(),
-                leases.len()
-            );
-        }
-        _ => leases.retain(|(_, is_unnamed)| *is_unnamed),
+        Err(RepeatedRows { lines, row_count: self.rows.len(), source: self.source, failure: self.failure })
     }
-    if rows.is_empty() {
-        return Ok(());
-    }
-    let progress_bar = create_progress_bar(leases.len() as u64, "earlier imports");
-    let check_other =
-        async |(lease, _)| check_lease(store, lease, rows).await.inspect(|()| progress_bar.inc(1));
-    // The newest first, since a copy usually repeats a recent import.
-    stream::iter(leases.into_iter().rev())
-        .map(check_other)
-        .buffered(MAX_CONCURRENT_LEASES)
-        .try_collect()
-        .await
 }
 
-pub fn describe_time(lease: Lease) -> String {
-    format_time(lease.time_ms * 1000)
+/// Returns the earliest time, in milliseconds, of a payment that `batch` must not repeat.
+pub fn compute_min_time_ms(batch: &Batch, now_ms: u64) -> u64 {
+    match batch.name {
+        BatchName::Named(_) => now_ms.saturating_sub(RECENT_DAYS * 86_400_000),
+        BatchName::Unnamed | BatchName::Journal(_) => 0,
+    }
 }
 
-async fn check_lease(store: &BatchStore, lease: Lease, rows: &[&InputRow]) -> Result<()> {
-    // Read first, so that the lookups include every outcome of a finished lease.
-    let is_finished = store.is_finished(lease).await?;
-    if check_unpaid(store, lease, rows).await? && !is_finished {
-        wait_until_closed(store, lease, rows[0]).await?;
-        check_unpaid(store, lease, rows).await?;
-    }
-    Ok(())
-}
-
-/// Returns whether any id of `rows` under `lease` is still open.
-async fn check_unpaid(store: &BatchStore, lease: Lease, rows: &[&InputRow]) -> Result<bool> {
-    let (mut has_open_id, mut paid_lines) = (false, Vec::new());
-    for rows in rows.chunks(LOOKUP_ID_COUNT) {
-        let ids: Vec<_> = rows.iter().map(|row| lease.derive_id(row)).collect();
-        let states = look_up_ids(&store.reader, &ids).await.with_context(|| {
-            format!("the rows may repeat the import of {}. {NEW_BATCH_ADVICE}", describe_time(lease))
-        })?;
-        for (row, state) in rows.iter().zip(states) {
-            match state {
-                IdState::Logged(receipt) if receipt.get_entry().result == ResultCode::Committed => {
-                    paid_lines.push(row.line)
-                }
-                IdState::Open => has_open_id = true,
-                IdState::Logged(_) | IdState::Expired => {}
-            }
-        }
-    }
-    if let Some(line) = paid_lines.first() {
-        bail!(
-            "nothing more was sent: another import at {} already paid {} of these {} rows (the same debit, credit \
-             and amount), the first on line {line}. Remove the paid rows. {NEW_BATCH_ADVICE}",
-            describe_time(lease),
-            paid_lines.len(),
-            rows.len()
-        );
-    }
-    Ok(has_open_id)
-}
-
-/// Waits until the lease is finished or expired. Until then its import may send a row of this one.
-async fn wait_until_closed(store: &BatchStore, lease: Lease, row: &InputRow) -> Result<()> {
-    let genesis = store.reader.get_genesis();
-    let window =
-        Duration::from_millis(u64::from(genesis.id_window_after_ms) + u64::from(genesis.id_window_before_ms));
-    let (time, deadline) = (describe_time(lease), Instant::now() + window + EXPIRY_TIMEOUT);
-    tracing::info!(
-        "waiting up to {window:?} for the unfinished import of {time}; an import with --batch does not wait"
-    );
-    // No import sends this id, so it is open until the lease expires.
-    let probe_id = lease.derive_id(&InputRow { occurrence: u32::MAX, ..*row });
-    while !store.is_finished(lease).await?
-        && !matches!(look_up_ids(&store.reader, &[probe_id]).await?[..], [IdState::Expired])
-    {
-        ensure!(
-            Instant::now() < deadline,
-            "the import of {time} has neither finished nor expired, because the log has stalled; \
-             run the same command again"
-        );
-        sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+/// Returns the leases of other batches with which the rows of a batch have to be compared.
+pub fn select_leases(history: &BatchHistory, min_time_ms: u64) -> Vec<Lease> {
+    let first_index = history.superseded_leases.iter().chain(&history.leases).map(|lease| lease.index).min();
+    // Once these rows have a lease, they have passed the comparison with all before it.
+    let are_rows_new = history.leases.is_empty();
+    let is_selected = |lease: &&Lease| {
+        first_index.is_some_and(|index| lease.index > index)
+            || are_rows_new
+                && (lease.time_ms >= min_time_ms || history.unfinished_copy_leases.contains(lease))
+    };
+    history.other_leases.iter().filter(is_selected).copied().collect()
 }

@@ -53,6 +53,8 @@ pub struct Progress {
     pub sent_count: usize,
     /// The rows whose outcomes an earlier process caused.
     pub resumed_count: usize,
+    /// The lines that repeat another import's payments. `None` if that is unknown.
+    pub repeated_lines: Option<Vec<u64>>,
     /// Receives each id before it is sent.
     pub journal: Option<Journal>,
 }
@@ -60,7 +62,15 @@ pub struct Progress {
 impl Progress {
     pub fn new(rows: Vec<InputRow>) -> Self {
         let states = vec![RowState { id: None, outcome: None, attempt: 1 }; rows.len()];
-        Self { rows, states, attempt: 1, sent_count: 0, resumed_count: 0, journal: None }
+        Self {
+            rows,
+            states,
+            attempt: 1,
+            sent_count: 0,
+            resumed_count: 0,
+            repeated_lines: Some(Vec::new()),
+            journal: None,
+        }
     }
 
     pub fn list_unresolved_groups(&self) -> Vec<Group> {

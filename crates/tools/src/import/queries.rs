@@ -1,22 +1,45 @@
 //! Bulk reads of accounts and outcomes.
 
-use anyhow::{Result, bail};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail};
 use attestlog_client::{LookupResult, Reader, Receipt};
-use attestlog_types::{Currency, TransferId};
+use attestlog_types::{AccountState, TransferId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
+
+use super::input::InputRow;
 
 /// The reader combines concurrent reads into queries of 256 accounts.
 const MAX_CONCURRENT_READS: usize = 2048;
 /// Bounds the receipts in memory.
 pub const LOOKUP_ID_COUNT: usize = 8192;
 
-/// Returns the currency of each account, or `None` if it does not exist.
-pub async fn read_currencies(
-    reader: &Reader,
-    ids: impl Iterator<Item = u64>,
-) -> Result<Vec<Option<Currency>>> {
-    let reads = stream::iter(ids).map(|id| reader.read_account(id)).buffered(MAX_CONCURRENT_READS);
-    Ok(reads.map_ok(|read| read.get_account().map(|account| account.currency)).try_collect().await?)
+/// The accounts that the rows name.
+pub struct AccountTable {
+    /// Sorted.
+    ids: Vec<u64>,
+    /// `None` for an account that does not exist.
+    states: Vec<Option<AccountState>>,
+}
+
+impl AccountTable {
+    pub async fn read(reader: &Reader, rows: &[InputRow]) -> Result<Self> {
+        let ids =
+            Vec::from_iter(BTreeSet::from_iter(rows.iter().flat_map(|row| row.operation.iter_accounts())));
+        let reads = stream::iter(&ids).map(|id| reader.read_account(*id)).buffered(MAX_CONCURRENT_READS);
+        let states = reads.map_ok(|read| read.get_state().copied()).try_collect().await;
+        Ok(Self { states: states.context("cannot read the accounts")?, ids })
+    }
+
+    pub fn find_state(&self, id: u64) -> Option<AccountState> {
+        self.states[self.ids.binary_search(&id).ok()?]
+    }
+
+    pub fn add_to_balance(&mut self, id: u64, amount: i128) {
+        if let Some(state) = self.ids.binary_search(&id).ok().and_then(|index| self.states[index].as_mut()) {
+            state.account.balance += amount;
+        }
+    }
 }
 
 pub enum IdState {

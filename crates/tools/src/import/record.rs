@@ -2,12 +2,14 @@
 //! `docs/import.md` has the layout, and `journal/import-batches.md` the alternatives.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::{Outcome, Reader, Submitter};
 use attestlog_types::{Action, BatchRecord, Domain, Hash, Operation, ResultCode, TransferId};
 
 use super::batch::{Batch, BatchName, Lease};
+use super::name::NameArgument;
 
 const NAME_DOMAIN: Domain = Domain::new("attestlog/2/import-name");
 /// The bytes of a record's `name` that identify the batch. The others identify its journal of release 0.1.0.
@@ -17,11 +19,18 @@ const FINISHED_CODE: u16 = 0;
 /// Only concurrent imports cause a conflict, and a lease that is not closed still expires.
 const MAX_FINISH_ATTEMPTS: usize = 8;
 
+/// The leases of all batches, each list in order, as one batch sees them.
+#[derive(Default)]
 pub struct BatchHistory {
-    /// The batch's leases, in order. It is empty for a new batch.
+    /// The batch's leases since it has had these rows. It is empty for a new batch, and for a new correction.
     pub leases: Vec<Lease>,
-    /// The latest lease that has the same content under another name.
+    /// The batch's leases before that, under the files that corrections replaced.
+    pub superseded_leases: Vec<Lease>,
+    pub other_leases: Vec<Lease>,
+    /// The latest of `other_leases` with the same rows.
     pub same_content_lease: Option<Lease>,
+    /// The leases of the batch of `same_content_lease`, unless it is finished.
+    pub unfinished_copy_leases: Vec<Lease>,
     /// The number of records of all batches.
     pub record_count: u64,
 }
@@ -37,36 +46,46 @@ impl BatchStore {
         Self { reader, records: Default::default() }
     }
 
-    /// Fails if the batch's name is bound to other content.
+    /// Returns the spelling of `name` that the ledger has, or else the normalized one.
+    pub async fn resolve_name(&self, name: &NameArgument) -> Result<BatchName> {
+        self.refresh_records().await?;
+        let names: HashSet<_> = self.records.borrow().iter().map(|record| record.name).collect();
+        let mut spellings = name.list_spellings().into_iter().map(BatchName::Named);
+        let recorded = spellings.find(|spelling| names.contains(&encode_name(spelling, None)));
+        Ok(recorded.unwrap_or_else(|| BatchName::Named(name.normalized.clone())))
+    }
+
     pub async fn load_history(&self, batch: &Batch) -> Result<BatchHistory> {
         let record_count = self.refresh_records().await?;
         let (name, content) =
             (encode_name(&batch.name, batch.journal_hash), truncate_hash(batch.content_hash));
-        let mut history = BatchHistory { leases: Vec::new(), same_content_lease: None, record_count };
-        for (lease, record) in iter_leases(&self.records.borrow()[..record_count as usize]) {
+        let (mut history, records) =
+            (BatchHistory { record_count, ..Default::default() }, self.records.borrow());
+        for (lease, record) in iter_leases(&records) {
             match (record.name[..NAME_BYTES] == name[..NAME_BYTES], record.content == content, &batch.name) {
                 (true, true, _) if record.name == name => history.leases.push(lease),
-                (true, false, BatchName::Named(name)) => bail!(
-                    "the rows changed after batch {name:?} was imported; restore that file to finish the batch, \
-                     and give only new or corrected rows another --batch name"
-                ),
+                (true, false, BatchName::Named(_)) => {
+                    history.superseded_leases.extend(history.leases.drain(..).chain([lease]))
+                }
                 (true, _, BatchName::Journal(_)) => {
                     bail!(
                         "the import journal changed after the ledger recorded it, so some rows may have been paid"
                     )
                 }
-                (_, true, _) => history.same_content_lease = Some(lease),
-                (_, false, _) => {}
+                (_, has_same_content, _) => {
+                    history.other_leases.push(lease);
+                    history.same_content_lease =
+                        has_same_content.then_some(lease).or(history.same_content_lease);
+                }
             }
         }
+        if let Some(last) = history.same_content_lease.filter(|lease| !self.is_finished(*lease)) {
+            let copy_name = records[last.index as usize].name;
+            let leases = iter_leases(&records)
+                .filter(|(_, record)| (record.name, record.content) == (copy_name, content));
+            history.unfinished_copy_leases = leases.map(|(lease, _)| lease).collect();
+        }
         Ok(history)
-    }
-
-    /// Returns the leases among the records that `history` covers, each with whether its batch has no name.
-    pub fn list_leases(&self, history: &BatchHistory) -> Vec<(Lease, bool)> {
-        let (records, unnamed) = (self.records.borrow(), encode_name(&BatchName::Unnamed, None));
-        let leases = iter_leases(&records).take_while(|(lease, _)| lease.index < history.record_count);
-        leases.map(|(lease, record)| (lease, record.name == unnamed)).collect()
     }
 
     /// Returns `None` if another import took `index` first, or the request expired.
@@ -84,11 +103,11 @@ impl BatchStore {
         Ok(time_ms.map(|time_ms| Lease { index, time_ms, attempt }))
     }
 
-    /// Lets other imports proceed before `lease` expires. Any outcome is safe.
+    /// Records that every row of the batch has an outcome, so that other imports need not wait for `lease` to expire.
     pub async fn finish_lease(&self, submitter: &Submitter, batch: &Batch, lease: Lease) -> Result<()> {
-        let window_us = self.reader.get_genesis().get_id_window_us(&TransferId::new(lease.time_ms, 0));
         for _ in 0..MAX_FINISH_ATTEMPTS {
-            if self.reader.get_time_us() > *window_us.end() || self.is_finished(lease).await? {
+            self.refresh_records().await?;
+            if self.is_finished(lease) {
                 return Ok(());
             }
             let index = self.records.borrow().len() as u64;
@@ -103,14 +122,21 @@ impl BatchStore {
         bail!("{MAX_FINISH_ATTEMPTS} batch records in a row conflicted with those of other imports")
     }
 
-    pub async fn is_finished(&self, lease: Lease) -> Result<bool> {
-        let closes_lease =
-            |record: &BatchRecord| (record.code, record.content) == (FINISHED_CODE, encode_index(lease));
-        let is_closed = || self.records.borrow().iter().skip(lease.index as usize).any(closes_lease);
-        if !is_closed() {
-            self.refresh_records().await?;
-        }
-        Ok(is_closed())
+    /// Answers from the records that have been read.
+    pub fn is_finished(&self, lease: Lease) -> bool {
+        let records = self.records.borrow();
+        records
+            .iter()
+            .skip(lease.index as usize)
+            .any(|record| closes_lease(record.code, record.content, lease))
+    }
+
+    /// Returns whether the last lease under `name` is finished.
+    pub fn is_batch_finished(&self, name: &BatchName) -> bool {
+        let (records, name) = (self.records.borrow(), encode_name(name, None));
+        let leases =
+            iter_leases(&records).filter(|(_, record)| record.name[..NAME_BYTES] == name[..NAME_BYTES]);
+        leases.last().is_some_and(|(lease, _)| self.is_finished(lease))
     }
 
     /// Returns the record's time, or `None` if `index` is taken or the request expired.
@@ -152,6 +178,11 @@ impl BatchStore {
         records.extend(new_records.into_iter().skip(added_count));
         Ok(records.len() as u64)
     }
+}
+
+/// `code` and `content` are those of a batch record.
+pub fn closes_lease(code: u16, content: [u8; 16], lease: Lease) -> bool {
+    (code, content) == (FINISHED_CODE, encode_index(lease))
 }
 
 fn iter_leases(records: &[BatchRecord]) -> impl Iterator<Item = (Lease, &BatchRecord)> {

@@ -31,19 +31,26 @@ pub struct StoredResult {
     pub id: TransferId,
     pub key: PaymentKey,
     pub has_outcome: bool,
-    /// False for a file of release 0.1.0.
-    pub has_batch_record: bool,
 }
 
-pub fn visit_results(path: &Path, mut visit: impl FnMut(StoredResult)) -> Result<()> {
-    let mut reader = CsvReader::open(path, &["row", "id", "status"])?;
-    let [_, _, id, debit, credit, amount, _, _, position, _, attempt] =
+/// Visits nothing unless release 0.1.0 wrote the file.
+pub fn visit_released_results(path: &Path, visit: impl FnMut(StoredResult)) -> Result<()> {
+    let reader = open_results(path)?;
+    if reader.has_column("attempt") { Ok(()) } else { visit_results(reader, visit) }
+}
+
+fn open_results(path: &Path) -> Result<CsvReader> {
+    CsvReader::open(path, &["row", "id", "status"])
+}
+
+fn visit_results(mut reader: CsvReader, mut visit: impl FnMut(StoredResult)) -> Result<()> {
+    let [_, _, id, debit, credit, amount, _, _, position, ..] =
         reader.find_columns(RESULT_COLUMNS.map(|(name, _)| name), &ColumnArguments::default())?;
     while let Some(row) = reader.read_row()? {
         if let Ok(id) = row.get_text(id)?.parse() {
             let key = (row.parse_u64(debit)?, row.parse_u64(credit)?, row.parse_u64(amount)?);
             let has_outcome = row.parse_optional_u64(position)?.is_some();
-            visit(StoredResult { id, key, has_outcome, has_batch_record: attempt.is_present() });
+            visit(StoredResult { id, key, has_outcome });
         }
     }
     Ok(())
@@ -85,7 +92,7 @@ fn are_results_included(path: &Path, progress: &Progress) -> bool {
         is_included &=
             !result.has_outcome || states.get(&result.id).is_some_and(|state| state.outcome.is_some());
     };
-    visit_results(path, visit).is_ok() && is_included
+    open_results(path).and_then(|reader| visit_results(reader, visit)).is_ok() && is_included
 }
 
 fn write_table(path: &Path, progress: &Progress) -> Result<()> {

@@ -1,17 +1,16 @@
 //! The currency of each row, and the control totals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::Reader;
+use anyhow::{Context, Result, ensure};
 use attestlog_types::{Currency, Hash};
 use clap::Args;
 use serde_json::{Value, json};
 
 use super::input::InputRow;
 use super::progress::Progress;
-use super::queries::read_currencies;
+use super::queries::AccountTable;
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Control totals, checked before anything is sent")]
@@ -71,30 +70,28 @@ impl Expectations {
 
 /// Checks the `currency` column against both accounts, and fills it where it is absent. Returns the number of rows
 /// that name an unknown account.
-pub async fn resolve_currencies(reader: &Reader, path: &Path, rows: &mut [InputRow]) -> Result<usize> {
-    let accounts =
-        Vec::from_iter(BTreeSet::from_iter(rows.iter().flat_map(|row| row.operation.iter_accounts())));
-    let currencies =
-        read_currencies(reader, accounts.iter().copied()).await.context("cannot read the accounts")?;
-    let mut unknown_count = 0;
+pub fn resolve_currencies(accounts: &AccountTable, path: &Path, rows: &mut [InputRow]) -> Result<usize> {
+    let (mut unknown_count, mut problems) = (0, Vec::new());
     for row in rows {
         let (stated_currency, mut is_known) = (row.currency, true);
         for account in row.operation.iter_accounts() {
-            let currency = currencies[accounts.binary_search(&account).expect("every account was read")];
+            let currency = accounts.find_state(account).map(|state| state.account.currency);
             if let Some((stated, actual)) =
                 stated_currency.zip(currency).filter(|(stated, actual)| stated != actual)
             {
-                bail!(
+                problems.push(format!(
                     "{}: line {}, column currency: value \"{stated}\" differs from {actual}, the currency of account {account}",
                     path.display(),
                     row.line
-                );
+                ));
+                break;
             }
             row.currency = row.currency.or(currency);
             is_known &= currency.is_some();
         }
         unknown_count += usize::from(!is_known);
     }
+    ensure!(problems.is_empty(), problems.join("\n"));
     Ok(unknown_count)
 }
 
