@@ -42,6 +42,31 @@ sequencer gave 200. Overload was not tried.
 the sequencer's refusal, which names the scope, by "no sequencer was accepting" in every tool, and
 `test_client_port_refuses_a_submission_with_a_read_only_token` failed. The client now only records the scopes of each handshake.
 
+## Payments that fail while the log advances
+
+With a full `max_keys`, every keyed payment was `pending` and no status had a problem. The checks above ask whether the log advances, and a
+check for each known cause would miss the next one. So there are two levels:
+
+- **Results.** Every submission of the gateway passes through `Metrics::record_submission`, which keeps each cause of a `pending` or
+  `unauthorized` for 30 s, three times the submitter's timeout. A new `PendingCause` is reported without further work. The messages name no
+  account, because a `monitor` token reads them.
+- **Conditions that only nodes know**, and that also affect clients without a gateway: a full capacity and the quarantine. The gateway asks
+  all sequencers once a second, so that its metric and alert do not depend on somebody reading its status.
+
+Neither fails the readiness probe. One backend with a wrong clock could otherwise take every gateway out of its balancer.
+
+## The state of other nodes
+
+The status page inferred it from the heights of the last votes. When the log stops, those heights all equal the final height, so three dead
+verifiers of seven showed as "100.0%, 7 of 7". Votes say nothing about sequencers and observers, and a certificate leaves out slow but healthy verifiers.
+
+| Source | Defect |
+| --- | --- |
+| Votes with their age | When all sequencers are down, healthy verifiers cast none. |
+| Open peer connections | A paused process keeps them, and verifiers have none to each other. |
+| The browser asks each node | It needs a route to every node, and a wider content security policy. |
+| **The server asks each node on demand** (`/v1/nodes`) | One more peer frame. Nothing is sent while nobody looks, and a cache bounds the rate. |
+
 ## Alerts
 
 A node controls every sample that it exports, including their number and labels.

@@ -7,7 +7,7 @@ import pytest
 from faulty_cluster import PAYEE, PAYER, SEQUENCERS, VERIFIERS, check_gap, full_scale_only
 from local_cluster import make_transfer
 
-from harness.cluster import wait_until
+from harness.cluster import GATEWAY, wait_until
 
 MARKED_CODE = 77
 LOAD_SECONDS = 6
@@ -138,6 +138,7 @@ def test_log_stops_safely_when_blocking_set_differs_on_every_transfer(cluster, s
         return any("execution diverges" in (cluster.fetch_status(name).get("problem") or "") for name in SEQUENCERS)
 
     wait_until(has_diagnosis, "a status names the divergence")
+    wait_until(lambda: cluster.read_metric(GATEWAY, 'problem{kind="quarantine"}'), "the gateway names the quarantine")
     transfer = make_transfer(PAYER, PAYEE, 5)
     assert cluster.submit_transfers(transfer)[0]["status"] == "pending"
     cluster.set_faults(FAULTY_NODES[scope])

@@ -21,7 +21,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::extract::BodyBudgets;
 use crate::problem::PROBLEM_CONTENT_TYPE;
 use crate::reply_budget::ReplyQuotas;
-use crate::routes::create_read_routes;
+use crate::routes::{SurveyCache, create_read_routes};
 use crate::web::create_web_router;
 use crate::{Problem, QueryService};
 
@@ -36,6 +36,7 @@ struct SharedState {
     service: Arc<dyn QueryService>,
     authorizer: TokenAuthorizer,
     body_budgets: BodyBudgets,
+    survey_cache: SurveyCache,
 }
 
 impl ApiState {
@@ -45,8 +46,14 @@ impl ApiState {
         service: Arc<dyn QueryService>,
         authorizer: impl Fn(&str) -> Option<TokenGrant> + Send + Sync + 'static,
     ) -> Self {
-        let body_budgets = BodyBudgets::new();
-        Self(Arc::new(SharedState { genesis, service, authorizer: Box::new(authorizer), body_budgets }))
+        let (body_budgets, survey_cache) = (BodyBudgets::new(), SurveyCache::default());
+        Self(Arc::new(SharedState {
+            genesis,
+            service,
+            authorizer: Box::new(authorizer),
+            body_budgets,
+            survey_cache,
+        }))
     }
 
     pub(crate) fn get_genesis(&self) -> &Genesis {
@@ -59,6 +66,10 @@ impl ApiState {
 
     pub(crate) fn authorize_token(&self, token: &str) -> Option<TokenGrant> {
         (self.0.authorizer)(token)
+    }
+
+    pub(crate) fn get_survey_cache(&self) -> &SurveyCache {
+        &self.0.survey_cache
     }
 
     pub(crate) fn get_body_budgets(&self) -> &BodyBudgets {

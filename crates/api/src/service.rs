@@ -1,16 +1,16 @@
 //! The source of the data behind the HTTP reads.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::health::HealthProblem;
+use attestlog_types::health::{HealthProblem, NodeSummary};
 use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{Answer, BlockSelector, LookupAnswer, Query, QueryError, QueryReply};
 use attestlog_types::{
-    AbsenceStatement, Block, BlockReceipt, Currency, CurrencySource, Genesis, Header, TransferId,
+    AbsenceStatement, Block, BlockReceipt, Currency, CurrencySource, Genesis, Header, NodeIndex, TransferId,
 };
 
 /// Answers reads of final data: a node from its own replica, the gateway through the verifying client.
@@ -32,6 +32,9 @@ pub trait QueryService: Send + Sync + 'static {
         let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error()) };
         Ok(status.problems)
     }
+
+    /// Asks every node for its state, and returns the answers that arrive within `health::SURVEY_TIMEOUT`.
+    async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary>;
 
     /// Called for each request to `/health/ready`.
     fn record_readiness_probe(&self) {}

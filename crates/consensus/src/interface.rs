@@ -150,6 +150,8 @@ pub struct CoreStatus {
     pub certified_height: u64,
     /// Why `final_height` is not rising, or rises only by empty blocks.
     pub stall_reason: Option<StallReason>,
+    /// The envelopes that this sequencer leaves out of its blocks after a divergence.
+    pub quarantined_envelope_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,6 +5,7 @@ use attestlog_clock::ClockMessage;
 use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
 use attestlog_replica::ForwardedBatch;
+use attestlog_types::health::SurveyMessage;
 use attestlog_types::{DecodeError, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -23,6 +24,7 @@ pub enum PeerFrame {
     /// From a sequencer that lacks a quorum: the verifiers that it does not hear, in ascending order.
     SilentVerifiers(Vec<NodeIndex>),
     Clock(ClockMessage),
+    Survey(SurveyMessage),
 }
 
 /// `Query::CommitHeight` between nodes, for the freshness rounds that a node runs for its callers.
@@ -63,6 +65,9 @@ impl PeerFrame {
             FrameKind::SilentVerifiers => borsh::from_slice(payload)
                 .map(Self::SilentVerifiers)
                 .map_err(|error| DecodeError::new(format!("list of silent verifiers: {error}"))),
+            FrameKind::Survey => borsh::from_slice(payload)
+                .map(Self::Survey)
+                .map_err(|error| DecodeError::new(format!("survey message: {error}"))),
         }
     }
 
@@ -98,6 +103,7 @@ impl PeerFrame {
             Self::Forwarded(_) | Self::CommitHeight(_) | Self::Clock(_) | Self::SilentVerifiers(_) => {
                 Lane::Bulk
             }
+            Self::Survey(_) => Lane::Bulk,
         }
     }
 }
@@ -117,6 +123,7 @@ mod tests {
             PeerFrame::Clock(ClockMessage::Request { sent_us: 7 }),
             PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id: 7 }),
             PeerFrame::SilentVerifiers(vec![1, 2]),
+            PeerFrame::Survey(SurveyMessage::Request),
         ];
         for frame in frames {
             let bytes = frame.encode();

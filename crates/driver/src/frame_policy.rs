@@ -57,7 +57,7 @@ impl FrameSummary {
             }
             (FrameKind::Sync, _, Lane::Sync) if tags[1] == SYNC_REPLY_TAG => return Ok(FrameClass::Reply),
             (FrameKind::Sync, _, Lane::Sync)
-            | (FrameKind::CommitHeight | FrameKind::Clock, _, Lane::Bulk) => (true, 0),
+            | (FrameKind::CommitHeight | FrameKind::Clock | FrameKind::Survey, _, Lane::Bulk) => (true, 0),
             (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
                 (is_from_sequencer && !committee.is_sequencer(to), 0)
             }

@@ -29,6 +29,8 @@ pub enum Delivery {
     SilentVerifiers(Vec<NodeIndex>),
     /// For this node's `NodeClock`.
     Clock(ClockMessage),
+    /// For this node's status.
+    Survey(attestlog_types::health::SurveyMessage),
 }
 
 /// Fails if `from` may not send `frame` to this node.
@@ -46,6 +48,7 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
             Delivery::CommitHeight { request_id, height }
         }
         PeerFrame::Clock(message) => Delivery::Clock(message),
+        PeerFrame::Survey(message) => Delivery::Survey(message),
         PeerFrame::SilentVerifiers(verifiers) => {
             if !verifiers.is_sorted_by(|a, b| a < b) {
                 return Err(DecodeError::new("the silent verifiers are not in ascending order"));

@@ -12,8 +12,11 @@ use attestlog_types::{Permissions, PublicKey, Signer, SignerIndex};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::status::read_ledger_problems;
+
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LEDGER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the replacement of a failed sequencer, during which payments are only late.
 const MAX_STALL: Duration = Duration::from_secs(3);
@@ -36,6 +39,7 @@ struct State {
     accepting_time: Option<Instant>,
     /// The outer `None` means that the signer table has not been read yet.
     signer: Option<Option<(SignerIndex, Signer)>>,
+    ledger_problems: Vec<HealthProblem>,
     probe_time: Option<Instant>,
     is_draining: bool,
 }
@@ -52,11 +56,12 @@ impl GatewayHealth {
             state: Mutex::default(),
         });
         tokio::spawn(health.clone().follow_head());
+        tokio::spawn(health.clone().follow_ledger_problems());
         tokio::spawn(health.clone().follow_signer());
         health
     }
 
-    /// Returns what keeps the gateway from paying, and its other problems, most fundamental first.
+    /// Returns what keeps the gateway from paying, and its other problems.
     pub(crate) fn list_problems(&self) -> Vec<HealthProblem> {
         let (state, committee) = (self.state.lock(), self.reader.get_committee());
         let mut problems = PROCESS_PROBLEMS.list_problems();
@@ -73,7 +78,7 @@ impl GatewayHealth {
         problems.extend(self.find_signer_problem(&state));
         problems.extend(self.find_sequencer_problem(&state));
         problems.extend(self.find_finality_problem(&state));
-        problems.sort_by_key(|problem| problem.kind);
+        problems.extend_from_slice(&state.ledger_problems);
         problems
     }
 
@@ -86,6 +91,14 @@ impl GatewayHealth {
         let mut state = self.state.lock();
         state.is_draining = true;
         state.probe_time.map(|time| time.elapsed())
+    }
+
+    async fn follow_ledger_problems(self: Arc<Self>) {
+        loop {
+            let problems = read_ledger_problems(&self.reader).await;
+            self.state.lock().ledger_problems = problems;
+            sleep(LEDGER_POLL_INTERVAL).await;
+        }
     }
 
     async fn follow_head(self: Arc<Self>) {

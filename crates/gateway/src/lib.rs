@@ -3,6 +3,7 @@
 mod block_tail;
 mod command;
 mod epoch_activation;
+mod failures;
 mod health;
 mod metrics;
 mod proofs;

@@ -10,7 +10,10 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::failures::RecentFailures;
+
 pub(crate) struct Metrics {
+    pub failures: RecentFailures,
     submitter: Submitter,
     responses: Family<[(&'static str, u16); 1], Counter>,
     results: Family<[(&'static str, &'static str); 1], Counter>,
@@ -21,7 +24,13 @@ impl Metrics {
     pub fn new(submitter: Submitter) -> Self {
         // 1 ms to 11.6 s, which is past the submitter's timeout.
         let submit_duration = Histogram::new(exponential_buckets(0.001, std::f64::consts::SQRT_2, 28));
-        Self { submitter, responses: Family::default(), results: Family::default(), submit_duration }
+        Self {
+            failures: RecentFailures::default(),
+            submitter,
+            responses: Family::default(),
+            results: Family::default(),
+            submit_duration,
+        }
     }
 
     pub fn count_response(&self, status: StatusCode) {
@@ -29,6 +38,7 @@ impl Metrics {
     }
 
     pub fn record_submission(&self, outcomes: &[Outcome], duration: Duration) {
+        self.failures.record_outcomes(outcomes);
         self.submit_duration.observe(duration.as_secs_f64());
         for run in outcomes.chunk_by(|first, second| first.get_status() == second.get_status()) {
             self.results.get_or_create(&[("status", run[0].get_status())]).inc_by(run.len() as u64);

@@ -1,5 +1,6 @@
 //! The reads of the HTTP API through the verifying client, at a height that never decreases.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,15 +9,15 @@ use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::health::{HealthProblem, ProblemKind};
+use attestlog_types::health::{HealthProblem, NodeSummary, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
-use attestlog_types::{Currency, CurrencySource, Genesis, Header, TransferId};
+use attestlog_types::{Currency, CurrencySource, Genesis, Header, NodeIndex, TransferId};
 
 use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::proofs::prove_lookup;
-use crate::status::read_status;
+use crate::status::{read_node_statuses, read_status};
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -210,6 +211,8 @@ impl VerifiedReads {
                 "waiting for a quorum of verifiers to confirm the final height",
             ));
         }
+        problems.extend(self.metrics.failures.list_problems());
+        problems.sort_by_key(|problem| problem.kind);
         problems
     }
 }
@@ -262,6 +265,11 @@ impl QueryService for VerifiedReads {
 
     async fn list_problems(&self) -> Result<Vec<HealthProblem>, QueryError> {
         Ok(self.collect_problems())
+    }
+
+    async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {
+        let statuses = read_node_statuses(&self.reader, self.reader.get_committee().get_nodes()).await;
+        statuses.iter().map(|(node, reply)| (*node, (&reply.status).into())).collect()
     }
 
     fn record_readiness_probe(&self) {

@@ -7,7 +7,7 @@ use attestlog_client::Reader;
 use attestlog_config::GATEWAY_NAME;
 use attestlog_types::NodeIndex;
 use attestlog_types::health::{
-    HealthProblem, ProblemKind, describe_clock_offset, describe_problems, format_list,
+    HealthProblem, ProblemKind, SURVEY_TIMEOUT, describe_clock_offset, describe_problems, format_list,
 };
 use attestlog_types::protocol_version::get_supported_versions;
 use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, QueryReply};
@@ -17,9 +17,9 @@ use futures_util::future::join_all;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a status request waits for the sequencer's votes and latency, which it can do without.
 const CLAIMS_TIMEOUT: Duration = Duration::from_millis(200);
-/// How long a status request waits for every node's status while the log has stopped.
-const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CLAIM_BYTES: usize = 1024;
+/// The nodes' problems that fail the gateway's requests while the log advances. It reports them under their own kinds.
+const LEDGER_KINDS: [ProblemKind; 2] = [ProblemKind::CapacityFull, ProblemKind::Quarantine];
 
 /// The head, view and sequencer are those of a verified certificate. The votes, the latency and `history_safe` are that
 /// sequencer's claim, and no claim affects `ready`.
@@ -28,7 +28,9 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     let mut status =
         NodeStatus { name: GATEWAY_NAME.into(), sequencer: NodeIndex::MAX, ..NodeStatus::default() };
     let is_stalled = problems.iter().any(|problem| problem.kind == ProblemKind::NoFinality);
-    match reader.with_timeout(HEAD_TIMEOUT).read_finality(BlockSelector::Latest).await {
+    // The head of a stalled log supplies only the view.
+    let head_timeout = if is_stalled { CLAIMS_TIMEOUT } else { HEAD_TIMEOUT };
+    match reader.with_timeout(head_timeout).read_finality(BlockSelector::Latest).await {
         Ok(head) => {
             status.view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
             let epochs = reader.get_epochs();
@@ -65,15 +67,42 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
 }
 
+pub(crate) struct StatusReply {
+    pub status: NodeStatus,
+    /// How far the node's time is ahead of the gateway's.
+    clock_offset_us: i128,
+}
+
+/// Returns the replies of those `nodes` that answer within `SURVEY_TIMEOUT`.
+pub(crate) async fn read_node_statuses(
+    reader: &Reader,
+    nodes: impl Iterator<Item = NodeIndex>,
+) -> BTreeMap<NodeIndex, StatusReply> {
+    let reader = &reader.with_timeout(SURVEY_TIMEOUT);
+    let replies = join_all(nodes.map(|node| async move {
+        let status = reader.read_status(node).await.ok()?;
+        let clock_offset_us = i128::from(status.clock_us) - i128::from(reader.get_time_us());
+        Some((node, StatusReply { status, clock_offset_us }))
+    }));
+    replies.await.into_iter().flatten().collect()
+}
+
+/// Returns the problems of `LEDGER_KINDS` that any sequencer claims, so that no single one can hide them.
+pub(crate) async fn read_ledger_problems(reader: &Reader) -> Vec<HealthProblem> {
+    let replies = read_node_statuses(reader, reader.get_committee().get_sequencers()).await;
+    let find_claim = |kind| {
+        let quote = |(node, reply): (&NodeIndex, &StatusReply)| {
+            quote_claims(reader, *node, &reply.status, |claimed_kind| claimed_kind == kind)
+        };
+        replies.iter().find_map(quote).map(|message| HealthProblem::new(kind, message))
+    };
+    LEDGER_KINDS.into_iter().filter_map(find_claim).collect()
+}
+
 /// Asks every node, and names those that do not answer, those whose clocks are off and a sequencer's problems.
 async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
-    let (committee, reader) = (reader.get_committee(), &reader.with_timeout(DIAGNOSIS_TIMEOUT));
-    let replies = join_all(committee.get_nodes().map(|node| async move {
-        let status = reader.read_status(node).await.ok()?;
-        Some((node, (i128::from(status.clock_us) - i128::from(reader.get_time_us()), status)))
-    }))
-    .await;
-    let replies = BTreeMap::from_iter(replies.into_iter().flatten());
+    let committee = reader.get_committee();
+    let replies = read_node_statuses(reader, committee.get_nodes()).await;
     let get_reply = |node: NodeIndex| replies.get(&node);
     let get_name = |node: NodeIndex| &committee.get_node(node).name;
     let mut messages = Vec::new();
@@ -83,10 +112,10 @@ async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
     if !unreachable_names.is_empty() {
         messages.push(format!("the gateway has no answer from {unreachable_names}"));
     }
-    let mut offsets_us: Vec<_> = replies.values().map(|(offset_us, _)| *offset_us).collect();
+    let mut offsets_us: Vec<_> = replies.values().map(|reply| reply.clock_offset_us).collect();
     offsets_us.sort_unstable();
     let wrong_clocks = format_list(committee.get_nodes().filter_map(|node| {
-        let offset_us = get_reply(node)?.0 - offsets_us[offsets_us.len() / 2];
+        let offset_us = get_reply(node)?.clock_offset_us - offsets_us[offsets_us.len() / 2];
         (offset_us.abs() > 1_000 * i128::from(committee.max_clock_skew_ms)).then(|| {
             format!(
                 "the clock of {} is {} the nodes' median",
@@ -99,16 +128,26 @@ async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
         messages.push(wrong_clocks);
     }
     let sequencer_problem =
-        committee.get_sequencers().find_map(|node| quote_problems(reader, node, &get_reply(node)?.1));
+        committee.get_sequencers().find_map(|node| quote_problems(reader, node, &get_reply(node)?.status));
     let reports = messages.into_iter().map(|message| HealthProblem::new(ProblemKind::NodeReport, message));
     reports.chain(sequencer_problem).collect()
 }
 
 fn quote_problems(reader: &Reader, node: NodeIndex, claims: &NodeStatus) -> Option<HealthProblem> {
-    let text = describe_problems(&claims.problems)?;
-    let text = &text[..text.floor_char_boundary(MAX_CLAIM_BYTES)];
-    Some(HealthProblem::new(
-        ProblemKind::NodeReport,
-        format!("{} reports: {text}", reader.get_node_name(node)),
+    let message = quote_claims(reader, node, claims, |kind| !LEDGER_KINDS.contains(&kind))?;
+    Some(HealthProblem::new(ProblemKind::NodeReport, message))
+}
+
+fn quote_claims(
+    reader: &Reader,
+    node: NodeIndex,
+    claims: &NodeStatus,
+    is_selected: impl Fn(ProblemKind) -> bool,
+) -> Option<String> {
+    let text = describe_problems(claims.problems.iter().filter(|problem| is_selected(problem.kind)))?;
+    Some(format!(
+        "{} reports: {}",
+        reader.get_node_name(node),
+        &text[..text.floor_char_boundary(MAX_CLAIM_BYTES)]
     ))
 }

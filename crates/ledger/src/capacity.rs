@@ -1,5 +1,6 @@
 //! The limits on what every node keeps.
 
+use attestlog_types::SignerIndex;
 use attestlog_types::epoch::EpochLimits;
 use attestlog_types::tables::{Resource, Usage};
 
@@ -38,4 +39,6 @@ pub struct CapacityUsage {
     pub total: Usage,
     /// For each resource, the usage of the signer that has the most of it.
     pub largest_share: Usage,
+    /// By `Resource`: the signer of `largest_share`.
+    pub largest_signers: [SignerIndex; Resource::ALL.len()],
 }

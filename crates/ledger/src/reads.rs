@@ -10,7 +10,7 @@ use attestlog_types::state::{
 };
 use attestlog_types::tables::{AccountState, BatchRecord, Hold, Resource, TableId, Usage};
 use attestlog_types::terms_proof::{TermsProof, TreeReader};
-use attestlog_types::{Account, AccountMultiproof, Currency, Hash, Header, TransferId};
+use attestlog_types::{Account, AccountMultiproof, Currency, Hash, Header, SignerIndex, TransferId};
 use rayon::prelude::*;
 
 use crate::rules::TOTAL_USAGE_SLOT;
@@ -121,18 +121,21 @@ impl Ledger {
         Ok((count, records.collect::<Result<_, _>>()?))
     }
 
-    /// Returns the capacity and its usage at the tip, for metrics. Unlike other reads, it checks nothing.
+    /// Returns the capacity and its usage at the tip, for metrics and the status. Unlike other reads, it checks nothing.
     pub fn get_capacity_usage(&self) -> CapacityUsage {
         let mut total: Usage = self.state.read_record(TOTAL_USAGE_SLOT);
         total.0[Resource::Accounts as usize] = self.get_account_count();
         let signer_slots = TOTAL_USAGE_SLOT + 1..self.state.tables.get_cells(TableId::Usage).len() as u32;
-        let largest_share = signer_slots.map(|slot| self.state.read_record(slot)).fold(
-            Usage::default(),
-            |largest, usage: Usage| {
-                Usage(std::array::from_fn(|resource| largest.0[resource].max(usage.0[resource])))
-            },
-        );
-        CapacityUsage { capacity: self.history.get_tip().registry.get_capacity(), total, largest_share }
+        let (mut largest_share, mut largest_signers) = (Usage::default(), [0; Resource::ALL.len()]);
+        for (signer, slot) in (0..=SignerIndex::MAX).zip(signer_slots) {
+            for (resource, count) in self.state.read_record::<Usage>(slot).0.into_iter().enumerate() {
+                if count > largest_share.0[resource] {
+                    (largest_share.0[resource], largest_signers[resource]) = (count, signer);
+                }
+            }
+        }
+        let capacity = self.history.get_tip().registry.get_capacity();
+        CapacityUsage { capacity, total, largest_share, largest_signers }
     }
 
     /// Proves the record of account `id` at a recent `height`; see `PROVABLE_FINAL_HEIGHTS`.

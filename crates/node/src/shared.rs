@@ -21,7 +21,7 @@ use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
 use crate::reports::ReportLog;
-use crate::status::StatusBoard;
+use crate::status::{PeerSurvey, StatusBoard};
 
 #[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every execution and sync")]
 pub enum Event {
@@ -47,6 +47,7 @@ pub struct Shared {
     pub liveness: VerifierLiveness,
     pub reports: ReportLog,
     pub status: Mutex<StatusBoard>,
+    pub survey: PeerSurvey,
     /// The published height, or `None` while the node must not answer reads.
     pub readable_height: watch::Sender<Option<u64>>,
     /// A copy of the replica's, for the tasks that wait for changes.

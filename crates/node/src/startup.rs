@@ -86,6 +86,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         metrics,
         status: Default::default(),
         readable_height: watch::Sender::new(None),
+        survey: Default::default(),
         commit_heights: CommitHeightExchange::new(),
         events: event_sender,
         peer_inbox: PeerInbox::default(),
@@ -122,6 +123,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let receiver = Arc::new(PeerReceiver::new(shared.clone()));
     let network = PeerNetwork::start(directory.load_peer_config(&membership)?, runtimes, receiver)?;
     start_epoch_threads(&shared, directory, &network)?;
+    shared.survey.set_network(network.clone());
     shared.commit_heights.set_network(network.clone());
     start_clock(&shared, network.clone())?;
     start_catch_up_server(&shared, network.clone())?;

@@ -2,14 +2,17 @@
 
 mod problems;
 mod quorum;
+mod survey;
 
 use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
+use attestlog_ledger::CapacityUsage;
 use attestlog_network::{Lane, PeerNetwork};
 use attestlog_types::health::{HeadTracker, ProblemBoard};
 use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
 use attestlog_types::{Committee, VIEWS_PER_EPOCH};
+pub use survey::PeerSurvey;
 
 use crate::metrics::LivenessMetrics;
 use crate::shared::Shared;
@@ -36,6 +39,8 @@ pub struct StatusBoard {
     /// The last one that this sequencer sent, or that this other node received.
     silence_report: Option<quorum::SilenceReport>,
     head: HeadTracker,
+    /// As of the last housekeeping that found the ledger unlocked.
+    capacity_usage: Option<CapacityUsage>,
     housekeeping_monotonic_us: Option<u64>,
 }
 
@@ -157,8 +162,10 @@ impl Shared {
             .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
         board.head.record_height(head.height, now_us);
         // The core is ready for a moment before it learns of the failed load.
-        let has_ledger = || self.replica.ledger.try_read().is_some_and(|ledger| ledger.is_some());
-        board.state_load_error.take_if(|_| is_latest && has_ledger());
+        let usage =
+            self.replica.ledger.try_read().and_then(|ledger| Some(ledger.as_ref()?.get_capacity_usage()));
+        board.state_load_error.take_if(|_| is_latest && usage.is_some());
+        board.capacity_usage = usage.or(board.capacity_usage);
     }
 
     /// The driver calls it several times a second.

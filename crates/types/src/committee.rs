@@ -177,6 +177,11 @@ impl Committee {
         3 * u128::from(stake) > 2 * u128::from(self.total_stake)
     }
 
+    /// Returns the least stake that is a quorum.
+    pub fn get_quorum_stake(&self) -> u64 {
+        (2 * u128::from(self.get_total_stake()) / 3 + 1) as u64
+    }
+
     /// Returns whether verifiers with `stake` include an honest one.
     pub fn is_blocking(&self, stake: u64) -> bool {
         3 * u128::from(stake) >= u128::from(self.total_stake)

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{IntoStaticStr, VariantArray};
+
+use crate::wire::NodeStatus;
 
 /// The class of a problem, most fundamental first. Its name is a metric label that alerts select, so it
 /// never changes. `docs/health.md` lists every kind.
@@ -49,6 +52,14 @@ pub enum ProblemKind {
     /// The gateway sees no new final block.
     NoFinality,
     NotVoting,
+    /// The ledger rejects operations that need a capacity, or a signer's share of one.
+    CapacityFull,
+    /// A sequencer leaves out envelopes on whose execution the verifiers disagree.
+    Quarantine,
+    /// The gateway has recently answered `pending`.
+    PendingResults,
+    /// The gateway has recently answered `unauthorized`.
+    UnauthorizedResults,
     /// Too few nodes hold some final blocks.
     HistoryAtRisk,
     /// A quorum of verifiers has taken away the turns of a sequencer.
@@ -72,6 +83,10 @@ impl ProblemKind {
         !matches!(
             self,
             Self::ClockSkew
+                | Self::CapacityFull
+                | Self::Quarantine
+                | Self::PendingResults
+                | Self::UnauthorizedResults
                 | Self::HistoryAtRisk
                 | Self::SequencerSkipped
                 | Self::Maintenance
@@ -95,8 +110,8 @@ impl HealthProblem {
 }
 
 /// Returns the messages as one text, or `None` without problems.
-pub fn describe_problems(problems: &[HealthProblem]) -> Option<String> {
-    let messages: Vec<_> = problems.iter().map(|problem| problem.message.as_str()).collect();
+pub fn describe_problems<'a>(problems: impl IntoIterator<Item = &'a HealthProblem>) -> Option<String> {
+    let messages: Vec<_> = problems.into_iter().map(|problem| problem.message.as_str()).collect();
     (!messages.is_empty()).then(|| messages.join("; "))
 }
 
@@ -129,6 +144,36 @@ impl ProblemBoard {
 pub static PROCESS_PROBLEMS: ProblemBoard = ProblemBoard::new();
 /// How many log lines standard error did not take.
 pub static DROPPED_LOG_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// How long a server waits for the nodes that it asks for their state.
+pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a node claims about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeSummary {
+    /// The final height, while the node answers reads.
+    pub height: Option<u64>,
+    pub is_voting: bool,
+    /// The most fundamental problem that blocks readiness.
+    pub problem: Option<ProblemKind>,
+}
+
+impl From<&NodeStatus> for NodeSummary {
+    fn from(status: &NodeStatus) -> Self {
+        Self {
+            height: status.head.map(|head| head.height),
+            is_voting: status.voting,
+            problem: status.problems.iter().map(|problem| problem.kind).find(|kind| kind.blocks_readiness()),
+        }
+    }
+}
+
+/// Lets a node list the state of its peers.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SurveyMessage {
+    Request,
+    Reply(NodeSummary),
+}
 
 /// Follows the final head on a monotonic clock, which tells a stopped log from a wrong wall clock.
 #[derive(Default)]

@@ -6,6 +6,7 @@ mod blocks;
 mod freshness;
 mod holds;
 mod log;
+mod nodes;
 mod query;
 mod status;
 mod transfers;
@@ -15,6 +16,7 @@ use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
 use axum::middleware::from_fn_with_state;
 pub use background::{ReadClass, acquire_read_slot};
 use background::{acquire_slot_at, render_large_reply};
+pub(crate) use nodes::SurveyCache;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -38,6 +40,7 @@ pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
         // The layer applies to the routes above it.
         .route_layer(from_fn_with_state(state.clone(), background::serve_in_background))
         .routes(routes!(status::get_status))
+        .routes(routes!(nodes::get_nodes))
         .routes(routes!(status::get_genesis))
         .routes(routes!(status::get_reports))
         .routes(routes!(status::get_metrics))

@@ -35,7 +35,7 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
     let service = MockService::new(&[3, 1]);
     let description = service.send("GET", "/openapi.json", None, "").await.json;
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 15);
+    assert_eq!(paths.len(), 16);
     for (path, item) in paths {
         let (method, uri, body) = make_example_request(path);
         let responses = &item[method.to_lowercase()]["responses"];
@@ -60,7 +60,8 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
             assert_matches_schema(&description, schema, &reply.json);
         }
         service.send(method, &uri, Some("submit"), body.clone()).await.assert_problem(403, "scope");
-        let expected_status = if ["/metrics", "/v1/status"].contains(&path.as_str()) { 200 } else { 403 };
+        let expected_status =
+            if ["/metrics", "/v1/status", "/v1/nodes"].contains(&path.as_str()) { 200 } else { 403 };
         assert_eq!(service.send(method, &uri, Some("monitor"), body).await.status, expected_status, "{uri}");
     }
 }

@@ -1,5 +1,6 @@
 //! A query service over a log in memory, and requests to a router over it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use attestlog_api::{ApiState, QueryService, async_trait, create_router};
 use attestlog_config::Scope;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::health::{NodeSummary, ProblemKind};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
 use attestlog_types::wire::*;
 use attestlog_types::*;
@@ -211,6 +213,10 @@ impl MockService {
 
 #[async_trait]
 impl QueryService for MockService {
+    async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {
+        [(0, NodeSummary { height: Some(2), is_voting: false, problem: Some(ProblemKind::Replay) })].into()
+    }
+
     async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {
         let get_height = || self.blocks.borrow().len() as u64;
         if query != Query::Status {

@@ -74,6 +74,10 @@ impl DivergenceState {
         self.quarantine.iter().map(|(envelope, _)| *envelope).collect()
     }
 
+    pub fn count_quarantined_envelopes(&self, now_us: u64) -> usize {
+        self.quarantine.len() - self.quarantine.partition_point(|(_, expiry_us)| *expiry_us <= now_us)
+    }
+
     pub fn record_final_block(&mut self, block: &Block) {
         self.quarantine_streak
             .take_if(|streak| block.get_height() >= streak.divergence.0 && !block.get_results().is_empty());

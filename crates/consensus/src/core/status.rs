@@ -31,6 +31,7 @@ impl Core {
             final_height,
             certified_height,
             stall_reason: self.find_stall_reason(),
+            quarantined_envelope_count: self.divergence.count_quarantined_envelopes(self.clock.get_now_us()),
         }
     }
 

@@ -1,14 +1,16 @@
 //! A node that censors a signer or lies on the client port.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_api::{QueryService, async_trait};
 use attestlog_replica::Replica;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::health::NodeSummary;
 use attestlog_types::wire::{
     Answer, LookupAnswer, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
-use attestlog_types::{AbsenceStatement, Account, Envelope, ResultCode};
+use attestlog_types::{AbsenceStatement, Account, Envelope, NodeIndex, ResultCode};
 use bytes::Bytes;
 use serde::Deserialize;
 
@@ -67,6 +69,10 @@ impl QueryService for LyingService {
             tracing::warn!(?lie, "lied to a client");
         }
         Ok(reply)
+    }
+
+    async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {
+        self.service.survey_nodes().await
     }
 
     fn get_epochs(&self) -> EpochChain {

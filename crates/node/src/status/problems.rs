@@ -1,7 +1,9 @@
 //! Finds the problems that a node reports.
 
 use attestlog_consensus::{CoreStatus, StallReason, Time};
+use attestlog_ledger::CapacityUsage;
 use attestlog_types::health::{HealthProblem, PROCESS_PROBLEMS, ProblemKind};
+use attestlog_types::tables::Resource;
 
 use super::StatusBoard;
 use crate::shared::Shared;
@@ -21,6 +23,10 @@ impl Shared {
             Some(core) => self.find_core_problem(board, &core, now),
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
         });
+        problems.extend(board.core.and_then(find_quarantine_problem));
+        if let Some(usage) = &board.capacity_usage {
+            problems.extend(Resource::ALL.into_iter().filter_map(|it| find_capacity_problem(usage, it)));
+        }
         let failed_tasks = self.replica.chain.get_reader().list_maintenance_problems();
         problems.extend(
             failed_tasks.into_iter().map(|message| HealthProblem::new(ProblemKind::Maintenance, message)),
@@ -91,4 +97,41 @@ fn find_driver_problem(board: &StatusBoard, now: Time) -> Option<HealthProblem> 
         let message = format!("the consensus thread has handled no event for {} s", age_us / 1_000_000);
         HealthProblem::new(ProblemKind::Unresponsive, message)
     })
+}
+
+fn find_quarantine_problem(core: CoreStatus) -> Option<HealthProblem> {
+    let count = core.quarantined_envelope_count;
+    (count > 0).then(|| {
+        let message = format!(
+            "envelopes in quarantine: {count}, whose operations stay `pending` because the verifiers disagree on \
+             their execution (see /v1/reports)"
+        );
+        HealthProblem::new(ProblemKind::Quarantine, message)
+    })
+}
+
+fn find_capacity_problem(usage: &CapacityUsage, resource: Resource) -> Option<HealthProblem> {
+    let (index, name) = (resource as usize, resource.get_name());
+    let (total, limit) = (usage.total.0[index], usage.capacity.get_total(resource));
+    let (share, share_limit) = (usage.largest_share.0[index], usage.capacity.get_signer_share(resource));
+    let consequence = match resource {
+        Resource::Accounts => "`open_account` is rejected",
+        Resource::Holds => "a new hold is rejected",
+        Resource::Keys => "a request with a new idempotency key stays `pending`",
+        Resource::BatchRecords => "an import cannot proceed",
+    };
+    let message = if total >= limit {
+        format!(
+            "max_{name} = {limit} is full, with {total} in use, so {consequence}: raise it in a new epoch"
+        )
+    } else if share >= share_limit {
+        let (signer, percent) = (usage.largest_signers[index], usage.capacity.signer_share_percent);
+        format!(
+            "signer {signer} has filled its share of max_{name} = {limit}, with {share} in use, so for that signer \
+             {consequence}: raise that limit or signer_share_percent = {percent} in a new epoch"
+        )
+    } else {
+        return None;
+    };
+    Some(HealthProblem::new(ProblemKind::CapacityFull, message))
 }

@@ -48,7 +48,7 @@ impl Shared {
     pub(super) fn describe_missing_quorum(&self, board: &StatusBoard, view: u64, now_us: u64) -> String {
         let (committee, node) = (&self.replica.get_committee(), self.replica.node);
         let total_stake = committee.get_total_stake();
-        let quorum_stake = 2 * u128::from(total_stake) / 3 + 1;
+        let quorum_stake = committee.get_quorum_stake();
         let summary = format!(
             "the log has stopped in view {view}: a quorum needs stake {quorum_stake} of {total_stake}"
         );

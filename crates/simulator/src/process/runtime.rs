@@ -218,6 +218,7 @@ impl NodeRuntime {
             Delivery::Reply(_) | Delivery::CommitHeight { .. } => {
                 unreachable!("no simulated node runs a freshness round")
             }
+            Delivery::Survey(_) => unreachable!("no simulated node surveys its peers"),
         }
     }
 
