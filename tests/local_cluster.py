@@ -115,6 +115,15 @@ class LocalCluster(Cluster, ExitStack):
             os.kill(pids[name], signal.SIGKILL)
         wait_until(lambda: not self.get_pids().keys() & names, f"{names} have exited")
 
+    @contextmanager
+    def pause_process(self, name):
+        pid = self.get_pids()[name]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def send_raw_request(self, server, path, body=None, token=None):
         """Returns the status code, the headers and the body. `token` defaults to the cluster's, and "" sends none."""
         token = self.token if token is None else token

@@ -3,6 +3,8 @@
 import http.client
 import itertools
 import json
+import struct
+import uuid
 from contextlib import closing
 
 from harness.cluster import GATEWAY, wait_until
@@ -14,6 +16,11 @@ ACCOUNT_IDS = itertools.count(2**53 + 1, 2)
 
 def make_operation(kind, **fields):
     return {"kind": kind, "id": generate_id(), **fields}
+
+
+def encode_transfer():
+    """Returns the canonical encoding of a transfer of 1 from account 1 to account 2."""
+    return uuid.UUID(generate_id()).bytes + struct.pack("<3Q16xHBB", 1, 2, 1, 0, 0, 0)
 
 
 def send_operations(cluster, *operations, key=None, token=None, server=GATEWAY, route="operations", query=""):

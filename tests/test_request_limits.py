@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from harness_cluster import expect_no_entries
 from local_cluster import make_transfer, start_cluster
+from operation_requests import encode_transfer
 
 from harness.cluster import GATEWAY
 from harness.workload import generate_id
@@ -99,9 +100,21 @@ def test_long_string_is_refused_without_being_quoted(cluster, server, path, temp
         assert re.fullmatch(r"(\S+: )?the string at offset \d+ exceeds \d+ bytes", problem["detail"])
 
 
-def encode_transfer():
-    """Returns the canonical encoding of a transfer of 1 from account 1 to account 2."""
-    return uuid.UUID(generate_id()).bytes + struct.pack("<3Q16xHBB", 1, 2, 1, 0, 0, 0)
+@pytest.mark.parametrize(
+    ("prefix", "unit"),
+    [
+        ('{"operations":[{"amount":', "9"),
+        ('{"operations":[{"amount":[', "0,"),
+        ('{"operations":[{"kind":{"void":[', "0,"),
+        ('{"operations":[{"unknown":[', "{},"),
+        ('{"operations":[{', '"code":null,'),
+        ('{"operations":', "["),
+        ("[[", "{},"),
+    ],
+)
+def test_long_number_or_nested_value_is_refused_without_being_built(cluster, prefix, unit):
+    for problem in collect_refusals(cluster, GATEWAY, "/v1/operations", fill_body(prefix, unit, "").encode()):
+        assert problem["status"] in (400, 413, 422)
 
 
 def test_binary_submission_is_refused_at_its_length_prefixes(cluster):

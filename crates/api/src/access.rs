@@ -16,7 +16,7 @@ pub struct ReadAccess;
 /// Requires the `monitor` or the `read` scope.
 pub struct MonitorAccess;
 /// Requires the `relay` or the `submit` scope.
-pub struct RelayAccess;
+pub struct RelayAccess(pub TokenGrant);
 /// Requires the `submit` scope.
 pub struct SubmitAccess(pub TokenGrant);
 /// Requires a scope for which a gateway signs some kind of operation.
@@ -60,8 +60,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for RelayAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Relay, Scope::Submit])
-            .map(|_| Self)
+        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Relay, Scope::Submit]).map(Self)
     }
 }
 

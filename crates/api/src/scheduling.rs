@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use attestlog_types::wire::QueryError;
 pub use fair_semaphore::{FairPermit, FairSemaphore};
-pub(crate) use quota::{Quota, QuotaPermit};
+pub use quota::{Quota, QuotaPermit};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 

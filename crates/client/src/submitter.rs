@@ -212,6 +212,10 @@ impl Submitter {
         self.shared.config.max_in_flight_operations as usize - self.shared.in_flight.available_permits()
     }
 
+    pub fn get_config(&self) -> &SubmitterConfig {
+        &self.shared.config
+    }
+
     pub fn get_statistics(&self) -> SubmitterStatistics {
         self.shared.statistics.lock().clone()
     }

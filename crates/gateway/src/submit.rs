@@ -1,5 +1,6 @@
 //! `POST /v1/transfers`, `POST /v1/operations` and `POST /v1/envelopes`.
 
+mod admission;
 mod binary;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use utoipa_axum::routes;
 
 use crate::metrics::Metrics;
 use crate::request::{EnvelopeRequest, KeyHeader, OperationRequest, TransferRequest, check_receipt_count};
+use admission::Admission;
 
 /// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
 const MAX_INLINE_RECEIPTS: usize = 64;
@@ -31,6 +33,7 @@ struct SubmitState(Arc<SharedState>);
 
 struct SharedState {
     api_state: ApiState,
+    admission: Admission,
     submitter: Submitter,
     background_reader: Reader,
     metrics: Arc<Metrics>,
@@ -48,13 +51,20 @@ pub(crate) fn create_submit_routes(
     metrics: Arc<Metrics>,
 ) -> OpenApiRouter {
     let background_reader = submitter.get_reader().create_isolated_reader();
+    let admission = Admission::new(submitter.get_config().max_in_flight_operations as usize);
     OpenApiRouter::new()
         .routes(routes!(submit_transfers))
         .routes(routes!(submit_operations))
         .routes(routes!(submit_envelope))
         .routes(routes!(binary::submit_binary_operations))
         .routes(routes!(binary::submit_binary_envelope))
-        .with_state(SubmitState(Arc::new(SharedState { api_state, submitter, background_reader, metrics })))
+        .with_state(SubmitState(Arc::new(SharedState {
+            api_state,
+            admission,
+            submitter,
+            background_reader,
+            metrics,
+        })))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -102,7 +112,7 @@ async fn submit_operations(
 #[utoipa::path(post, path = "/v1/envelopes", params(SubmitParameters), request_body = EnvelopeRequest,
     responses((status = OK, description = "One result for each operation", body = SubmitResults)))]
 async fn submit_envelope(
-    _: RelayAccess,
+    RelayAccess(grant): RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     body: RequestBody,
@@ -110,17 +120,8 @@ async fn submit_envelope(
     let with_receipts = parameters.receipts.unwrap_or(true);
     let envelope = body.parse_json(EnvelopeRequest::into_envelope).await?;
     let operations = envelope.get_operations().to_vec();
-    state.run_submission(operations, with_receipts, relay_envelope(&state.submitter, envelope)).await
-}
-
-async fn relay_envelope(submitter: &Submitter, envelope: Envelope) -> Result<Vec<Outcome>, Problem> {
-    let signer = envelope.get_signer();
-    let outcomes = submitter.submit_envelope(envelope).await.map_err(convert_submit_error)?;
-    // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
-    if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
-        return Err(convert_submit_error(SubmitError::RevokedSigner(signer.to_string())));
-    }
-    Ok(outcomes)
+    let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);
+    state.run_submission(operations, with_receipts, submission).await
 }
 
 impl SharedState {
@@ -132,7 +133,8 @@ impl SharedState {
     ) -> Result<Response, Problem> {
         let (is_old, with_receipts) = (self.is_old_retry(&operations), parameters.receipts.unwrap_or(false));
         run_request(party, is_old, async move {
-            let submission = self.submit_or_look_up(&self.submitter, is_old, operations.clone());
+            let submission =
+                self.submit_or_look_up(party, self.submitter.clone(), is_old, operations.clone());
             self.run_submission(operations, with_receipts, submission).await
         })
         .await
@@ -144,7 +146,8 @@ impl SharedState {
 
     async fn submit_or_look_up(
         &self,
-        submitter: &Submitter,
+        party: Party,
+        submitter: Submitter,
         is_old_retry: bool,
         operations: Vec<Operation>,
     ) -> Result<Vec<Outcome>, Problem> {
@@ -154,7 +157,25 @@ impl SharedState {
                 .await
                 .map_err(convert_submit_error);
         }
-        submitter.submit(operations).await.map_err(convert_submit_error)
+        let operation_count = operations.len();
+        let submission = async move { submitter.submit(operations).await };
+        self.admission.run_within_share(party, operation_count, submission).await
+    }
+
+    async fn relay_envelope(
+        &self,
+        party: Party,
+        submitter: Submitter,
+        envelope: Envelope,
+    ) -> Result<Vec<Outcome>, Problem> {
+        let (signer, operation_count) = (envelope.get_signer(), envelope.get_operations().len());
+        let submission = async move { submitter.submit_envelope(envelope).await };
+        let outcomes = self.admission.run_within_share(party, operation_count, submission).await?;
+        // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
+        if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
+            return Err(convert_submit_error(SubmitError::RevokedSigner(signer.to_string())));
+        }
+        Ok(outcomes)
     }
 
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.

@@ -14,6 +14,7 @@ use axum::http::{HeaderMap, Request};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
+/// The share of a single token, which is half of the submitter's capacity.
 const IN_FLIGHT_LIMIT: u32 = 4;
 
 struct Fixture {
@@ -41,7 +42,7 @@ impl Fixture {
         let nodes = cluster.genesis.nodes.iter().map(|node| (node.name.clone(), addresses.clone())).collect();
         let reader =
             Reader::new(cluster.genesis.clone(), &Addresses { gateway: address, nodes }, "token").unwrap();
-        let config = SubmitterConfig { max_in_flight_operations: IN_FLIGHT_LIMIT, ..Default::default() };
+        let config = SubmitterConfig { max_in_flight_operations: 2 * IN_FLIGHT_LIMIT, ..Default::default() };
         let submitter = Submitter::start(&reader, derive_test_key("signer-0"), config).await.unwrap();
         let health =
             GatewayHealth::start(&reader, submitter.clone(), derive_test_key("signer-0").get_public_key());

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::Party;
 
-pub(crate) struct Quota {
+pub struct Quota {
     limit: usize,
     usage: Mutex<Usage>,
 }
@@ -19,7 +19,7 @@ struct Usage {
 }
 
 /// Dropping it returns `amount` to the quota.
-pub(crate) struct QuotaPermit {
+pub struct QuotaPermit {
     quota: Arc<Quota>,
     party: Party,
     amount: usize,

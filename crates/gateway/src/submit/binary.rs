@@ -13,7 +13,7 @@ use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
 
-use super::{SharedState, SubmitState, relay_envelope};
+use super::{SharedState, SubmitState};
 use crate::proofs::{merge_receipts, prove_absence};
 use crate::request::decode_operations;
 
@@ -32,9 +32,8 @@ pub(super) async fn submit_binary_operations(
     let operations = body.parse_bytes(move |bytes| decode_operations(&grant, &bytes)).await?;
     let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
     super::run_request(party, is_old, async move {
-        state
-            .prove_submission(&operations, state.submit_or_look_up(&submitter, is_old, operations.clone()))
-            .await
+        let submission = state.submit_or_look_up(party, submitter, is_old, operations.clone());
+        state.prove_submission(&operations, submission).await
     })
     .await
 }
@@ -43,7 +42,7 @@ pub(super) async fn submit_binary_operations(
 #[utoipa::path(post, path = "/v1/submit/envelope", request_body(content_type = "application/octet-stream"),
     responses((status = OK, description = "The canonical `RelayedAnswer`", content_type = "application/octet-stream")))]
 pub(super) async fn submit_binary_envelope(
-    _: RelayAccess,
+    RelayAccess(grant): RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
@@ -51,8 +50,9 @@ pub(super) async fn submit_binary_envelope(
         Envelope::decode_without_key_checks(bytes).map_err(|error| Problem::unprocessable(error.to_string()))
     };
     let envelope = body.parse_bytes(decode).await?;
-    let submitter = state.submitter.without_key_resolution();
-    state.prove_submission(envelope.get_operations(), relay_envelope(&submitter, envelope.clone())).await
+    let submission =
+        state.relay_envelope(grant.origin, state.submitter.without_key_resolution(), envelope.clone());
+    state.prove_submission(envelope.get_operations(), submission).await
 }
 
 impl SharedState {
