@@ -2,7 +2,9 @@
 
 import json
 import re
+import statistics
 import struct
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -154,3 +156,31 @@ def test_largest_valid_requests_are_served_while_another_token_sends_large_bodie
         results += cluster.submit_transfers(make_transfer(1, 2, 1, idempotency_key='"' * 255))
         assert {result["status"] for result in results} == {"committed"} and len(results) == 8193
         assert {refusal.result()[0] for refusal in refusals} <= {403, 429}
+
+
+def measure_median_payment(cluster, end_time):
+    latencies = []
+    while not latencies or time.monotonic() < end_time:
+        start_time = time.monotonic()
+        assert cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed"
+        latencies.append(time.monotonic() - start_time)
+    return statistics.median(latencies)
+
+
+def test_long_hold_ids_of_one_token_do_not_delay_the_payments_of_another(cluster):
+    token = cluster.run_command("token", "create", "long-ids", "--scopes=freeze").strip()
+    body = fill_body('{"operations":[{"kind":"void","hold_id":"', "\x7f", '"}]}').encode()
+    idle_seconds, end_time = measure_median_payment(cluster, time.monotonic() + 1), time.monotonic() + 5
+
+    def repeat_request():
+        while time.monotonic() < end_time:
+            assert cluster.send_raw_request(GATEWAY, "/v1/operations", body, token)[0] in (422, 429)
+
+    with ThreadPoolExecutor(16) as pool:
+        tasks = [pool.submit(repeat_request) for _ in range(16)]
+        time.sleep(1)
+        loaded_seconds = measure_median_payment(cluster, end_time)
+    for task in tasks:
+        task.result()
+    print(f"median payment: {1000 * idle_seconds:.1f} ms idle, {1000 * loaded_seconds:.1f} ms beside the refusals")
+    assert loaded_seconds < 3 * idle_seconds + 0.05
