@@ -21,7 +21,7 @@ MEBIBYTE = 2**20
 MEMORY_ALLOWANCE_BYTES = 768 * MEBIBYTE
 SERVERS = ["gateway", "verifier-0", "sequencer-0", "observer-0"]
 SUBMIT_PATHS = ["/v1/transfers", "/v1/operations", "/v1/envelopes", "/v1/submit/operations", "/v1/submit/envelope"]
-MONITOR_PATHS = ["/v1/status", "/metrics"]
+MONITOR_PATHS = ["/v1/status", "/v1/nodes", "/metrics"]
 
 
 @pytest.fixture(scope="module")

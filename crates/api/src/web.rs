@@ -9,9 +9,12 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     require-trusted-types-for 'script'";
 
 /// Path, content type and content of each file.
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
+    ("/common.js", "text/javascript; charset=utf-8", include_str!("../web/common.js")),
+    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("../web/dashboard.js")),
+    ("/lookup.js", "text/javascript; charset=utf-8", include_str!("../web/lookup.js")),
     ("/main.js", "text/javascript; charset=utf-8", include_str!("../web/main.js")),
     ("/plot.js", "text/javascript; charset=utf-8", include_str!("../web/plot.js")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),

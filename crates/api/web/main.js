@@ -1,164 +1,36 @@
-// Polls /v1/status and renders it. Every value reaches the page through textContent, so text stays text.
+// Signs in, and polls the server.
 
-import { Plot } from "./plot.js";
+import { TOKEN_KEY, fetchJson, getElement, setText } from "./common.js";
+import { recordNodes, recordStatus, renderDashboard } from "./dashboard.js";
+import { runLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 500;
-const REQUEST_TIMEOUT_MS = 10_000;
-/** A certificate needs only a quorum, so a healthy verifier can be missing from a few in a row. */
-const VOTE_TIMEOUT_MS = 5_000;
-/** The rate is averaged over this interval, so that a 200 ms block cadence does not alias with the polling. */
-const RATE_INTERVAL_MS = 2_000;
-const TOKEN_KEY = "attestlog-token";
+const MESSAGE_KEY = "attestlog-sign-out-message";
 
-const getElement = (id) => document.getElementById(id);
-const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 0 });
-const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
-const sumStake = (verifiers) => verifiers.reduce((total, verifier) => total + Number(verifier.stake), 0);
-
-const ratePlot = new Plot(getElement("rate-plot"), "");
-const latencyPlot = new Plot(getElement("latency-plot"), " ms");
-/** The heads of the last VOTE_TIMEOUT_MS, oldest first. */
-let recentHeads = [];
-
-function setText(id, text) {
-  getElement(id).textContent = text;
-}
-
-function createElement(name, text, className = "") {
-  return Object.assign(document.createElement(name), { textContent: text, className });
-}
-
-/** Returns the reply's JSON, or throws an Error with the problem's detail and the HTTP status. */
-async function fetchJson(path) {
-  const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
-  return body;
-}
-
-function showSignIn(message = "") {
+/** Reloads the page, so that nothing that the token has read stays for the next one. */
+function signOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
-  setSignedIn(false);
-  setText("sign-in-error", message);
-  getElement("token").focus();
+  sessionStorage.setItem(MESSAGE_KEY, message);
+  location.reload();
 }
 
-function setSignedIn(isSignedIn) {
-  getElement("sign-in").hidden = isSignedIn;
-  for (const id of ["dashboard", "sign-out", "server-state", "server-name"]) getElement(id).hidden = !isSignedIn;
+/** Passes each `{ reply }` or `{ error }` to `recordOutcome`. */
+async function pollPath(path, recordOutcome) {
+  const outcome = await fetchJson(path).then((reply) => ({ reply }), (error) => ({ error }));
+  if (sessionStorage.getItem(TOKEN_KEY) === null) return;
+  if ([401, 403].includes(outcome.error?.status)) return signOut(outcome.error.message);
+  setTimeout(pollPath, POLL_INTERVAL_MS, path, recordOutcome);
+  for (const id of ["dashboard", "sign-out", "server-state"]) getElement(id).hidden = false;
+  recordOutcome(outcome);
+  renderDashboard();
 }
 
-function showServerState(text, className, notice) {
-  Object.assign(getElement("server-state"), { textContent: text, className: `badge ${className}` });
-  Object.assign(getElement("notice"), { textContent: notice ?? "", hidden: !notice });
-}
-
-function describeCatchUp(progress) {
-  if (!progress) return null;
-  return `Catching up (${progress.phase}): ${formatNumber(progress.completed)} of ${formatNumber(progress.total)}`;
-}
-
-function renderStatus(status) {
-  setText("server-name", status.name);
-  setText("sequencer", status.sequencer);
-  setText("view", `view ${formatNumber(status.view)}`);
-  const notice = status.problem ?? describeCatchUp(status.catch_up);
-  if (!status.ready) return showServerState("not ready", "warning", notice);
-  showServerState(status.voting ? "voting" : "ready", "ok", notice);
-  setText("height", formatNumber(status.height));
-  setText("chain-head", status.chain_head);
-  setText("entry-count", formatNumber(status.next_position));
-  setText("block-time", `last block at ${status.timestamp.slice(11, 19)} UTC`);
-
-  const nowMs = performance.now();
-  recentHeads = recentHeads.filter((head) => nowMs - head.timeMs <= VOTE_TIMEOUT_MS);
-  recentHeads.push({ timeMs: nowMs, height: status.height, position: status.next_position });
-  renderPlots(status, nowMs);
-  renderVerifiers(status);
-}
-
-function renderPlots(status, nowMs) {
-  const start = recentHeads.findLast((head) => nowMs - head.timeMs >= RATE_INTERVAL_MS) ?? recentHeads[0];
-  if (start.timeMs < nowMs) {
-    const rate = (1000 * (status.next_position - start.position)) / (nowMs - start.timeMs);
-    ratePlot.addSample(nowMs, rate);
-    setText("rate-value", formatNumber(rate));
-  }
-  const latencyMs = status.finality_latency_us / 1000;
-  latencyPlot.addSample(nowMs, latencyMs);
-  setText("latency-value", `${latencyMs.toFixed(1)} ms`);
-}
-
-function renderVerifiers({ verifiers, height }) {
-  const totalStake = sumStake(verifiers);
-  const isVoting = (verifier) => verifier.vote_height > 0 && verifier.vote_height >= recentHeads[0].height;
-  const voters = verifiers.filter(isVoting);
-  setText("voting-stake", formatPercent(sumStake(voters) / totalStake));
-  setText("quorum", `${voters.length} of ${verifiers.length} verifiers; quorum > ⅔`);
-  const rows = verifiers.map((verifier) => {
-    const hasVoted = verifier.vote_height > 0;
-    const row = createElement("tr", "");
-    row.append(
-      createElement("td", verifier.name),
-      createElement("td", `${formatNumber(verifier.stake)} (${formatPercent(verifier.stake / totalStake)})`),
-      createElement("td", hasVoted ? formatNumber(verifier.vote_height) : "none"),
-      createElement("td", hasVoted ? formatNumber(Math.max(height - verifier.vote_height, 0)) : ""),
-      isVoting(verifier) ? createElement("td", "voting", "ok") : createElement("td", "not seen", "warning"),
-    );
-    return row;
-  });
-  const half = Math.ceil(rows.length / 2);
-  const columns = rows.length > 8 ? [rows.slice(0, half), rows.slice(half)] : [rows];
-  getElement("verifiers").replaceChildren(...columns.map(createVerifierTable));
-}
-
-function createVerifierTable(rows) {
-  const table = createElement("table", "");
-  const titles = ["Name", "Stake", "Last vote", "Lag (blocks)", "Votes"];
-  table.createTHead().insertRow().append(...titles.map((title) => createElement("th", title)));
-  table.createTBody().append(...rows);
-  return table;
-}
-
-async function refreshStatus() {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  if (token === null) return;
-  const outcome = await fetchJson("v1/status").then((status) => ({ status }), (error) => ({ error }));
-  if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
-  if ([401, 403].includes(outcome.error?.status)) return showSignIn(outcome.error.message);
-  setSignedIn(true);
-  if (outcome.error) showServerState("unreachable", "error", outcome.error.message);
-  else renderStatus(outcome.status);
-}
-
-async function pollStatus() {
-  await refreshStatus().finally(() => setTimeout(pollStatus, POLL_INTERVAL_MS));
-}
-
-/** Returns [name, text] pairs, with the fields of a nested object under dotted names. */
-function flattenFields(object, prefix = "") {
-  return Object.entries(object).flatMap(([name, value]) => {
-    if (value === null || value.length === 0) return [];
-    if (Array.isArray(value)) return [[prefix + name, value.join(", ")]];
-    return typeof value === "object" ? flattenFields(value, `${prefix}${name}.`) : [[prefix + name, `${value}`]];
-  });
-}
-
-async function runLookup() {
-  const key = encodeURIComponent(getElement("lookup-key").value.trim());
-  getElement("lookup-result").replaceChildren();
-  setText("lookup-error", "");
-  try {
-    const fields = flattenFields(await fetchJson(`v1/${getElement("lookup-kind").value}/${key}?min_height=0`));
-    const items = fields.flatMap(([name, text]) => [createElement("dt", name), createElement("dd", text)]);
-    getElement("lookup-result").replaceChildren(...items);
-  } catch (error) {
-    setText("lookup-error", error.message);
-  }
+function startPolling() {
+  getElement("sign-in").hidden = true;
+  pollPath("v1/status", recordStatus);
+  pollPath("v1/nodes", recordNodes);
+  // Figures also age while a request hangs.
+  setInterval(renderDashboard, POLL_INTERVAL_MS);
 }
 
 function handleSubmit(id, action) {
@@ -172,13 +44,17 @@ handleSubmit("lookup", runLookup);
 handleSubmit("sign-in", () => {
   const token = getElement("token").value.trim();
   getElement("token").value = "";
-  if (!/^[!-~]+$/.test(token)) return showSignIn("a token holds only printable ASCII characters");
+  if (!/^[!-~]+$/.test(token)) return setText("sign-in-error", "a token holds only printable ASCII characters");
   sessionStorage.setItem(TOKEN_KEY, token);
-  refreshStatus();
+  startPolling();
 });
-getElement("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN_KEY);
-  location.reload();
-});
-if (sessionStorage.getItem(TOKEN_KEY) === null) showSignIn();
-pollStatus();
+getElement("sign-out").addEventListener("click", () => signOut(""));
+
+if (sessionStorage.getItem(TOKEN_KEY) === null) {
+  getElement("sign-in").hidden = false;
+  setText("sign-in-error", sessionStorage.getItem(MESSAGE_KEY) ?? "");
+  sessionStorage.removeItem(MESSAGE_KEY);
+  getElement("token").focus();
+} else {
+  startPolling();
+}

@@ -32,28 +32,35 @@ function createAxes(limit, unit) {
   return shapes;
 }
 
+function createSegment(points) {
+  const area = [[points[0][0], BOTTOM], ...points, [points.at(-1)[0], BOTTOM]];
+  return [
+    createShape("polygon", { class: "area", points: area.join(" ") }),
+    createShape("polyline", { class: "line", points: points.join(" ") }),
+  ];
+}
+
 export class Plot {
   #samples = [];
 
-  constructor(svg, unit) {
-    this.svg = svg;
-    this.unit = unit;
-    svg.replaceChildren(...createAxes(1, unit));
+  /** Samples that are more than `maxGapMs` apart are not connected. */
+  constructor(svg, unit, maxGapMs) {
+    Object.assign(this, { svg, unit, maxGapMs });
   }
 
   addSample(timeMs, value) {
-    this.#samples = this.#samples.filter((sample) => timeMs - sample.timeMs <= WINDOW_MS);
     this.#samples.push({ timeMs, value });
-    const limit = roundUpAxisLimit(Math.max(...this.#samples.map((sample) => sample.value)));
-    const points = this.#samples.map((sample) => [
-      RIGHT - ((timeMs - sample.timeMs) / WINDOW_MS) * (RIGHT - LEFT),
-      BOTTOM - (sample.value / limit) * (BOTTOM - TOP),
-    ]);
-    const area = [[points[0][0], BOTTOM], ...points, [RIGHT, BOTTOM]];
-    this.svg.replaceChildren(
-      ...createAxes(limit, this.unit),
-      createShape("polygon", { class: "area", points: area.join(" ") }),
-      createShape("polyline", { class: "line", points: points.join(" ") }),
-    );
+  }
+
+  drawSamples(nowMs) {
+    this.#samples = this.#samples.filter((sample) => nowMs - sample.timeMs <= WINDOW_MS);
+    const limit = roundUpAxisLimit(Math.max(0, ...this.#samples.map((sample) => sample.value)));
+    const segments = [];
+    for (const [index, { timeMs, value }] of this.#samples.entries()) {
+      if (index === 0 || timeMs - this.#samples[index - 1].timeMs > this.maxGapMs) segments.push([]);
+      const x = RIGHT - ((nowMs - timeMs) / WINDOW_MS) * (RIGHT - LEFT);
+      segments.at(-1).push([x, BOTTOM - (value / limit) * (BOTTOM - TOP)]);
+    }
+    this.svg.replaceChildren(...createAxes(limit, this.unit), ...segments.flatMap(createSegment));
   }
 }
