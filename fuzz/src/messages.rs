@@ -4,7 +4,7 @@ use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
     Certificates, Core, CoreConfig, Dissent, Evidence, ExecutionTrace, HandoverCertificate, HandshakeReply,
-    Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature,
+    Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature, TipReport,
 };
 use attestlog_network::fuzzing::{create_transmission, receive_frames};
 use attestlog_replica::{ForwardedBatch, PooledEnvelope, Submissions};
@@ -176,12 +176,17 @@ fn create_consensus_messages() -> Vec<Message> {
     let certificates =
         Certificates { handover: Some(handover.clone()), lock: None, finality: Some(certificate.clone()) };
     let trace = ExecutionTrace { roots: genesis.get_header().into(), entry_digests: vec![1, 2] };
+    let report = TipReport {
+        tips: vec![proposal],
+        failed_hashes: vec![block.get_hash()],
+        time_us: GENESIS_TIMESTAMP_US,
+    };
     let timeout = Timeout {
         view: 1,
         signature: sign_timeout(VERIFIER),
         lock: None,
         handover: None,
-        tips: vec![proposal],
+        report: report.clone(),
     };
     vec![
         Message::Proposal { proposal, block: Some(block.clone()) },
@@ -195,7 +200,7 @@ fn create_consensus_messages() -> Vec<Message> {
         Message::Timeout(timeout.into()),
         Message::BlockingTimeouts(timeouts),
         Message::Handover(handover),
-        Message::Tips { view: 2, tips: vec![proposal] },
+        Message::Tips { view: 2, report },
         Message::EndTerm { view: 2, lock: Some(certificate.clone()) },
         Message::HandshakeReply(
             HandshakeReply::sign(genesis.get_first_committee(), key, NONCE, certificates).into(),
