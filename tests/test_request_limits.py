@@ -2,7 +2,9 @@
 
 import json
 import re
+import statistics
 import struct
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -11,6 +13,7 @@ from pathlib import Path
 import pytest
 from harness_cluster import expect_no_entries
 from local_cluster import make_transfer, start_cluster
+from operation_requests import encode_transfer
 
 from harness.cluster import GATEWAY
 from harness.workload import generate_id
@@ -99,9 +102,21 @@ def test_long_string_is_refused_without_being_quoted(cluster, server, path, temp
         assert re.fullmatch(r"(\S+: )?the string at offset \d+ exceeds \d+ bytes", problem["detail"])
 
 
-def encode_transfer():
-    """Returns the canonical encoding of a transfer of 1 from account 1 to account 2."""
-    return uuid.UUID(generate_id()).bytes + struct.pack("<3Q16xHBB", 1, 2, 1, 0, 0, 0)
+@pytest.mark.parametrize(
+    ("prefix", "unit"),
+    [
+        ('{"operations":[{"amount":', "9"),
+        ('{"operations":[{"amount":[', "0,"),
+        ('{"operations":[{"kind":{"void":[', "0,"),
+        ('{"operations":[{"unknown":[', "{},"),
+        ('{"operations":[{', '"code":null,'),
+        ('{"operations":', "["),
+        ("[[", "{},"),
+    ],
+)
+def test_long_number_or_nested_value_is_refused_without_being_built(cluster, prefix, unit):
+    for problem in collect_refusals(cluster, GATEWAY, "/v1/operations", fill_body(prefix, unit, "").encode()):
+        assert problem["status"] in (400, 413, 422)
 
 
 def test_binary_submission_is_refused_at_its_length_prefixes(cluster):
@@ -141,3 +156,31 @@ def test_largest_valid_requests_are_served_while_another_token_sends_large_bodie
         results += cluster.submit_transfers(make_transfer(1, 2, 1, idempotency_key='"' * 255))
         assert {result["status"] for result in results} == {"committed"} and len(results) == 8193
         assert {refusal.result()[0] for refusal in refusals} <= {403, 429}
+
+
+def measure_median_payment(cluster, end_time):
+    latencies = []
+    while not latencies or time.monotonic() < end_time:
+        start_time = time.monotonic()
+        assert cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed"
+        latencies.append(time.monotonic() - start_time)
+    return statistics.median(latencies)
+
+
+def test_long_hold_ids_of_one_token_do_not_delay_the_payments_of_another(cluster):
+    token = cluster.run_command("token", "create", "long-ids", "--scopes=freeze").strip()
+    body = fill_body('{"operations":[{"kind":"void","hold_id":"', "\x7f", '"}]}').encode()
+    idle_seconds, end_time = measure_median_payment(cluster, time.monotonic() + 1), time.monotonic() + 5
+
+    def repeat_request():
+        while time.monotonic() < end_time:
+            assert cluster.send_raw_request(GATEWAY, "/v1/operations", body, token)[0] in (422, 429)
+
+    with ThreadPoolExecutor(16) as pool:
+        tasks = [pool.submit(repeat_request) for _ in range(16)]
+        time.sleep(1)
+        loaded_seconds = measure_median_payment(cluster, end_time)
+    for task in tasks:
+        task.result()
+    print(f"median payment: {1000 * idle_seconds:.1f} ms idle, {1000 * loaded_seconds:.1f} ms beside the refusals")
+    assert loaded_seconds < 3 * idle_seconds + 0.05
