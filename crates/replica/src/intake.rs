@@ -217,6 +217,10 @@ impl Intake {
         if builders != self.builders {
             if builders.contains(&self.node) && !self.is_builder() {
                 self.streams.rewind_streams();
+                // Leaders that stall the stream also shrink its window, and this term must clear the backlog.
+                if self.review.has_priority(self.now_us) {
+                    self.own_stream.reset_window();
+                }
             }
             self.builders = builders;
             self.request_step();

@@ -36,6 +36,8 @@ pub(super) struct OwnStream {
     batches: VecDeque<OpenBatch>,
     weight: usize,
     pub window: Window,
+    /// Earlier batches do not change `window`.
+    first_sampled_number: u64,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
     pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
@@ -50,6 +52,7 @@ impl OwnStream {
             batches: VecDeque::new(),
             weight: 0,
             window: Window::new(limits),
+            first_sampled_number: 0,
             deficit_us: 0,
             recipients: BTreeMap::new(),
         }
@@ -57,6 +60,12 @@ impl OwnStream {
 
     pub fn get_weight(&self) -> usize {
         self.weight
+    }
+
+    /// Discards what the latencies so far have said about the capacity.
+    pub fn reset_window(&mut self) {
+        self.window.size = self.limits.get_max_window();
+        self.first_sampled_number = self.get_position().end_number;
     }
 
     pub fn get_room(&self) -> usize {
@@ -115,7 +124,7 @@ impl OwnStream {
                 return;
             }
             // A refusal takes no block, so its latency says nothing about the capacity.
-            if is_included(&batch.envelopes[0].hash) {
+            if self.first_open_number >= self.first_sampled_number && is_included(&batch.envelopes[0].hash) {
                 let OpenBatch { weight, stream_weight, append_us, .. } = *batch;
                 let sample = Sample { weight, stream_weight, latency_us: now_us - append_us };
                 self.window.record_sample(sample, block_interval_us);
