@@ -49,6 +49,8 @@ struct Request {
     token: TokenId,
     request_id: u64,
     weight: usize,
+    /// More waited in the client than its remaining credit.
+    is_backlogged: bool,
 }
 
 struct OpenEnvelope {
@@ -164,11 +166,12 @@ impl Intake {
         client: ClientId,
         request_id: u64,
         backlog_weight: u32,
-        hashed: Arc<HashedEnvelope>,
+        mut hashed: Arc<HashedEnvelope>,
     ) -> Result<(), Refusal> {
         let (weight, was_queue_empty) = (hashed.get_weight(), self.queue.is_empty());
-        let token = self.credits.charge_weight(client, weight, backlog_weight as usize)?;
-        let request = Request { client, token, request_id, weight };
+        let (request, is_bulk) =
+            self.credits.admit_request(client, request_id, weight, backlog_weight as usize)?;
+        Arc::make_mut(&mut hashed).is_bulk = is_bulk;
         if backlog_weight > 0 {
             self.list_answers(client);
         }
@@ -177,7 +180,7 @@ impl Intake {
         } else if let Some(open) = self.open_envelopes.get_mut(&hashed.hash) {
             open.requests.push(request);
         } else {
-            let queue_key = Some(self.queue.push_envelope(token, hashed.clone()));
+            let queue_key = Some(self.queue.push_envelope(request.token, hashed.clone()));
             self.review.add_envelope(hashed.hash);
             self.open_envelopes
                 .insert(hashed.hash, OpenEnvelope { hashed, requests: vec![request], queue_key });
@@ -208,7 +211,7 @@ impl Intake {
         self.answer_envelope(hash, || Answer::Refusal(refusal.clone()));
     }
 
-    /// Only these sequencers are sent the stream, and verify what they receive.
+    /// Only these sequencers are sent the stream.
     pub fn set_builders(&mut self, mut builders: Vec<NodeIndex>) {
         builders.dedup();
         if builders != self.builders {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use bytes::Bytes;
 
+use super::Request;
 use super::limits::IntakeLimits;
 
 /// Identifies one client connection.
@@ -36,6 +37,8 @@ struct Connection {
     unanswered_weight: usize,
     /// What the client last said to be waiting for credit.
     backlog_weight: usize,
+    /// Of its unanswered requests with `is_backlogged`.
+    backlogged_count: usize,
 }
 
 #[derive(Default)]
@@ -90,6 +93,7 @@ impl Credits {
             credit: 0,
             unanswered_weight: 0,
             backlog_weight: 0,
+            backlogged_count: 0,
         };
         self.connections.insert(self.next_client_id, connection);
         self.tokens.entry(token).or_default().connection_count += 1;
@@ -117,13 +121,15 @@ impl Credits {
         }
     }
 
-    /// Counts a submission of `weight`. Unless it fails, `release_weight` must follow its answer.
-    pub fn charge_weight(
+    /// Counts a submission of `weight`. Unless it fails, `release_request` must follow its answer.
+    /// Also returns `HashedEnvelope::is_bulk`, which holds for the end of a backlog too, so that it stays in order.
+    pub fn admit_request(
         &mut self,
         client: ClientId,
+        request_id: u64,
         weight: usize,
         backlog_weight: usize,
-    ) -> Result<TokenId, Refusal> {
+    ) -> Result<(Request, bool), Refusal> {
         let connection = self.connections.get_mut(&client).ok_or(Refusal::NotSequencer)?;
         let token = self.tokens.entry(connection.token).or_default();
         connection.received_weight += weight as u64;
@@ -135,13 +141,18 @@ impl Credits {
         connection.backlog_weight = backlog_weight;
         connection.unanswered_weight += weight;
         token.unanswered_weight += weight;
-        Ok(connection.token)
+        let is_backlogged =
+            backlog_weight as u64 > connection.credit.saturating_sub(connection.received_weight);
+        connection.backlogged_count += usize::from(is_backlogged);
+        let request = Request { client, token: connection.token, request_id, weight, is_backlogged };
+        Ok((request, connection.backlogged_count > 0))
     }
 
-    pub fn release_weight(&mut self, client: ClientId, token: TokenId, weight: usize) {
-        self.tokens.entry(token).or_default().unanswered_weight -= weight;
-        if let Some(connection) = self.connections.get_mut(&client) {
-            connection.unanswered_weight -= weight;
+    pub fn release_request(&mut self, request: &Request) {
+        self.tokens.entry(request.token).or_default().unanswered_weight -= request.weight;
+        if let Some(connection) = self.connections.get_mut(&request.client) {
+            connection.unanswered_weight -= request.weight;
+            connection.backlogged_count -= usize::from(request.is_backlogged);
         }
     }
 

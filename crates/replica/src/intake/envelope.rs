@@ -14,6 +14,8 @@ pub struct HashedEnvelope {
     #[borsh(skip)]
     pub hash: Hash,
     pub envelope: Envelope,
+    /// Its client had more to send than credit. Other envelopes overtake it, so that an overload delays those who cause it.
+    pub(super) is_bulk: bool,
     /// The key under which this node has verified the signature. A signer's index would not do: it can name another
     /// key after a rollback.
     #[borsh(skip)]
@@ -33,7 +35,7 @@ impl HashedEnvelope {
     }
 
     fn from_envelope(envelope: Envelope) -> Self {
-        Self { hash: envelope.compute_hash(), envelope, verified_key: OnceLock::new() }
+        Self { hash: envelope.compute_hash(), envelope, is_bulk: false, verified_key: OnceLock::new() }
     }
 
     pub(crate) fn get_weight(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Admitted envelopes that wait for room in the stream. Tokens get equal shares.
 //!
-//! A token's envelopes keep their order, because credits already divide its share. See `journal/intake-credits.md`.
+//! A token's connections get no turns, because credits already divide its share. See `journal/intake-credits.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,17 +8,21 @@ use std::sync::Arc;
 use super::credits::TokenId;
 use super::envelope::HashedEnvelope;
 
+/// The most weight that overtakes a bulk envelope.
+const MAX_OVERTAKING_WEIGHT: u64 = 1 << 16;
+
 /// Locates an envelope in the queue.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct QueueKey {
     token: TokenId,
-    number: u64,
+    /// The weight that arrives before it is due, and the weight that arrived before it.
+    rank: (u64, u64),
 }
 
 #[derive(Default)]
 struct TokenQueue {
-    /// By the number of their arrival.
-    envelopes: BTreeMap<u64, Arc<HashedEnvelope>>,
+    /// By `QueueKey::rank`.
+    envelopes: BTreeMap<(u64, u64), Arc<HashedEnvelope>>,
     /// When its first envelope is due, in virtual time.
     start_time: u64,
 }
@@ -29,7 +33,7 @@ pub(super) struct FairQueue {
     /// None is empty.
     tokens: BTreeMap<TokenId, TokenQueue>,
     virtual_time: u64,
-    arrival_count: u64,
+    arrived_weight: u64,
     operation_count: usize,
 }
 
@@ -46,22 +50,24 @@ impl FairQueue {
         let queue = self.tokens.entry(token).or_default();
         queue.start_time = queue.start_time.max(self.virtual_time);
         self.operation_count += hashed.envelope.get_operations().len();
-        self.arrival_count += 1;
-        queue.envelopes.insert(self.arrival_count, hashed);
-        QueueKey { token, number: self.arrival_count }
+        let rank =
+            (self.arrived_weight + u64::from(hashed.is_bulk) * MAX_OVERTAKING_WEIGHT, self.arrived_weight);
+        self.arrived_weight += hashed.get_weight() as u64;
+        queue.envelopes.insert(rank, hashed);
+        QueueKey { token, rank }
     }
 
     pub fn pop_envelope(&mut self) -> Option<Arc<HashedEnvelope>> {
         let (&token, queue) = self.tokens.iter_mut().min_by_key(|(_, queue)| queue.start_time)?;
-        let (&number, hashed) = queue.envelopes.first_key_value()?;
+        let (&rank, hashed) = queue.envelopes.first_key_value()?;
         self.virtual_time = queue.start_time;
         queue.start_time += hashed.get_weight() as u64;
-        self.remove_envelope(QueueKey { token, number })
+        self.remove_envelope(QueueKey { token, rank })
     }
 
     pub fn remove_envelope(&mut self, key: QueueKey) -> Option<Arc<HashedEnvelope>> {
         let queue = self.tokens.get_mut(&key.token)?;
-        let hashed = queue.envelopes.remove(&key.number)?;
+        let hashed = queue.envelopes.remove(&key.rank)?;
         self.operation_count -= hashed.envelope.get_operations().len();
         if queue.envelopes.is_empty() {
             self.tokens.remove(&key.token);

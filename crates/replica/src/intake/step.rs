@@ -64,8 +64,8 @@ impl Intake {
         if answers.is_empty() {
             return Vec::new();
         }
-        for (Request { client, token, weight, .. }, _) in answers.values().flatten() {
-            self.credits.release_weight(*client, *token, *weight);
+        for (request, _) in answers.values().flatten() {
+            self.credits.release_request(request);
         }
         self.credits.update_levels(self.get_total_credit());
         let create_reply = |(client, answers)| {
@@ -105,9 +105,12 @@ impl Intake {
     }
 
     fn finish_step(&mut self, envelopes: Vec<Arc<HashedEnvelope>>) -> IntakeStep {
-        let batch = (!envelopes.is_empty()).then(|| Arc::new(envelopes));
-        batch.iter().for_each(|batch| self.own_stream.append_batch(batch.clone(), self.now_us));
-        let has_new_weight = self.apply_update(self.node, self.own_stream.get_position(), batch.as_ref());
+        let mut has_new_weight = self.apply_update(self.node, self.own_stream.get_position(), None);
+        let (bulk, sparse): (Vec<_>, Vec<_>) = envelopes.into_iter().partition(|hashed| hashed.is_bulk);
+        for batch in [sparse, bulk].into_iter().filter(|batch| !batch.is_empty()).map(Arc::new) {
+            self.own_stream.append_batch(batch.clone(), self.now_us);
+            has_new_weight |= self.apply_update(self.node, self.own_stream.get_position(), Some(&batch));
+        }
         let mut messages = mem::take(&mut self.messages);
         for &peer in self.builders.iter().filter(|peer| **peer != self.node) {
             let updates =

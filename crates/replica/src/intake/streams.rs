@@ -45,8 +45,8 @@ struct Stream {
     /// By number, each with its weight.
     batches: BTreeMap<u64, (Batch, usize)>,
     weight: usize,
-    /// By number, the batches that the builder has not finished, each with the index of its next envelope.
-    untaken: BTreeMap<u64, usize>,
+    /// By `is_bulk` and number, the batches that the builder has not finished, each with the index of its next envelope.
+    untaken: BTreeMap<(bool, u64), usize>,
     untaken_weight: usize,
     /// When its next envelope is due, in the virtual time of all streams.
     start_time: u64,
@@ -58,12 +58,12 @@ struct Stream {
 
 impl Stream {
     fn peek_envelope(&self) -> Option<&Arc<HashedEnvelope>> {
-        self.untaken.first_key_value().map(|(number, index)| &self.batches[number].0[*index])
+        self.untaken.first_key_value().map(|((_, number), index)| &self.batches[number].0[*index])
     }
 
     fn pop_envelope(&mut self) {
         let Some(mut entry) = self.untaken.first_entry() else { return };
-        let batch = &self.batches[entry.key()].0;
+        let batch = &self.batches[&entry.key().1].0;
         self.untaken_weight -= batch[*entry.get()].get_weight();
         *entry.get_mut() += 1;
         if *entry.get() == batch.len() {
@@ -77,7 +77,7 @@ impl Stream {
         {
             let (number, (batch, weight)) = entry.remove_entry();
             self.weight -= weight;
-            if let Some(index) = self.untaken.remove(&number) {
+            if let Some(index) = self.untaken.remove(&(batch[0].is_bulk, number)) {
                 self.untaken_weight -= batch[index..].iter().map(|hashed| hashed.get_weight()).sum::<usize>();
             }
         }
@@ -127,7 +127,7 @@ impl Streams {
             && stream.weight + weight <= self.limits.get_max_received_weight();
         if is_accepted {
             stream.batches.insert(number, (batch.clone(), weight));
-            stream.untaken.insert(number, 0);
+            stream.untaken.insert((batch[0].is_bulk, number), 0);
             stream.weight += weight;
             stream.untaken_weight += weight;
             stream.start_time = stream.start_time.max(self.virtual_time);
@@ -155,7 +155,8 @@ impl Streams {
     /// Makes the builder examine every open envelope again, because the blocks that took some may be abandoned.
     pub fn rewind_streams(&mut self) {
         for stream in self.streams.values_mut() {
-            stream.untaken = stream.batches.keys().map(|number| (*number, 0)).collect();
+            stream.untaken =
+                stream.batches.iter().map(|(number, (batch, _))| ((batch[0].is_bulk, *number), 0)).collect();
             (stream.untaken_weight, stream.start_time) = (stream.weight, self.virtual_time);
         }
     }

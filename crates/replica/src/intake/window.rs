@@ -34,7 +34,8 @@ impl Window {
         // By Little's law, this much would have taken the target.
         let estimate = (sample.stream_weight as u64 * target_us / sample.latency_us.max(1)) as usize;
         let estimate = estimate.clamp(min_size, max_size);
-        // A whole window of samples moves the size most of the way, so one pause costs little.
+        // A whole window of samples moves the size most of the way up, but a quarter of the way down, so that a pause
+        // costs little.
         let scale_step = |distance: usize| (distance * sample.weight).div_ceil(self.size).min(distance);
         if sample.stream_weight < self.size / 4 {
             return;
@@ -42,7 +43,7 @@ impl Window {
         if sample.latency_us <= target_us {
             self.size += scale_step(estimate.saturating_sub(self.size));
         } else if sample.stream_weight >= self.size / 2 {
-            self.size -= scale_step(self.size.saturating_sub(estimate));
+            self.size -= scale_step(self.size.saturating_sub(estimate) / 4);
         }
     }
 }
@@ -69,7 +70,7 @@ mod tests {
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = Window::new(LIMITS);
         for (idle_ms, rate, expected) in
-            [(40, 250_000, 25_000), (40, 80_000, 8_000), (140, 250_000, 50_000), (40, 5_000_000, 98_304)]
+            [(20, 250_000, 25_000), (20, 80_000, 8_000), (120, 250_000, 50_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");
