@@ -2,9 +2,10 @@
 
 import os
 import re
+import time
 
 import pytest
-from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, check_gap
+from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, FaultyCluster, check_gap
 
 from harness.cluster import wait_until
 
@@ -60,6 +61,42 @@ def test_signed_block_survives_sequencer_crash(faulty_cluster, stage):
         cluster.run_command("cluster", "start", sequencer)
     assert max(attester_counts) >= 3, "no case had a blocking set of attestations"
     check_gap("longest latency", stop_trickle())
+    cluster.check_recovery()
+
+
+def crash_only_sequencer(cluster: FaultyCluster, sequencer: str, recipient_count: int) -> int | None:
+    """Returns the height at which `sequencer` died, or None if the log passed the crash point."""
+    height = cluster.get_height() + HEIGHT_MARGIN
+    crash_point = {"height": height, "stage": "proposal", "recipient_count": recipient_count}
+    cluster.set_faults(cluster.stakes, crash_point=crash_point)
+
+    def has_died() -> bool:
+        return sequencer not in cluster.list_running_nodes()
+
+    wait_until(lambda: has_died() or cluster.get_height() >= height + 10, f"the log reaches height {height}")
+    return height if has_died() else None
+
+
+def test_signed_block_survives_slow_handovers_with_31_verifiers(faulty_cluster: FaultyCluster) -> None:
+    cluster = faulty_cluster.start_cluster("--sequencers=2", "--observers=0", stakes=[1] * 31)
+    sequencer, successor = SEQUENCERS[:2]
+    cluster.kill_nodes(successor)
+    stop_trickle = cluster.start_trickle()
+    for signer_count, handover_seconds in [(1, 5.0), (11, 0.1), (21, 3.2), (31, 10.0)]:
+        height = None
+        while height is None:
+            height = crash_only_sequencer(cluster, sequencer, signer_count)
+        time.sleep(handover_seconds)
+        cluster.set_faults([successor])
+        cluster.run_command("cluster", "start", successor)
+        final_hashes = {cluster.read_block(height, name)["hash"] for name in cluster.list_running_nodes()}
+        view, block_hash, _ = max(row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer)
+        attestations = [row for row in list_signatures(cluster, "Attest", height) if row[:2] == (view, block_hash)]
+        assert len(attestations) == signer_count
+        assert final_hashes == {block_hash}, f"{signer_count} signers, handover of {handover_seconds} s"
+        wait_until(lambda: cluster.get_status("gateway").get("ready"), "the gateway is ready")
+        sequencer, successor = successor, sequencer
+    stop_trickle()
     cluster.check_recovery()
 
 
