@@ -71,11 +71,42 @@ The rate of 1% and the limit of 10 s are judgments. A wrong step just under the 
 - **Clients taking the time from final blocks.** A certificate proves a lower bound only: one node could show a new client an old head,
   and its ids would expire. Clients ask a quorum, every 5 s. They reuse the status query, which needs no new message.
 
+## Reboots beside outages and liars
+
+The first rule anchored on the median of any quorum that answered for 2 s. With 2 of 7 verifiers down and 3 rebooted an hour fast,
+the three were that median. They then reported anchors, the other two stepped to them, and a quorum attested a block an hour ahead.
+One liar and one fast reboot of four did the same. The random seeds missed it because they kept reboots and liars below a third together.
+
+| Rule for a node that finds no agreeing blocking set of anchors | Verdict |
+| --- | --- |
+| Anchor on the median of a quorum | The fault above. |
+| Do not vote | 3 reboots and 2 outages of 7 stop the log although every clock is right. |
+| Stay without an anchor, and vote with the latest time that a quorum's clocks have reached | Safe. But in a bare quorum one slow clock stops the log. And the first node to anchor in a cold start leaves the rest short of a quorum without anchors. |
+| **Chosen:** the same, but a later time counts if every anchor and half of all stake have reached it. A quorum that agrees anchors at once, and a cold start stays one once it was seen | `reboots_with_wrong_clocks_set_no_wrong_anchor_without_a_cold_start` covers the splits of 7 into liars, reboots and outages: under 30 ms of error. |
+
+The second and third rows were rejected by argument, and not run. The cold start's median is now of all stake, so verifiers that are down cannot
+make a minority the median. A reading with a round trip of over half of `max_clock_skew` sets no anchor, since its error is that large.
+
+## Small forward steps
+
+After a step of all clocks by 9.5 s, a payment with the backend's own id took 5.5 s, and after 20 s it stayed `pending`. The cluster cannot tell
+whether such a step is a correction or an error, but it need not: an id may be 5 s ahead of its block and 60 s behind. At the later of the two
+times, both kinds of id pay. So a quorum's forward step is followed at once up to 30 s, half of the window. It uses the path of `accept-clock`:
+verifiers report the later time, and all step with the median.
+
+- Following any step would bring back the first fault on this page. Beyond 65 s no time serves both kinds of id.
+- A wider `id_window_before` would let a liar date payments further back, and existing logs cannot change it.
+- Without a budget, four wrong steps of 20 s would expire every true id. The budget refills at the slew rate, so it adds 30 s once to what slewing could do.
+- The slew limit grew from 10 s to 40 s, so that a wrong step is undone. The cost is that a wrong backward step of 10 to 40 s is now followed too, at 1%.
+- A gateway held an id of the future for a delay that it computed once, so the first payments after a step would still wait. For 2 s after its own wall
+  clock steps, a submitter now waits for the cluster's time before it judges such an id.
+
 ## Block time
 
-The lower bound has to cover ancestors, since attesting a current child also locks its old parent. It is judged once, on arrival, so
-that overload cannot turn into refusals. Without it, `lying_sequencer_cannot_date_a_block_back_into_a_stall` fails. The limit of 4 s
-is a judgment: it must cover building and sending the largest block, and a false refusal costs a view.
+The first design refused to attest or carry over a block older than 4 s, to stop backdating. After a handover of 3.2 s that replaced a block which all
+31 verifiers had attested, and a liar could widen the limit to 16,384 s by failing views. No limit works: a signed block must survive a handover of any
+length, and a verifier cannot tell it from a backdated one. So age now causes only a complaint, and `id_window_before` bounds how far a new payment
+can be dated back.
 
 ## What the tests found
 

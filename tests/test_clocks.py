@@ -1,4 +1,4 @@
-"""Steps of wall clocks move neither the log's time nor payments. The tests share a cluster, in order.
+"""Steps of wall clocks stop no payments. The tests share a cluster, in order.
 
 libfaketime shifts each process's wall clock by the offset in a file. The test's own clock is the true time.
 """
@@ -22,6 +22,7 @@ VERIFIERS = [f"verifier-{index}" for index in range(4)]
 SERVERS = [*VERIFIERS, "sequencer-0", "sequencer-1", GATEWAY]
 # Nodes agree within a quarter of max_clock_skew.
 MAX_ERROR_SECONDS = 0.5
+MAX_STEP_DELAY_SECONDS = 3
 
 
 class ShiftedCluster(LocalCluster):
@@ -166,6 +167,33 @@ def test_cold_start_before_the_last_block_resumes_when_the_clocks_are_corrected(
     for name in SERVERS:
         cluster.wait_for_clock_problem(name, None)
     cluster.expect_payment()
+
+
+def test_reboot_of_half_of_the_verifiers_with_fast_clocks_keeps_the_time_while_another_is_down(cluster):
+    cluster.stop_servers(VERIFIERS[1:])
+    cluster.shift_clocks(VERIFIERS[1:3], HOUR)
+    cluster.restart_servers(VERIFIERS[1:3], is_reboot=True, awaited_field="name")
+    # Longer than a cold start waits for more verifiers.
+    end_time = time.monotonic() + 5
+    while time.monotonic() < end_time:
+        cluster.expect_payment()
+    cluster.restart_servers(VERIFIERS[3:])
+    cluster.expect_payment()
+
+
+def test_ids_of_the_new_time_pay_at_once_after_a_small_forward_step_of_all_clocks(cluster):
+    for offset in [9.5, 9.5 + 20]:
+        cluster.shift_clocks(SERVERS, offset)
+        start_time = time.monotonic()
+        (result,) = cluster.submit_transfers(make_transfer(1, 2, 1, id=generate_id(offset)))
+        print(f"offset {offset} s: {time.monotonic() - start_time:.2f} s")
+        assert result["status"] == "committed"
+        assert time.monotonic() - start_time < MAX_STEP_DELAY_SECONDS
+        for name in SERVERS:
+            cluster.wait_for_clock_problem(name, None)
+        cluster.expect_payment(offset)
+        # A backend whose clock has not stepped.
+        assert cluster.submit_transfers(make_transfer(1, 2, 1))[0]["status"] == "committed"
 
 
 def test_operator_accepts_a_forward_step_but_no_backward_one(cluster):

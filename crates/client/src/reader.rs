@@ -71,6 +71,7 @@ struct Shared {
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
     clock: ClusterClock,
+    wall_clock_step: parking_lot::Mutex<time::WallClockStep>,
     /// Set once a task keeps `clock` current.
     clock_start: tokio::sync::OnceCell<()>,
     /// Makes processes send the fresh balance reads of one height to different nodes.
@@ -120,6 +121,7 @@ impl Reader {
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_offset: rand::random::<u16>().into(),
             clock: ClusterClock::new(),
+            wall_clock_step: Default::default(),
             clock_start: Default::default(),
             last_refresh: Default::default(),
         };

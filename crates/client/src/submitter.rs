@@ -162,12 +162,14 @@ impl Submitter {
     /// ids. A retry returns the first attempt's outcomes, whose receipts have that attempt's ids, or `Conflict` if
     /// its content differs. The group is never `Expired`: ids that cannot enter the log are replaced.
     pub async fn submit(&self, operations: Vec<Operation>) -> Result<Vec<Outcome>, SubmitError> {
+        self.shared.reader.wait_for_time_step(&operations).await;
         collect_outcomes(operations.len(), |on_outcome| self.submit_with_callback(operations, on_outcome))
             .await
     }
 
     /// Like [`submit`](Self::submit) for an envelope signed elsewhere, by any signer.
     pub async fn submit_envelope(&self, envelope: Envelope) -> Result<Vec<Outcome>, SubmitError> {
+        self.shared.reader.wait_for_time_step(envelope.get_operations()).await;
         let signer = self.resolve_signer(envelope.get_signer()).await?;
         let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
         signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;

@@ -36,6 +36,14 @@ impl OffsetRange {
     pub fn get_distance_us(self, offset_us: i64) -> i64 {
         (self.clamp_offset(offset_us) - offset_us).abs()
     }
+
+    pub(crate) fn get_min_us(self) -> i64 {
+        self.min_us
+    }
+
+    pub(crate) fn get_width_us(self) -> i64 {
+        self.max_us - self.min_us
+    }
 }
 
 /// Which clocks are the median when the stake is split exactly in half.
@@ -65,8 +73,19 @@ impl Samples {
     }
 
     pub(crate) fn sum_agreeing_stake(&self, committee: &Committee, offset_us: i64) -> u64 {
-        let agrees = |range: &OffsetRange| range.get_distance_us(offset_us) <= get_tolerance_us(committee);
-        self.0.iter().filter(|(range, _)| agrees(range)).map(|(_, stake)| stake).sum()
+        self.sum_matching_stake(|range| range.get_distance_us(offset_us) <= get_tolerance_us(committee))
+    }
+
+    pub(crate) fn sum_matching_stake(&self, is_counted: impl Fn(OffsetRange) -> bool) -> u64 {
+        self.0.iter().filter(|(range, _)| is_counted(*range)).map(|(_, stake)| stake).sum()
+    }
+
+    /// Returns bounds on the latest time that clocks have reached whose stake satisfies `is_sufficient`.
+    pub(crate) fn find_latest_reached(&self, is_sufficient: impl Fn(u64) -> bool) -> Option<OffsetRange> {
+        let find_bound = |get_bound_us: fn(&OffsetRange) -> i64| {
+            Some(-self.find_quantile(|range| -get_bound_us(range), &is_sufficient)?)
+        };
+        Some(OffsetRange { min_us: find_bound(|it| it.min_us)?, max_us: find_bound(|it| it.max_us)? })
     }
 
     /// Returns bounds on the median, or `None` if the samples could all be lies. Half of the sampled stake, and
@@ -74,21 +93,29 @@ impl Samples {
     /// past the honest ones.
     pub fn find_median(&self, committee: &Committee, tie: Tie) -> Option<OffsetRange> {
         let sampled_stake = self.sum_stake();
-        let find_bound = |mut bounds: Vec<(i64, u64)>, wins_tie: bool| {
-            bounds.sort_unstable();
-            let mut stake = 0;
-            bounds.into_iter().find_map(|(bound_us, added_stake)| {
-                stake += added_stake;
-                let other_stake = sampled_stake - stake;
-                let is_half = stake > other_stake || (wins_tie && stake == other_stake);
-                (is_half && committee.is_blocking(stake)).then_some(bound_us)
-            })
+        let is_sufficient = |stake: u64, winning_tie: Tie| {
+            let other_stake = sampled_stake - stake;
+            (stake > other_stake || (tie == winning_tie && stake == other_stake))
+                && committee.is_blocking(stake)
         };
-        let negated_minima = self.0.iter().map(|(range, stake)| (-range.min_us, *stake)).collect();
-        let maxima = self.0.iter().map(|(range, stake)| (range.max_us, *stake)).collect();
         Some(OffsetRange {
-            min_us: -find_bound(negated_minima, tie == Tie::Later)?,
-            max_us: find_bound(maxima, tie == Tie::Earlier)?,
+            min_us: -self.find_quantile(|range| -range.min_us, |stake| is_sufficient(stake, Tie::Later))?,
+            max_us: self.find_quantile(|range| range.max_us, |stake| is_sufficient(stake, Tie::Earlier))?,
+        })
+    }
+
+    /// Returns the lowest key such that the stake of the samples up to it satisfies `is_sufficient`.
+    fn find_quantile(
+        &self,
+        get_key: impl Fn(&OffsetRange) -> i64,
+        is_sufficient: impl Fn(u64) -> bool,
+    ) -> Option<i64> {
+        let mut keys: Vec<_> = self.0.iter().map(|(range, stake)| (get_key(range), *stake)).collect();
+        keys.sort_unstable();
+        let mut stake = 0;
+        keys.into_iter().find_map(|(key, added_stake)| {
+            stake += added_stake;
+            is_sufficient(stake).then_some(key)
         })
     }
 }

@@ -4,26 +4,38 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::health::{HealthProblem, ProblemKind, describe_clock_offset};
-use attestlog_types::{Committee, NodeIndex};
+use attestlog_types::{Committee, Genesis, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::anchoring::Survey;
 use crate::machine::compute_offset_us;
 use crate::{MachineTime, OffsetRange, Samples, Tie, get_tolerance_us};
 
 /// How often the host calls `run_step`.
 pub const STEP_INTERVAL_US: u64 = 100_000;
-/// Wall clocks that are further than this from the cluster's time are followed only on an operator's command.
-pub const MAX_SLEWED_OFFSET_US: i64 = 10_000_000;
+/// The upper bound of `get_max_step_us` for any id window.
+const MAX_STEP_US: u64 = 30_000_000;
+/// The time slews to wall clocks that are at most this much further away than `get_max_step_us`.
+const SLEW_MARGIN_US: i64 = 10_000_000;
 /// The time runs at most 1% fast or slow. That is 20 times the frequency error that NTP corrects.
-pub const SLEW_DIVISOR: u64 = 100;
+const SLEW_DIVISOR: u64 = 100;
 const MIN_POLL_INTERVAL_US: u64 = 500_000;
 /// Limits a node to about 30 requests a second in a cluster of any size.
 const POLL_INTERVAL_PER_VERIFIER_US: u64 = 32_000;
-/// The first requests precede the connections, so the interval starts at this and doubles.
+/// The interval doubles from this after a start, whose first requests precede the connections, and after a step of
+/// the wall clock, which the other verifiers may be about to follow.
 const FIRST_POLL_INTERVAL_US: u64 = 20_000;
 const SAMPLE_LIFETIME_POLLS: u64 = 4;
 /// If wall clocks disagree at a cold start, the time to wait for more verifiers, which may have anchors.
 const COLD_START_DELAY_US: u64 = 2_000_000;
+/// A reading's error is at most its round trip. A slower one sets no anchor, unless `max_clock_skew` is twice as long.
+const MAX_ANCHOR_ROUND_TRIP_US: i64 = 300_000;
+
+/// Returns the largest forward step of the wall clocks that the cluster follows without an operator. If the step
+/// is wrong, ids of the true time keep half of their window while the time slews back.
+pub fn get_max_step_us(genesis: &Genesis) -> u64 {
+    MAX_STEP_US.min(u64::from(genesis.id_window_after_ms) * 1000 / 2)
+}
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ClockMessage {
@@ -44,35 +56,51 @@ pub struct NodeClock {
     committee: Arc<Committee>,
     node: NodeIndex,
     offset_us: i64,
-    /// Until it is set, `offset_us` is a guess that follows the wall clocks.
+    /// Until it is set, `offset_us` is an estimate that follows the verifiers' clocks.
     is_anchored: bool,
     /// The later time that an operator has accepted for this node.
     accepted_offset_us: Option<i64>,
+    /// The later time that a quorum's wall clocks have stepped to, if it is within `step_budget_us`.
+    stepped_offset_us: Option<i64>,
+    /// Refills at the slew rate up to `max_step_us`, so that successive steps cannot add up to a larger one.
+    step_budget_us: i64,
+    max_step_us: i64,
     /// The latest of each verifier.
     readings: BTreeMap<NodeIndex, Reading>,
     /// The final head's timestamp minus `max_clock_skew`. An honest verifier's time has reached it.
     min_time_us: u64,
-    /// Since when a quorum has been answering a node without an anchor.
-    quorum_us: Option<u64>,
-    start_us: u64,
-    last_step_us: u64,
+    /// When this node first saw that a quorum had no anchor.
+    cold_start_us: Option<u64>,
+    /// When the poll interval was last reset to `FIRST_POLL_INTERVAL_US`.
+    poll_reset_us: u64,
+    last_step: MachineTime,
     next_poll_us: u64,
 }
 
 impl NodeClock {
     /// `anchor_us` is the last result of `get_anchor_us` on this node since the machine booted.
-    pub fn new(committee: Arc<Committee>, node: NodeIndex, anchor_us: Option<i64>, now: MachineTime) -> Self {
+    pub fn new(
+        genesis: &Genesis,
+        committee: Arc<Committee>,
+        node: NodeIndex,
+        anchor_us: Option<i64>,
+        now: MachineTime,
+    ) -> Self {
+        let max_step_us = get_max_step_us(genesis) as i64;
         Self {
             committee,
             node,
             offset_us: anchor_us.unwrap_or(now.get_wall_offset_us()),
             is_anchored: anchor_us.is_some(),
             accepted_offset_us: None,
+            stepped_offset_us: None,
+            step_budget_us: max_step_us,
+            max_step_us,
             readings: BTreeMap::new(),
             min_time_us: 0,
-            quorum_us: None,
-            start_us: now.boot_us,
-            last_step_us: now.boot_us,
+            cold_start_us: None,
+            poll_reset_us: now.boot_us,
+            last_step: now,
             next_poll_us: now.boot_us,
         }
     }
@@ -133,10 +161,14 @@ impl NodeClock {
         } else {
             self.seek_anchor(now);
         }
-        self.last_step_us = now.boot_us;
+        let wall_step_us = now.get_wall_offset_us() - self.last_step.get_wall_offset_us();
+        if wall_step_us > self.get_max_clock_skew_us() {
+            (self.poll_reset_us, self.next_poll_us) = (now.boot_us, now.boot_us);
+        }
+        self.last_step = now;
         (now.boot_us >= self.next_poll_us).then(|| {
-            let uptime_us = now.boot_us.saturating_sub(self.start_us);
-            self.next_poll_us = now.boot_us + uptime_us.clamp(FIRST_POLL_INTERVAL_US, poll_interval_us);
+            let elapsed_us = now.boot_us.saturating_sub(self.poll_reset_us);
+            self.next_poll_us = now.boot_us + elapsed_us.clamp(FIRST_POLL_INTERVAL_US, poll_interval_us);
             ClockMessage::Request { sent_us: now.boot_us }
         })
     }
@@ -154,15 +186,17 @@ impl NodeClock {
         }
         let mut problem = find_wall_clock_problem(committee, name, wall_offset_us - self.offset_us)?;
         let lead_us = self.estimate_wall_offset_us(now) - self.offset_us;
-        if lead_us > MAX_SLEWED_OFFSET_US {
+        if lead_us > self.get_max_clock_skew_us() && self.is_anchored && self.stepped_offset_us.is_none() {
             problem.message +=
                 ", as are most verifiers' clocks: if they are right, run `attestlog accept-clock`";
         }
         Some(problem)
     }
 
+    /// A node reports a later time before it uses it, so that all nodes step together with the median.
     fn create_reply(&self, sent_us: u64, now: MachineTime) -> ClockMessage {
-        let offset_us = self.get_anchor_us().map(|it| it.max(self.accepted_offset_us.unwrap_or(it)));
+        let later_offset_us = self.accepted_offset_us.max(self.stepped_offset_us);
+        let offset_us = self.get_anchor_us().map(|it| it.max(later_offset_us.unwrap_or(it)));
         let time_us = offset_us.map(|offset_us| now.boot_us.saturating_add_signed(offset_us));
         ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us }
     }
@@ -175,39 +209,62 @@ impl NodeClock {
         if let Some(median) = median
             && median.get_distance_us(self.offset_us) > get_tolerance_us(&self.committee)
         {
-            self.offset_us = median.clamp_offset(self.offset_us);
+            let step_us = median.clamp_offset(self.offset_us) - self.offset_us;
+            self.offset_us += step_us;
+            if self.stepped_offset_us.is_some()
+                || self.find_stepped_offset_us(self.offset_us - step_us).is_some()
+            {
+                self.step_budget_us -= step_us.clamp(0, self.step_budget_us);
+            }
         }
+        // After a pause of the process, the readings that would outvote its own wall clock have expired.
+        let elapsed_us = now.boot_us.saturating_sub(self.last_step.boot_us).min(10 * STEP_INTERVAL_US);
+        let max_change_us = (elapsed_us / SLEW_DIVISOR) as i64;
         let difference_us = self.estimate_wall_offset_us(now) - self.offset_us;
-        if difference_us.abs() <= MAX_SLEWED_OFFSET_US {
-            // After a pause of the process, the readings that would outvote its own wall clock have expired.
-            let elapsed_us = now.boot_us.saturating_sub(self.last_step_us).min(10 * STEP_INTERVAL_US);
-            let max_change_us = (elapsed_us / SLEW_DIVISOR) as i64;
+        if difference_us.abs() <= self.max_step_us + SLEW_MARGIN_US {
             self.offset_us += difference_us.clamp(-max_change_us, max_change_us);
         }
         self.offset_us = self.offset_us.max(compute_offset_us(self.min_time_us, now.boot_us));
+        self.step_budget_us = self.max_step_us.min(self.step_budget_us + max_change_us);
+        self.stepped_offset_us = self.find_stepped_offset_us(self.offset_us);
     }
 
-    /// Takes the time of the verifiers that have anchors or, at a cold start, the median of a quorum's clocks.
+    /// Returns the latest time that a quorum's wall clocks have reached, if it is too far after `offset_us` to wait
+    /// for slewing. Clocks beyond the budget do not count, so that liars cannot turn a large step into a small one.
+    fn find_stepped_offset_us(&self, offset_us: i64) -> Option<i64> {
+        let max_offset_us = offset_us + self.step_budget_us + get_tolerance_us(&self.committee);
+        let walls =
+            self.collect_samples(|it| Some(it.wall).filter(|wall| wall.get_min_us() <= max_offset_us));
+        let reached_us = walls.find_latest_reached(|stake| self.committee.is_quorum(stake))?.get_min_us();
+        (reached_us > offset_us + self.get_max_clock_skew_us()).then_some(reached_us)
+    }
+
     fn seek_anchor(&mut self, now: MachineTime) {
-        let (committee, wall_offset_us) = (&self.committee, now.get_wall_offset_us());
-        let anchors = self.collect_samples(|reading| reading.time);
-        let anchor_us = anchors.find_median(committee, Tie::Later).map(|it| it.clamp_offset(wall_offset_us));
-        if let Some(anchor_us) =
-            anchor_us.filter(|it| committee.is_blocking(anchors.sum_agreeing_stake(committee, *it)))
-        {
+        let committee = &*self.committee;
+        let create_survey = |max_round_trip_us: i64| {
+            let is_precise = |range: &OffsetRange| range.get_width_us() <= max_round_trip_us;
+            Survey {
+                committee,
+                anchors: self.collect_samples(|reading| reading.time.filter(is_precise)),
+                clocks: self.collect_samples(|it| it.time.or(Some(it.wall)).filter(is_precise)),
+                wall_offset_us: now.get_wall_offset_us(),
+            }
+        };
+        let survey = create_survey(MAX_ANCHOR_ROUND_TRIP_US.max(self.get_max_clock_skew_us() / 2));
+        if let Some(anchor_us) = survey.find_agreed_anchor_us() {
             (self.offset_us, self.is_anchored) = (anchor_us, true);
             return;
         }
-        let clocks = self.collect_samples(|reading| reading.time.or(Some(reading.wall)));
-        // A time that is too early can be corrected, and one that is too late cannot.
-        let median = clocks.find_median(committee, Tie::Earlier);
-        self.offset_us = median.map_or(wall_offset_us, |median| median.clamp_offset(wall_offset_us));
-        let is_plausible = committee.is_quorum(clocks.sum_stake())
-            && self.offset_us >= compute_offset_us(self.min_time_us, now.boot_us);
-        self.quorum_us = is_plausible.then(|| self.quorum_us.unwrap_or(now.boot_us));
-        self.is_anchored = self.quorum_us.is_some_and(|quorum_us| {
-            committee.is_quorum(clocks.sum_agreeing_stake(committee, self.offset_us))
-                || now.boot_us >= quorum_us + COLD_START_DELAY_US
+        let full_survey = create_survey(i64::MAX);
+        let estimate_us = full_survey.find_agreed_anchor_us().or_else(|| full_survey.estimate_offset_us());
+        self.offset_us = estimate_us.unwrap_or(survey.wall_offset_us);
+        if survey.is_cold_start() {
+            self.cold_start_us.get_or_insert(now.boot_us);
+        }
+        let can_start_cold = self.cold_start_us.is_some_and(|it| now.boot_us >= it + COLD_START_DELAY_US);
+        self.is_anchored = estimate_us.is_some_and(|offset_us| {
+            offset_us >= compute_offset_us(self.min_time_us, now.boot_us)
+                && (survey.has_agreeing_quorum(offset_us) || (can_start_cold && survey.is_median(offset_us)))
         });
     }
 
@@ -224,6 +281,10 @@ impl NodeClock {
                 Some((get_range(reading)?, self.committee.get_stake(*verifier)))
             })
             .collect()
+    }
+
+    fn get_max_clock_skew_us(&self) -> i64 {
+        i64::from(self.committee.max_clock_skew_ms) * 1000
     }
 
     fn get_poll_interval_us(&self) -> u64 {

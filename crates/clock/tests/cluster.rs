@@ -34,7 +34,13 @@ impl Cluster {
     fn new(stakes: &[u64]) -> Self {
         let keys = TestCluster::new(stakes, 1, 1);
         let create_machine = |node| Machine {
-            clock: NodeClock::new(keys.committee.clone(), node, None, MachineTime { boot_us: 0, wall_us: 0 }),
+            clock: NodeClock::new(
+                &keys.genesis,
+                keys.committee.clone(),
+                node,
+                None,
+                MachineTime { boot_us: 0, wall_us: 0 },
+            ),
             boot_us: 0,
             drift_ppm: 0,
             wall_error_us: 0,
@@ -62,8 +68,13 @@ impl Cluster {
     fn restart_node(&mut self, node: usize, is_reboot: bool) {
         let anchor_us = self.machines[node].clock.get_anchor_us().filter(|_| !is_reboot);
         self.machines[node].boot_us *= i64::from(!is_reboot);
-        self.machines[node].clock =
-            NodeClock::new(self.keys.committee.clone(), node as NodeIndex, anchor_us, self.read_clocks(node));
+        self.machines[node].clock = NodeClock::new(
+            &self.keys.genesis,
+            self.keys.committee.clone(),
+            node as NodeIndex,
+            anchor_us,
+            self.read_clocks(node),
+        );
     }
 
     /// Neither clock of the machines of `nodes` counts `duration_us`, and no node runs during it.
@@ -260,4 +271,93 @@ fn large_step_is_followed_once_half_of_the_stake_has_accepted_it() {
     cluster.run_for(10 * SECOND);
     assert!((0..8).all(|node| (cluster.get_error_us(node) - HOUR).abs() < 20 * MS));
     assert_eq!(cluster.find_message(7), None);
+}
+
+/// Seven verifiers, of which up to two lie by the error of the rebooted clocks, and any number are down.
+#[test]
+fn reboots_with_wrong_clocks_set_no_wrong_anchor_without_a_cold_start() {
+    for error_us in [HOUR, -HOUR, 50 * SECOND, -50 * SECOND] {
+        for (liar_count, reboot_end) in (0..=2).flat_map(|count| (count + 1..=4).map(move |end| (count, end)))
+        {
+            for up_count in reboot_end..=7 {
+                let mut cluster = Cluster::start(&[1; 7]);
+                cluster.machines[..liar_count].iter_mut().for_each(|machine| machine.lie_us = Some(error_us));
+                cluster.set_wall_errors(liar_count..reboot_end, error_us);
+                (liar_count..reboot_end).for_each(|node| cluster.restart_node(node, true));
+                cluster.machines[up_count..7].iter_mut().for_each(|machine| machine.is_up = false);
+                cluster.run_for(10 * SECOND);
+                if error_us > 0 && up_count >= 5 {
+                    cluster.expect_errors_below(SECOND, 30 * MS);
+                }
+                cluster.machines.iter_mut().for_each(|machine| machine.is_up = true);
+                cluster.run_for(SECOND);
+                cluster.expect_errors_below(SECOND, 30 * MS);
+            }
+        }
+    }
+}
+
+#[test]
+fn few_anchors_and_one_right_clock_outvote_a_fast_majority() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.set_wall_errors(0..4, HOUR);
+    (0..5).for_each(|node| cluster.restart_node(node, true));
+    cluster.run_for(SECOND);
+    cluster.expect_errors_below(60 * SECOND, 30 * MS);
+}
+
+#[test]
+fn cold_start_counts_missing_verifiers_against_a_wrong_minority() {
+    for error_us in [HOUR, -HOUR] {
+        let mut cluster = Cluster::new(&[1; 7]);
+        cluster.set_wall_errors(0..3, error_us);
+        cluster.machines[5..7].iter_mut().for_each(|machine| machine.is_up = false);
+        cluster.run_for(10 * SECOND);
+        assert!((0..5).all(|node| cluster.get_error_us(node) < 30 * MS));
+        cluster.machines.iter_mut().for_each(|machine| machine.is_up = true);
+        cluster.run_for(3 * SECOND);
+        cluster.expect_errors_below(SECOND, 30 * MS);
+    }
+}
+
+#[test]
+fn one_slow_clock_in_a_bare_quorum_does_not_delay_the_others() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.set_wall_errors([0], -HOUR);
+    (0..3).for_each(|node| cluster.restart_node(node, true));
+    cluster.machines[5..7].iter_mut().for_each(|machine| machine.is_up = false);
+    cluster.run_for(SECOND);
+    cluster.expect_errors_below(60 * SECOND, 30 * MS);
+}
+
+#[test]
+fn forward_step_of_a_quorum_is_followed_at_once_and_undone_by_slewing() {
+    for step_us in [2 * SECOND, 9_500 * MS, 20 * SECOND, 30 * SECOND] {
+        for (count, expected_step_us) in [(4, 0), (5, step_us), (8, step_us)] {
+            let mut cluster = Cluster::start(&[1; 7]);
+            cluster.set_wall_errors(0..count, step_us);
+            cluster.run_for(if count == 8 { 500 * MS } else { 1_500 * MS });
+            for node in 0..8 {
+                let error_us = cluster.get_error_us(node) - expected_step_us;
+                assert!(
+                    error_us.abs() < 50 * MS,
+                    "{count} clocks stepped {step_us} us: node {node} is off by {error_us} us"
+                );
+            }
+            cluster.set_wall_errors(0..count, 0);
+            cluster.run_for(101 * step_us);
+            cluster.expect_errors_below(SECOND, 30 * MS);
+        }
+    }
+}
+
+#[test]
+fn successive_steps_do_not_add_up_to_more_than_half_of_the_id_window() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    for step_count in 1..=10 {
+        cluster.set_wall_errors(0..8, step_count * 10 * SECOND);
+        cluster.expect_errors_below(5 * SECOND, 31 * SECOND);
+    }
+    assert!(cluster.get_error_us(0) > 29 * SECOND);
+    assert!(cluster.find_message(0).unwrap().contains("accept-clock"));
 }

@@ -11,7 +11,7 @@ use attestlog_config::files::{read_optional_toml, write_toml};
 use attestlog_driver::PeerFrame;
 use attestlog_network::PeerNetwork;
 use attestlog_types::health::HealthProblem;
-use attestlog_types::{Committee, NodeIndex};
+use attestlog_types::{Committee, Membership, NodeIndex};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ const ANCHOR_FILE_NAME: &str = "clock.toml";
 const ACCEPTANCE_FILE_NAME: &str = "clock-accepted.toml";
 /// How long an operator has to accept a step on half of the stake.
 pub const CLOCK_ACCEPTANCE_DURATION: Duration = Duration::from_secs(30 * 60);
-/// How long a node without an anchor delays its part in consensus. Afterwards it uses its best guess.
+/// How long a node without an anchor delays its part in consensus. Afterwards it uses its estimate.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(2);
 const UNANCHORED_STEP_INTERVAL: Duration = Duration::from_millis(20);
 /// The anchor is written again once it has changed by this much.
@@ -73,12 +73,19 @@ pub struct SharedClock {
 }
 
 impl SharedClock {
-    pub fn open(committee: Arc<Committee>, node: NodeIndex, node_directory: PathBuf) -> Self {
+    pub fn open(membership: &Membership, node_directory: PathBuf) -> Self {
         let anchor = StoredOffset::load(&node_directory.join(ANCHOR_FILE_NAME)).unwrap_or_else(|error| {
             tracing::warn!("taking the time from the verifiers: {error:#}");
             None
         });
-        let clock = NodeClock::new(committee, node, anchor.map(|it| it.offset_us), MachineTime::read());
+        let (genesis, committee) = (membership.epochs.get_genesis(), membership.committee.clone());
+        let clock = NodeClock::new(
+            genesis,
+            committee,
+            membership.own.id,
+            anchor.map(|it| it.offset_us),
+            MachineTime::read(),
+        );
         let offset_us = clock.get_offset_us().into();
         Self { clock: Mutex::new(clock), offset_us, node_directory, network: OnceLock::new() }
     }

@@ -92,11 +92,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         peer_inbox: PeerInbox::default(),
         catch_up_events: catch_up_sender,
         catch_up_server: CatchUpServer::new(settings.serve_bytes_per_second),
-        clock: SharedClock::open(
-            membership.committee.clone(),
-            membership.own.id,
-            directory.get_node_directory(name),
-        ),
+        clock: SharedClock::open(&membership, directory.get_node_directory(name)),
         membership: watch::Sender::new(membership.clone()),
         start: Instant::now(),
     });

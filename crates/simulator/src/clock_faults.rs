@@ -4,11 +4,13 @@ use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 
 use crate::Simulation;
+use crate::checks::is_blocking;
 
 impl Simulation {
     /// Steps the wall clock of `node` to the true time plus `error_us`.
     pub fn set_wall_clock_error(&mut self, node: NodeIndex, error_us: i64) {
         self.processes[usize::from(node)].machine.clock.wall_error_us = error_us;
+        self.world.checker.record_wall_clock_error(node, error_us);
     }
 
     /// Cuts the power of `node`, which loses its anchor. It stays down until `start_node`.
@@ -35,17 +37,21 @@ impl Simulation {
         Some(clock.node_clock.as_ref()?.find_problem(clock.read_machine_time(&self.world))?.message)
     }
 
-    /// Returns whether less than a third of the stake could have a wrong time if `node` lost its own as well.
-    pub(crate) fn can_disturb_time(&self, node: NodeIndex) -> bool {
-        let is_suspect = |other: &NodeIndex| {
-            *other == node
-                || self.world.checker.is_byzantine(*other)
-                || self.processes[usize::from(*other)].machine.clock.was_disturbed
-        };
-        !self
-            .world
-            .checker
-            .iter_active_configs()
-            .any(|config| crate::checks::is_blocking(config, |it| is_suspect(&it)))
+    /// Returns whether a blocking set of honest verifiers keeps its anchors if `node` reboots. Otherwise the liars
+    /// could cause a cold start, which takes the median wall clock, right or wrong.
+    pub(crate) fn can_reboot_machine(&self, node: NodeIndex) -> bool {
+        let has_honest_anchor = |other: NodeIndex| other != node && !self.is_time_suspect(other);
+        self.world.checker.iter_active_configs().all(|config| is_blocking(config, has_honest_anchor))
+    }
+
+    /// Returns whether less than a third of the stake could have a wrong time if the boot clock of `node` stopped.
+    pub(crate) fn can_stop_boot_clock(&self, node: NodeIndex) -> bool {
+        let is_suspect = |other: NodeIndex| other == node || self.is_time_suspect(other);
+        !self.world.checker.iter_active_configs().any(|config| is_blocking(config, is_suspect))
+    }
+
+    pub(crate) fn is_time_suspect(&self, node: NodeIndex) -> bool {
+        let clock = &self.processes[usize::from(node)].machine.clock;
+        self.world.checker.is_byzantine(node) || clock.has_rebooted || clock.has_boot_clock_stopped
     }
 }

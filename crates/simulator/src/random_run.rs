@@ -436,25 +436,39 @@ impl RandomRun {
         self.simulation.processes[usize::from(node)].machine.slowdown = choose(&mut self.rng, &[1, 10, 50]);
     }
 
-    /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
-    /// Steps one wall clock or all, and may reboot the machine of `node` or pause it without its boot clock.
+    /// Steps one wall clock or all, and may reboot machines or pause that of `node` without its boot clock.
     fn disturb_clocks(&mut self, node: NodeIndex) {
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
-        let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
+        let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, 8 * max_skew_us, HOUR_US]);
         let error_us = self.rng.random_range(-max_error_us..=max_error_us);
         let nodes =
             if self.rng.random() { self.simulation.list_nodes() } else { [node].into_iter().collect() };
         nodes.for_each(|node| self.simulation.set_wall_clock_error(node, error_us));
         let duration_us = self.draw_duration();
         match self.rng.random_range(0..3) {
-            0 if self.simulation.can_disturb_time(node) => {
-                self.simulation.reboot_machine(node);
-                self.simulation.start_node(node, duration_us);
-            }
-            1 if self.simulation.can_disturb_time(node) => {
+            0 => self.reboot_machines(node, error_us),
+            1 if self.simulation.can_stop_boot_clock(node) => {
                 self.simulation.pause_virtual_machine(node, duration_us)
             }
             _ => {}
+        }
+    }
+
+    /// Reboots `first_node` and random others with wall clocks that are off by `error_us`, while others are down.
+    fn reboot_machines(&mut self, first_node: NodeIndex, error_us: i64) {
+        let [reboot_probability, outage_probability] = [(); 2].map(|()| choose(&mut self.rng, &[0.0, 0.5]));
+        for node in self.simulation.list_nodes() {
+            let is_chosen = node == first_node || self.rng.random_bool(reboot_probability);
+            if is_chosen && self.simulation.can_reboot_machine(node) {
+                self.simulation.world.record_coverage("reboot with a stepped clock");
+                self.simulation.set_wall_clock_error(node, error_us);
+                self.simulation.reboot_machine(node);
+                let delay_us = self.draw_duration();
+                self.simulation.start_node(node, delay_us);
+            } else if self.rng.random_bool(outage_probability) {
+                self.simulation.crash_node(node, CrashMode::KeepUnsynced);
+                self.simulation.start_node(node, self.rng.random_range(0..5 * SECOND));
+            }
         }
     }
 

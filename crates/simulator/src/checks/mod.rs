@@ -92,6 +92,8 @@ pub(crate) struct Checker {
     readable_heights: BTreeMap<ProcessIndex, u64>,
     /// The ids in absence statements.
     absent_ids: BTreeSet<TransferId>,
+    /// The most that each wall clock has been ahead of the true time, among the leads that the cluster may follow.
+    wall_clock_leads_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl Checker {
@@ -115,6 +117,7 @@ impl Checker {
             proposals: BTreeMap::new(),
             readable_heights: BTreeMap::new(),
             absent_ids: BTreeSet::new(),
+            wall_clock_leads_us: BTreeMap::new(),
             cluster,
         }
     }

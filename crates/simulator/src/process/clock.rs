@@ -18,8 +18,8 @@ const LIES_US: [i64; 3] = [SECOND as i64 / 3, 9 * SECOND as i64, 3600 * SECOND a
 pub(crate) struct MachineClock {
     /// The wall clock minus the true time.
     pub wall_error_us: i64,
-    /// The machine has rebooted, or its boot clock has stopped.
-    pub was_disturbed: bool,
+    pub has_rebooted: bool,
+    pub has_boot_clock_stopped: bool,
     /// The periods of the simulation that the boot clock does not count, in order.
     uncounted_periods_us: Vec<Range<u64>>,
     /// What the node has persisted during this boot.
@@ -35,7 +35,8 @@ impl MachineClock {
         let anchor_us = Some(GENESIS_TIMESTAMP_US as i64);
         Self {
             wall_error_us: 0,
-            was_disturbed: false,
+            has_rebooted: false,
+            has_boot_clock_stopped: false,
             uncounted_periods_us: Vec::new(),
             anchor_us,
             node_clock: None,
@@ -61,18 +62,18 @@ impl MachineClock {
         let (committee, node, now) =
             (membership.committee.clone(), membership.own.id, self.read_machine_time(world));
         (self.node_clock, self.next_step_us) =
-            (Some(NodeClock::new(committee, node, self.anchor_us, now)), 0);
+            (Some(NodeClock::new(membership.epochs.get_genesis(), committee, node, self.anchor_us, now)), 0);
     }
 
     pub fn reboot(&mut self, world: &World) {
         self.uncounted_periods_us = Vec::from_iter(Some(0..world.now_us));
-        (self.anchor_us, self.node_clock, self.was_disturbed) = (None, None, true);
+        (self.anchor_us, self.node_clock, self.has_rebooted) = (None, None, true);
     }
 
     pub fn stop_boot_clock(&mut self, world: &World, duration_us: u64) {
         let start_us = self.uncounted_periods_us.last().map_or(0, |period| period.end).max(world.now_us);
         self.uncounted_periods_us.push(start_us..start_us.max(world.now_us + duration_us));
-        self.was_disturbed = true;
+        self.has_boot_clock_stopped = true;
     }
 }
 

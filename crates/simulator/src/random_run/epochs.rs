@@ -68,10 +68,8 @@ impl RandomRun {
         simulation.world.checker.planned_config = Some(config.clone().into());
         let has_room = simulation.world.checker.can_all_become_faulty(&[], |_| false);
         simulation.world.checker.planned_config = None;
-        let has_wrong_time = |node: NodeIndex| {
-            simulation.world.checker.is_byzantine(node)
-                || simulation.processes[usize::from(node)].machine.clock.was_disturbed
-        };
+        let has_wrong_time =
+            |node: NodeIndex| simulation.world.checker.is_byzantine(node) || simulation.is_time_suspect(node);
         has_room && !is_blocking(config, has_wrong_time)
     }
 }
