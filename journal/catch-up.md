@@ -78,3 +78,21 @@ not timed at 40 million accounts.
 A window filled at a million transfers a second holds 65 million entries, or about 27 s at the measured rate. Downloading
 it before the state would let its old end expire meanwhile, and should save about a third. It matters only in the minute
 after such a burst.
+
+## A stalling server while the honest verifiers sync
+
+In seed 3042745 every honest verifier needed a state sync, and only a stalling verifier and the sequencer held the state. The first attempt asked
+only verifiers. Each of its two rounds waited 1 s for peers that had nothing, and then the staller was the only source, for up to 10 s. No block came in 5 s.
+
+| Change, each on top of the last | Longest sync, with one staller, two verifiers down and two sequencers that return after 0 to 40 s |
+| --- | --- |
+| None | 4.3 s in the first of 24 cases, where the test stopped |
+| Ask the other roles after 100 ms, keep recruiting sources, and leave few sources after 1.5 s | 4.2 s in the fifth |
+| With few sources, hedge after 150 ms and ask every candidate for blocks | 4.7 s in the thirteenth |
+| End a round with few offers after 300 ms, unless all are from peers that failed before | 3.3 s over all 24 |
+
+My first version shortened a round only if most peers had replied, so silent peers still cost 2 s an attempt.
+
+The same kind had a worse case. While the log is stopped, a liar can be alone in holding the last certificate. Its head was the highest in every attempt, so it
+stayed the only source. Heads now rank first by how few targets their peer has offered in vain. The timeout still doubles, because a few honest peers on a slow
+link need that. So after a long outage in which only such a liar was reachable, the node can wait about as long again.

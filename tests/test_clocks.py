@@ -7,7 +7,9 @@ import json
 import os
 import subprocess
 import time
+from collections.abc import Iterator
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 from environment import require_library
@@ -43,6 +45,10 @@ class ShiftedCluster(LocalCluster):
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }
+
+    def create_stopped_nodes(self) -> None:
+        self.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=100")
+        self.run_command("cluster", "down")
 
     def stop_servers(self, names):
         for process in [self.processes.pop(name) for name in names if name in self.processes]:
@@ -93,8 +99,16 @@ class ShiftedCluster(LocalCluster):
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     with ShiftedCluster(tmp_path_factory.mktemp("clocks")) as cluster:
-        cluster.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=100")
-        cluster.run_command("cluster", "down")
+        cluster.create_stopped_nodes()
+        yield cluster
+
+
+@pytest.fixture
+def private_cluster(tmp_path: Path) -> Iterator[ShiftedCluster]:
+    with ShiftedCluster(tmp_path) as cluster:
+        cluster.create_stopped_nodes()
+        cluster.shift_clocks(SERVERS, 0)
+        cluster.restart_servers(SERVERS)
         yield cluster
 
 
@@ -169,7 +183,7 @@ def test_cold_start_before_the_last_block_resumes_when_the_clocks_are_corrected(
     cluster.expect_payment()
 
 
-def test_reboot_of_half_of_the_verifiers_with_fast_clocks_keeps_the_time_while_another_is_down(cluster):
+def test_reboots_with_fast_clocks_keep_the_time_while_another_verifier_is_down(cluster: ShiftedCluster) -> None:
     cluster.stop_servers(VERIFIERS[1:])
     cluster.shift_clocks(VERIFIERS[1:3], HOUR)
     cluster.restart_servers(VERIFIERS[1:3], is_reboot=True, awaited_field="name")
@@ -181,7 +195,8 @@ def test_reboot_of_half_of_the_verifiers_with_fast_clocks_keeps_the_time_while_a
     cluster.expect_payment()
 
 
-def test_ids_of_the_new_time_pay_at_once_after_a_small_forward_step_of_all_clocks(cluster):
+def test_new_ids_pay_at_once_after_a_small_forward_step_of_all_clocks(private_cluster: ShiftedCluster) -> None:
+    cluster = private_cluster
     for offset in [9.5, 9.5 + 20]:
         cluster.shift_clocks(SERVERS, offset)
         start_time = time.monotonic()

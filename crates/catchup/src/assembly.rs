@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::catch_up::{CatchUpError, Resources};
 use crate::progress::ProgressMeter;
-use crate::requests::{HEDGE_DELAY_US, Requests, divide_requests};
+use crate::requests::{Requests, divide_requests};
 use crate::target::Target;
 use crate::{SyncReply, SyncRequest};
 
@@ -160,7 +160,7 @@ impl StateAssembly {
     }
 
     /// Requests the chunks that nobody was asked for, and after those the overdue ones.
-    pub fn request_chunks(&self, requests: &mut Requests) {
+    pub fn request_chunks(&self, hedge_delay_us: u64, requests: &mut Requests) {
         let mut min_ages_us = BTreeMap::new();
         for (request, age_us) in requests.iter_requests() {
             let min_age_us = min_ages_us.entry(request).or_insert(age_us);
@@ -169,7 +169,7 @@ impl StateAssembly {
         let (height, sources) = (self.target.header.height, &self.target.sources);
         let needed = self.missing_chunks.iter().map(|&index| SyncRequest::Chunk { height, index });
         let unrequested = needed.clone().filter(|request| !min_ages_us.contains_key(request));
-        let overdue = needed.filter(|request| min_ages_us.get(request) >= Some(&HEDGE_DELAY_US));
+        let overdue = needed.filter(|request| min_ages_us.get(request) >= Some(&hedge_delay_us));
         let max_requests = divide_requests(CHUNKS_IN_FLIGHT, sources.len());
         for request in unrequested.chain(overdue) {
             match requests.choose_peer(sources.iter().copied(), request, max_requests) {

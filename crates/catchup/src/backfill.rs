@@ -17,7 +17,7 @@ use crate::catch_up::{CatchUpError, Resources};
 use crate::history::{HistoryDownload, HistoryPlan, count_bytes};
 use crate::history_guard::HistoryGuard;
 use crate::progress::ProgressMeter;
-use crate::requests::Requests;
+use crate::requests::{HEDGE_DELAY_US, Requests};
 use crate::{SyncReply, SyncRequest};
 
 const SCAN_INTERVAL_US: u64 = 1_000_000;
@@ -195,6 +195,7 @@ impl Backfill {
             min_timestamp_us: 0,
             peers: Vec::new(),
             max_batches: MAX_BATCHES,
+            hedge_delay_us: HEDGE_DELAY_US,
             is_backfill: true,
         };
         self.download = Some(HistoryDownload::new(plan, resources.replica.chain.get_reader())?);

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::catch_up::Resources;
 use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
-use crate::requests::{HEDGE_DELAY_US, Requests, divide_requests};
+use crate::requests::{Requests, divide_requests};
 use crate::{SyncReply, SyncRequest};
 
 /// An import writes at least one segment file. The blocks wait encoded, which takes less than half of the memory.
@@ -41,6 +41,8 @@ pub(crate) struct HistoryPlan {
     pub peers: Vec<NodeIndex>,
     /// How many replies may be in flight or waiting.
     pub max_batches: usize,
+    /// After this long, the request for the next block also goes to another peer.
+    pub hedge_delay_us: u64,
     pub is_backfill: bool,
 }
 
@@ -221,7 +223,7 @@ impl HistoryDownload {
     fn iter_covered_ranges(&self, requests: &Requests) -> impl Iterator<Item = RangeInclusive<u64>> {
         let in_flight = requests.iter_requests().filter_map(|(request, age_us)| match request {
             SyncRequest::Blocks { first_height, last_height, .. }
-                if last_height < self.next_height || age_us < HEDGE_DELAY_US =>
+                if last_height < self.next_height || age_us < self.plan.hedge_delay_us =>
             {
                 Some(first_height..=last_height)
             }

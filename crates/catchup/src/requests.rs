@@ -100,14 +100,18 @@ impl Requests {
     /// Returns up to `count` verifiers, a different selection for each `attempt`. Attempts after the first
     /// add the other roles, which are otherwise spared because live blocks need the sequencers' bandwidth.
     pub fn select_peers(&self, count: usize, attempt: usize) -> Vec<NodeIndex> {
-        let (verifiers, others) =
-            self.peers.split_at(self.peers.partition_point(|peer| self.committee.is_verifier(*peer)));
-        let select = |peers: &[NodeIndex]| -> Vec<_> {
-            let skipped_count = attempt * count % peers.len().max(1);
-            peers.iter().copied().cycle().skip(skipped_count).take(count.min(peers.len())).collect()
-        };
-        let needs_others = attempt > 0 || verifiers.is_empty();
-        [select(verifiers), if needs_others { select(others) } else { Vec::new() }].concat()
+        let mut peers = self.select_peers_by_role(true, count, attempt);
+        if attempt > 0 || peers.is_empty() {
+            peers.extend(self.select_peers_by_role(false, count, attempt));
+        }
+        peers
+    }
+
+    pub fn select_peers_by_role(&self, is_verifier: bool, count: usize, attempt: usize) -> Vec<NodeIndex> {
+        let peers =
+            self.peers.iter().copied().filter(|peer| self.committee.is_verifier(*peer) == is_verifier);
+        let peer_count = peers.clone().count();
+        peers.cycle().skip(attempt * count % peer_count.max(1)).take(count.min(peer_count)).collect()
     }
 
     /// Whether `peer` has recently disconnected, timed out or lied.
@@ -176,12 +180,16 @@ impl Requests {
     }
 
     /// Hedging cannot help once every peer that holds the data has been asked. Only one request is repeated,
-    /// because the link may be slow instead.
+    /// because the link may be slow instead. Requests for a manifest are repeated beside it, so that neither a silent
+    /// source nor a silent candidate hides the other's loss.
     pub fn resend_oldest_request(&mut self) {
-        let Some((oldest, age_us)) = self.iter_requests().max_by_key(|(_, age_us)| *age_us) else { return };
+        let is_manifest = |request: &SyncRequest| matches!(request, SyncRequest::Manifest { .. });
+        let oldest = self.iter_requests().max_by_key(|(request, age_us)| (!is_manifest(request), *age_us));
+        let Some((oldest, age_us)) = oldest else { return };
         if age_us.min(self.now_us - self.activity_us) >= RESEND_DELAY_US {
             (self.activity_us, self.resent) = (self.now_us, Some((oldest, self.now_us)));
-            let copies = self.send_times_us.keys().filter(|(_, request)| *request == oldest);
+            let copies =
+                self.send_times_us.keys().filter(|(_, request)| *request == oldest || is_manifest(request));
             self.outputs.extend(copies.map(|&(to, request)| Output::Request { to, request }));
         }
     }

@@ -3,6 +3,8 @@
 //! Until the checkpoint is durable, recovery ignores the new snapshot and blocks, because they lie above the
 //! final height. From then on they are complete. So a crash at any step costs only time.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use attestlog_consensus::Input;
 use attestlog_replica::restore_id_window_except;
 use attestlog_types::NodeIndex;
@@ -13,7 +15,7 @@ use crate::assembly::{StateAssembly, StateMemory};
 use crate::catch_up::{CatchUpError, Resources};
 use crate::progress::ProgressMeter;
 use crate::requests::Requests;
-use crate::target::{SearchStatus, TargetSearch, is_representative};
+use crate::target::{SearchStatus, TargetSearch};
 use crate::window::{StepStatus, WindowDownload};
 use crate::{Output, SyncReply, SyncRequest};
 
@@ -21,7 +23,7 @@ use crate::{Output, SyncReply, SyncRequest};
 const RETRY_DELAY_US: u64 = 500_000;
 /// A target that only a few peers hold is replaced after this long, because they may all be faulty and slow
 /// on purpose. The time doubles with each replacement, so that a few honest peers still suffice.
-const FEW_SOURCES_TIMEOUT_US: u64 = 10_000_000;
+const FEW_SOURCES_TIMEOUT_US: u64 = 1_500_000;
 
 enum Phase {
     Paused {
@@ -58,6 +60,10 @@ pub(crate) struct StateSync {
     phase: Phase,
     failure_count: usize,
     few_sources_timeout_us: u64,
+    /// Every peer that has offered the current target while only a few did.
+    few_sources: BTreeSet<NodeIndex>,
+    /// How often each peer was among `few_sources` of an attempt that failed.
+    source_failure_counts: BTreeMap<NodeIndex, u32>,
 }
 
 impl StateSync {
@@ -66,7 +72,14 @@ impl StateSync {
         let ledger = resources.replica.take_ledger();
         let memory = ledger.map_or(StateMemory::Empty, |ledger| StateMemory::Ledger(Box::new(ledger)));
         let phase = Phase::Paused { until_us: 0, memory };
-        Self { min_height, phase, failure_count: 0, few_sources_timeout_us: FEW_SOURCES_TIMEOUT_US }
+        Self {
+            min_height,
+            phase,
+            failure_count: 0,
+            few_sources_timeout_us: FEW_SOURCES_TIMEOUT_US,
+            few_sources: BTreeSet::new(),
+            source_failure_counts: BTreeMap::new(),
+        }
     }
 
     pub fn compute_progress(&self, now_us: u64) -> CatchUpProgress {
@@ -96,6 +109,11 @@ impl StateSync {
             }
             (Phase::State { assembly, .. }, SyncRequest::Chunk { index, .. }) => {
                 assembly.handle_reply(peer, index, reply, requests);
+            }
+            (Phase::State { assembly, .. }, SyncRequest::Manifest { .. }) => {
+                if matches!(reply, SyncReply::Manifest(_)) {
+                    assembly.target.sources.insert(peer);
+                }
             }
             (Phase::Window(WindowDownload { download: Some(download), .. }), _) => {
                 download.handle_reply(peer, request, reply, requests);
@@ -151,13 +169,16 @@ impl StateSync {
                 if target.sources.iter().all(|peer| requests.is_suspended(*peer)) {
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });
                 }
-                if now_us >= *start_us + self.few_sources_timeout_us
-                    && !is_representative(committee, &target.sources, &target.candidates)
-                {
+                if !target.has_few_sources(committee) {
+                    self.few_sources.clear();
+                } else if now_us < *start_us + self.few_sources_timeout_us {
+                    self.few_sources.extend(&target.sources);
+                    target.request_more_sources(requests);
+                } else {
                     self.few_sources_timeout_us *= 2;
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });
                 }
-                assembly.request_chunks(requests);
+                assembly.request_chunks(target.get_hedge_delay_us(committee), requests);
                 Ok(StepStatus::Waiting)
             }
             Phase::Window(window) => window.run_step(resources, requests),
@@ -186,7 +207,13 @@ impl StateSync {
             phase => {
                 // Reads must not go backwards, and the genesis has no certificate for a checkpoint.
                 self.min_height = self.min_height.max(resources.replica.chain.get_head().height).max(1);
-                let search = Box::new(TargetSearch::new(self.min_height, self.failure_count, requests));
+                let failure_counts = self.source_failure_counts.clone();
+                let search = Box::new(TargetSearch::new(
+                    self.min_height,
+                    self.failure_count,
+                    failure_counts,
+                    requests,
+                ));
                 Phase::Searching { search, memory: phase.into_memory() }
             }
         };
@@ -216,6 +243,9 @@ impl StateSync {
 
     fn schedule_retry(&mut self, error: &CatchUpError, requests: &mut Requests) {
         self.failure_count += 1;
+        for peer in std::mem::take(&mut self.few_sources) {
+            *self.source_failure_counts.entry(peer).or_default() += 1;
+        }
         if self.failure_count.is_power_of_two() {
             tracing::warn!(%error, failure_count = self.failure_count, "state sync will choose a new height");
         }

@@ -1,12 +1,13 @@
 //! Chooses the certified height to download, and makes the peers retain its state.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::StateManifest;
 use attestlog_types::{Certificate, Committee, Header, NodeIndex};
 
-use crate::requests::Requests;
+use crate::requests::{HEDGE_DELAY_US, Requests};
 use crate::{SyncReply, SyncRequest};
 
 /// Enough to fill a link at the serving limit, without pinning a state on every node of a large cluster.
@@ -16,6 +17,12 @@ const MAX_SOURCES: usize = 16;
 const HEAD_STRAGGLER_TIMEOUT_US: u64 = 30_000;
 const MANIFEST_STRAGGLER_TIMEOUT_US: u64 = 250_000;
 const ROUND_TIMEOUT_US: u64 = 1_000_000;
+/// Sequencers and observers are asked too if too few verifiers have offered their state after this long.
+const OTHER_ROLES_DELAY_US: u64 = 100_000;
+/// How long a round with few offers lasts, unless all are from peers that have failed to deliver a target.
+const FEW_OFFERS_TIMEOUT_US: u64 = 300_000;
+/// Replaces `HEDGE_DELAY_US` if few verifiers hold the state, because the log then probably waits for this node.
+const FEW_SOURCES_HEDGE_DELAY_US: u64 = 150_000;
 
 pub(crate) struct Target {
     pub header: Header,
@@ -24,6 +31,35 @@ pub(crate) struct Target {
     pub candidates: Vec<NodeIndex>,
     /// The peers that retain the state.
     pub sources: BTreeSet<NodeIndex>,
+}
+
+impl Target {
+    pub fn has_few_sources(&self, committee: &Committee) -> bool {
+        !is_representative(committee, &self.sources, &self.candidates)
+    }
+
+    pub fn get_hedge_delay_us(&self, committee: &Committee) -> u64 {
+        if self.has_few_sources(committee) { FEW_SOURCES_HEDGE_DELAY_US } else { HEDGE_DELAY_US }
+    }
+
+    /// Asks the candidates that lacked the state whether they hold it now.
+    pub fn request_more_sources(&self, requests: &mut Requests) {
+        let request = SyncRequest::Manifest { height: self.header.height };
+        send_to_remaining_peers(requests, request, &self.candidates, &self.sources);
+    }
+}
+
+fn send_to_remaining_peers(
+    requests: &mut Requests,
+    request: SyncRequest,
+    candidates: &[NodeIndex],
+    replied_peers: &BTreeSet<NodeIndex>,
+) {
+    for peer in candidates.iter().filter(|peer| !replied_peers.contains(peer)) {
+        if requests.is_available(*peer, 1) {
+            requests.send_request(*peer, request);
+        }
+    }
 }
 
 /// Whether `peers` hold most of the stake of `candidates`, so that they are unlikely to be all faulty.
@@ -47,6 +83,9 @@ pub(crate) enum SearchStatus {
 pub(crate) struct TargetSearch {
     min_height: u64,
     candidates: Vec<NodeIndex>,
+    /// How many targets each peer has offered in vain. The heads of the peers with the fewest rank highest.
+    failure_counts: BTreeMap<NodeIndex, u32>,
+    head_failure_count: u32,
     is_head_chosen: bool,
     round_start_us: u64,
     /// The peers with a usable reply in this round.
@@ -56,10 +95,17 @@ pub(crate) struct TargetSearch {
 }
 
 impl TargetSearch {
-    pub fn new(min_height: u64, attempt: usize, requests: &Requests) -> Self {
+    pub fn new(
+        min_height: u64,
+        attempt: usize,
+        failure_counts: BTreeMap<NodeIndex, u32>,
+        requests: &Requests,
+    ) -> Self {
         Self {
             min_height,
             candidates: requests.select_peers(MAX_SOURCES, attempt),
+            failure_counts,
+            head_failure_count: 0,
             is_head_chosen: false,
             round_start_us: requests.get_now_us(),
             replied_peers: BTreeSet::new(),
@@ -87,8 +133,13 @@ impl TargetSearch {
                     .check_finalizes(&header)
                     .and_then(|()| epochs.verify_certificate(&certificate));
                 check.map_err(|error| format!("head at height {}: {error}", header.height))?;
-                let min_height = self.head.as_ref().map_or(self.min_height, |(head, _)| head.height);
-                if header.height >= min_height {
+                let failure_count = self.failure_counts.get(&peer).copied().unwrap_or(0);
+                let best_rank =
+                    self.head.as_ref().map(|(head, _)| (Reverse(self.head_failure_count), head.height));
+                if header.height >= self.min_height
+                    && Some((Reverse(failure_count), header.height)) >= best_rank
+                {
+                    self.head_failure_count = failure_count;
                     self.head = Some((*header, certificate));
                 }
             }
@@ -128,11 +179,13 @@ impl TargetSearch {
             Some((header, _)) if self.is_head_chosen => SyncRequest::Manifest { height: header.height },
             _ => SyncRequest::Head,
         };
-        for peer in self.candidates.iter().filter(|peer| !self.replied_peers.contains(peer)) {
-            if requests.is_available(*peer, 1) {
-                requests.send_request(*peer, request);
-            }
+        if requests.get_now_us() >= self.round_start_us + OTHER_ROLES_DELAY_US
+            && !is_representative(committee, &self.replied_peers, &self.candidates)
+            && self.candidates.iter().all(|peer| committee.is_verifier(*peer))
+        {
+            self.candidates.extend(requests.select_peers_by_role(false, MAX_SOURCES, 0));
         }
+        send_to_remaining_peers(requests, request, &self.candidates, &self.replied_peers);
         SearchStatus::InProgress
     }
 
@@ -144,6 +197,8 @@ impl TargetSearch {
             0
         } else if is_representative(committee, &self.replied_peers, &self.candidates) {
             if self.is_head_chosen { MANIFEST_STRAGGLER_TIMEOUT_US } else { HEAD_STRAGGLER_TIMEOUT_US }
+        } else if self.replied_peers.iter().any(|peer| !self.failure_counts.contains_key(peer)) {
+            FEW_OFFERS_TIMEOUT_US
         } else {
             ROUND_TIMEOUT_US
         };

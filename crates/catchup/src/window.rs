@@ -86,11 +86,18 @@ impl WindowDownload {
                 Some(range) => (range.first_height - 1, None),
                 None => (self.target.header.height, Some(self.target.certificate.clone())),
             };
+        let committee = &resources.replica.get_committee();
+        // A few sources may all be faulty, and serve one block just before each hedge.
+        let peers = match self.target.has_few_sources(committee) {
+            true => self.target.candidates.clone(),
+            false => self.target.sources.iter().copied().collect(),
+        };
         Some(HistoryPlan {
             heights: ranges.next().map_or(1, |range| range.last_height + 1)..=last_height,
             certificate,
             min_timestamp_us: self.start_us,
-            peers: self.target.sources.iter().copied().collect(),
+            peers,
+            hedge_delay_us: self.target.get_hedge_delay_us(committee),
             max_batches: MAX_BATCHES,
             is_backfill: false,
         })

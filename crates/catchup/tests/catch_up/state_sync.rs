@@ -280,3 +280,18 @@ fn failed_write_is_retried() {
     });
     assert!(retried_count > 0);
 }
+
+/// The log has stopped, and only verifier 1 knows that its last block is final.
+#[test]
+fn peer_that_alone_has_the_highest_head_cannot_hold_the_sync() {
+    let mut cluster = Cluster::new(0, 30);
+    let other_nodes = cluster.nodes.split_off(2);
+    cluster.produce_block();
+    cluster.nodes.extend(other_nodes);
+    cluster.active_chunk_count = 0;
+    cluster.filter = Box::new(|peer, request, reply| {
+        (peer != 1 || !matches!(request, SyncRequest::Chunk { .. })).then_some(reply)
+    });
+    let duration_us = cluster.sync_state();
+    assert!(duration_us < 4 * SECOND_US, "the sync took {duration_us} us");
+}

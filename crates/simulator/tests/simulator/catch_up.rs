@@ -120,3 +120,22 @@ fn node_that_gets_no_proposals_does_not_repeat_its_state_sync() {
     }
     assert!(simulation.get_status(OBSERVER).unwrap().final_height + 200 > simulation.get_published_height());
 }
+
+/// Found by a random seed. Of the verifiers, only a stalling one offers a state. The sequencers have it too.
+#[test]
+fn stalling_server_cannot_hold_a_state_sync_once_a_sequencer_is_reachable() {
+    for (seed, outage_us) in (0..24).zip([0, SECOND, 3 * SECOND, 40 * SECOND].into_iter().cycle()) {
+        let mut setup = create_setup(seed, &[1; 4], 12);
+        setup.adversaries.insert(1, Behavior::StallingServer);
+        let mut simulation = begin_state_sync(setup);
+        (2..4).for_each(|verifier| simulation.crash_node(verifier, CrashMode::KeepUnsynced));
+        (4..6).for_each(|sequencer| simulation.block_link(NODE, sequencer));
+        simulation.run_for(outage_us).unwrap();
+        simulation.heal_partitions();
+        let start_us = simulation.get_now_us();
+        simulation.run_until(TIMEOUT_US, "the state sync to end", |it| !is_syncing(it)).unwrap();
+        let duration_us = simulation.get_now_us() - start_us;
+        println!("seed {seed}, outage of {outage_us} us: {duration_us} us");
+        assert!(duration_us < RESUME_TIMEOUT_US - SECOND);
+    }
+}

@@ -19,6 +19,14 @@ fn quick_seeds_pass() {
 }
 
 #[test]
+fn seeds_reboot_machines_with_stepped_clocks() {
+    let count_reboots = |seed| {
+        run_seed(seed, RunOptions::default()).unwrap().coverage.get("reboot with a stepped clock").copied()
+    };
+    assert!((0..QUICK_SEED_COUNT).any(|seed| count_reboots(seed) > Some(1)));
+}
+
+#[test]
 fn seeds_reach_the_rules_of_holds_limits_and_keys() {
     let summaries: Vec<_> = (0..16).map(|seed| run_seed(seed, RunOptions::default()).unwrap()).collect();
     for path in [
