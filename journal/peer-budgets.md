@@ -63,7 +63,7 @@ work of a thread also delays its wake-ups. It needs a run on separate machines.
 Resident memory at 1,000 transfers/s rose from 40 MB to at most 220 MB under a flooding observer. It then stayed between 237 and 312 MB
 through five periods of a flooding sequencer. The read caches alone may take 128 MiB, and the allocator keeps freed frames for 30 s.
 Nearly all of that is the allocator's. In the flood test a node grew by 167 to 296 MB, and by 31 to 69 MB with `MIMALLOC_PURGE_DELAY=0`. So the test
-turns the delay off, and allows the read caches and two lanes' queues: 192 MiB.
+turns the delay off, and allows the read caches and two lanes' queues: 192 MiB. It runs again with the default delay and a limit of 450 MiB.
 
 ## `AddSigner`
 

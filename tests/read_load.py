@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import random
 import re
 from collections import Counter
@@ -91,8 +90,6 @@ async def run_clients(address, token, seconds, client_count, client, arguments):
 
 
 def run_process(*arguments):
-    # Real clients have their own machines.
-    os.nice(19)
     return asyncio.run(run_clients(*arguments))
 
 

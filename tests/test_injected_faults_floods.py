@@ -12,13 +12,21 @@ NODES = [*VERIFIERS, *SEQUENCERS, OBSERVER]
 # The read caches, and the queued frames of a flooder's Bulk and Sync lanes. At full scale, the load's own blocks that
 # wait to be sealed and its ids come on top.
 MAX_GROWTH_BYTES = (128 + 2 * 32 + (2 * 128 if IS_FULL_SCALE else 0)) << 20
+# By default the allocator also retains the frames that were freed in the last 30 s.
+MAX_DEFAULT_GROWTH_BYTES = 450 << 20
 MAX_LOG_BYTES = 1 << 20
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    # The allocator would count what was freed in the last 30 s as resident.
-    monkeypatch.setenv("MIMALLOC_PURGE_DELAY", "0")
+def purge_delay_ms() -> int | None:
+    """`None` keeps the allocator's default."""
+    return None
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, purge_delay_ms):
+    if purge_delay_ms is not None:
+        monkeypatch.setenv("MIMALLOC_PURGE_DELAY", str(purge_delay_ms))
     with FaultyCluster(tmp_path) as cluster:
         yield cluster.start_cluster("--observers=1")
 
@@ -36,7 +44,10 @@ def run_load(cluster, seconds):
     return report["p99_ms"]
 
 
-def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster):
+@pytest.mark.parametrize(
+    ("purge_delay_ms", "max_growth_bytes"), [(None, MAX_DEFAULT_GROWTH_BYTES), (0, MAX_GROWTH_BYTES)]
+)
+def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster, max_growth_bytes):
     flooders = [OBSERVER, VERIFIERS[-1], SEQUENCERS[-1]]
     honest_nodes = [name for name in NODES if name not in flooders]
     seconds = 20 if IS_FULL_SCALE else 3
@@ -59,7 +70,9 @@ def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster):
         assert list_throttled_peers(cluster, name) <= {*flooders, VERIFIERS[-2]}, name
         assert len(cluster.read_output(name)) < MAX_LOG_BYTES, name
         if name != VERIFIERS[-2]:
-            assert cluster.read_metric(name, "resident_memory_bytes") < initial_bytes[name] + MAX_GROWTH_BYTES, name
+            growth_bytes = cluster.read_metric(name, "resident_memory_bytes") - initial_bytes[name]
+            print(f"{name} grew by {growth_bytes / 1e6:.0f} MB")
+            assert growth_bytes < max_growth_bytes, name
     assert "the frame has 0 bytes" in cluster.read_output(VERIFIERS[0])
     cluster.check_recovery()
 

@@ -16,7 +16,7 @@ from read_load import follow_log, read_old_pages, resend_payments, run_read_load
 
 from harness.cluster import GATEWAY
 
-RATE, LOG_SECONDS, LOAD_SECONDS = (25_000, 60, 10) if IS_FULL_SCALE else (1_000, 4, 2)
+RATE, LOG_SECONDS, LOAD_SECONDS = (25_000, 120, 20) if IS_FULL_SCALE else (1_000, 4, 2)
 VERIFIERS = [f"verifier-{index}" for index in range(4)]
 MAX_VERIFIER_GROWTH_BYTES = 768 << 20
 
@@ -90,9 +90,8 @@ def test_live_feeds(cluster):
 @pytest.mark.parametrize("client_count", [4, 100] if IS_FULL_SCALE else [4])
 def test_retries_of_old_payments(cluster, client_count):
     # Entries from all over the first half of the log, which is past the id window.
-    positions = random.Random(1).sample(range(RATE * LOG_SECONDS // 2), 5000 if IS_FULL_SCALE else 50)
-    pages = [cluster.fetch_json(f"/v1/log?from={start}&limit=4", server=VERIFIERS[0]) for start in positions]
-    entries = {entry["id"]: entry for page in pages for entry in page["entries"]}.values()
+    positions = random.Random(1).sample(range(RATE * LOG_SECONDS // 2), 20_000 if IS_FULL_SCALE else 200)
+    entries = [cluster.fetch_json(f"/v1/log?from={start}&limit=1&min_height=0")["entries"][0] for start in positions]
     outcomes = [entry for entry in entries if entry["status"] in ("committed", "rejected")]
     check_payments_beside(cluster, GATEWAY, client_count, resend_payments, outcomes, 1000 if IS_FULL_SCALE else 50)
 
