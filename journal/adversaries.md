@@ -139,3 +139,14 @@ At `83f92db`, which also has changing members and the client's new flow control,
 | 3078222 | | A verifier sent 8.2 MB in a second, against 8 MB, with a signer that fills every block. |
 
 The second is the one to fix first: a standby should answer a forwarded envelope that is final already.
+
+## Three loosened checks, restored
+
+The faster replay, the doubled limit on executed entries and the state sync threshold that was 100 times higher under a coalition are gone again.
+Without them, seeds 0 to 2,499 pass. Of the five seeds that had prompted the first two, 1009115 and 1064443 pass, and these fail:
+
+| Seed | Violation |
+| --- | --- |
+| 1036749 | A receipt takes over 5 s. |
+| 1079139 | 101 jobs wait for an executor, against 100. |
+| 2081319 | 30,057 entries are executed in a second, against 30,000. |

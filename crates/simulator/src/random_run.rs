@@ -19,8 +19,8 @@ use self::epochs::add_spare_nodes;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, Parameter, SECOND, Setup, Simulation,
-    Strategy, Usage, Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
+    Violation, ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, and from then on for each payment.
@@ -41,8 +41,6 @@ const MAX_USAGE: Usage = Usage {
     verified_signatures: 60_000,
     sent_bytes: 8_000_000,
 };
-/// A replay that is no faster than live blocks is a fault: at 10 ms a block, 500 blocks alone would take 5 s.
-const REPLAY_SPEEDUP: u64 = 20;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -140,18 +138,6 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
         setup.core.max_block_operations *= 8;
     }
     choose_adversaries(&mut setup, rng);
-    // Valid payments have no quota, so a coalition's signer can fill every block.
-    if setup.strategy.is_set(Parameter::Padding)
-        && setup.adversaries.values().any(|it| *it == Behavior::Coalition)
-    {
-        let capacity = setup.core.max_block_operations as u64 * SECOND / setup.core.min_block_spacing_us;
-        setup.max_usage.executed_entries =
-            capacity.clamp(MAX_USAGE.executed_entries, 2 * MAX_USAGE.executed_entries);
-    }
-    // These can keep a standby 20 blocks or entries behind, and each state sync would leave a new gap in its log.
-    if setup.adversaries.values().any(|it| matches!(it, Behavior::Coalition | Behavior::StarveStandbys)) {
-        setup.core.state_sync_threshold.iter_mut().for_each(|threshold| threshold.fixed_cost *= 100);
-    }
     setup
 }
 
@@ -275,7 +261,6 @@ impl RandomRun {
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.world.setup.backfill_delay_us = 0;
-        simulation.world.setup.replay_speedup = REPLAY_SPEEDUP;
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
         for config in simulation.world.checker.iter_active_configs().cloned().collect::<Vec<_>>() {

@@ -47,8 +47,6 @@ pub struct Setup {
     pub site_delay_us: u64,
     pub max_execution_delay_us: u64,
     pub max_sync_delay_us: u64,
-    /// Divides the delays of the blocks that a node replays from far behind, which need no signature check and no sync.
-    pub replay_speedup: u64,
     /// Delays each request of a background backfill, which stands for a log that takes hours to download.
     pub backfill_delay_us: u64,
     /// The mean time between two envelopes of the client.
@@ -96,7 +94,6 @@ impl Setup {
             site_delay_us: 0,
             max_execution_delay_us: MILLISECOND,
             max_sync_delay_us: 2 * MILLISECOND,
-            replay_speedup: 1,
             backfill_delay_us: 0,
             submission_interval_us: 100 * MILLISECOND,
             submitter_count: 0,

@@ -17,8 +17,6 @@ use crate::world::{Event, Task, World};
 
 /// The node syncs records and finalizes the ledger at least this often.
 const MAX_BACKGROUND_INTERVAL_US: u64 = 200 * MILLISECOND;
-/// Above the lag at which a sequencer declines, so that a leader can still keep a standby that far behind.
-const MIN_REPLAY_DEPTH: u64 = 80;
 
 pub(super) struct Workers {
     pub journal: Journal,
@@ -101,8 +99,6 @@ pub(super) struct ExecutionQueue {
     /// The processor time of `delayed_result` that has not been charged.
     cost_ns: u64,
     is_scheduled: bool,
-    /// The last request was for a block more than `MIN_REPLAY_DEPTH` below the head.
-    is_replaying: bool,
 }
 
 impl ExecutionQueue {
@@ -115,7 +111,6 @@ impl ExecutionQueue {
             delayed_result: None,
             cost_ns: 0,
             is_scheduled: false,
-            is_replaying: false,
         }
     }
 
@@ -134,8 +129,7 @@ impl ExecutionQueue {
                 let event = Event::Process { index, boot: Some(machine.boot_count), task: Task::Execute };
                 return world.schedule_after_execution(index, cost_ns, event);
             }
-            let speedup = if self.is_replaying { world.setup.replay_speedup } else { 1 };
-            let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown / speedup);
+            let delay_us = world.draw_delay(world.setup.max_execution_delay_us * machine.slowdown);
             machine.schedule_task(world, delay_us, Task::Execute);
         }
     }
@@ -183,8 +177,6 @@ impl NodeRuntime {
                 let entry_count = block.get_results().len() as u64;
                 world.record_usage(machine.index, |usage| usage.executed_entries += entry_count);
             }
-            let head_height = world.checker.chain.get_head().get_header().height;
-            queue.is_replaying = matches!(&request, ExecutionRequest::Execute { block, .. } if block.get_height() < head_height.saturating_sub(MIN_REPLAY_DEPTH));
             let executed_block = match &request {
                 ExecutionRequest::Execute { block, .. } | ExecutionRequest::Trace { block } => {
                     Some(block.clone())
