@@ -1,4 +1,4 @@
-"""Steps of wall clocks move neither the log's time nor payments. The tests share a cluster, in order.
+"""Steps of wall clocks stop no payments. The tests share a cluster, in order.
 
 libfaketime shifts each process's wall clock by the offset in a file. The test's own clock is the true time.
 """
@@ -7,7 +7,9 @@ import json
 import os
 import subprocess
 import time
+from collections.abc import Iterator
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 from environment import require_library
@@ -22,6 +24,7 @@ VERIFIERS = [f"verifier-{index}" for index in range(4)]
 SERVERS = [*VERIFIERS, "sequencer-0", "sequencer-1", GATEWAY]
 # Nodes agree within a quarter of max_clock_skew.
 MAX_ERROR_SECONDS = 0.5
+MAX_STEP_DELAY_SECONDS = 3
 
 
 class ShiftedCluster(LocalCluster):
@@ -42,6 +45,10 @@ class ShiftedCluster(LocalCluster):
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }
+
+    def create_stopped_nodes(self) -> None:
+        self.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=100")
+        self.run_command("cluster", "down")
 
     def stop_servers(self, names):
         for process in [self.processes.pop(name) for name in names if name in self.processes]:
@@ -92,8 +99,16 @@ class ShiftedCluster(LocalCluster):
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     with ShiftedCluster(tmp_path_factory.mktemp("clocks")) as cluster:
-        cluster.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=100")
-        cluster.run_command("cluster", "down")
+        cluster.create_stopped_nodes()
+        yield cluster
+
+
+@pytest.fixture
+def private_cluster(tmp_path: Path) -> Iterator[ShiftedCluster]:
+    with ShiftedCluster(tmp_path) as cluster:
+        cluster.create_stopped_nodes()
+        cluster.shift_clocks(SERVERS, 0)
+        cluster.restart_servers(SERVERS)
         yield cluster
 
 
@@ -166,6 +181,34 @@ def test_cold_start_before_the_last_block_resumes_when_the_clocks_are_corrected(
     for name in SERVERS:
         cluster.wait_for_clock_problem(name, None)
     cluster.expect_payment()
+
+
+def test_reboots_with_fast_clocks_keep_the_time_while_another_verifier_is_down(cluster: ShiftedCluster) -> None:
+    cluster.stop_servers(VERIFIERS[1:])
+    cluster.shift_clocks(VERIFIERS[1:3], HOUR)
+    cluster.restart_servers(VERIFIERS[1:3], is_reboot=True, awaited_field="name")
+    # Longer than a cold start waits for more verifiers.
+    end_time = time.monotonic() + 5
+    while time.monotonic() < end_time:
+        cluster.expect_payment()
+    cluster.restart_servers(VERIFIERS[3:])
+    cluster.expect_payment()
+
+
+def test_new_ids_pay_at_once_after_a_small_forward_step_of_all_clocks(private_cluster: ShiftedCluster) -> None:
+    cluster = private_cluster
+    for offset in [9.5, 9.5 + 20]:
+        cluster.shift_clocks(SERVERS, offset)
+        start_time = time.monotonic()
+        (result,) = cluster.submit_transfers(make_transfer(1, 2, 1, id=generate_id(offset)))
+        print(f"offset {offset} s: {time.monotonic() - start_time:.2f} s")
+        assert result["status"] == "committed"
+        assert time.monotonic() - start_time < MAX_STEP_DELAY_SECONDS
+        for name in SERVERS:
+            cluster.wait_for_clock_problem(name, None)
+        cluster.expect_payment(offset)
+        # A backend whose clock has not stepped.
+        assert cluster.submit_transfers(make_transfer(1, 2, 1))[0]["status"] == "committed"
 
 
 def test_operator_accepts_a_forward_step_but_no_backward_one(cluster):

@@ -19,8 +19,8 @@ use self::epochs::add_spare_nodes;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, Parameter, SECOND, Setup, Simulation,
-    Strategy, Usage, Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
+    Violation, ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, and from then on for each payment.
@@ -41,8 +41,6 @@ const MAX_USAGE: Usage = Usage {
     verified_signatures: 60_000,
     sent_bytes: 8_000_000,
 };
-/// A replay that is no faster than live blocks is a fault: at 10 ms a block, 500 blocks alone would take 5 s.
-const REPLAY_SPEEDUP: u64 = 20;
 const HOUR_US: i64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -137,18 +135,6 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
         (setup.submitter_count, setup.core.max_block_operations) = (setup.submitter_count.max(1), 200);
     }
     choose_adversaries(&mut setup, rng);
-    // Valid payments have no quota, so a coalition's signer can fill every block.
-    if setup.strategy.is_set(Parameter::Padding)
-        && setup.adversaries.values().any(|it| *it == Behavior::Coalition)
-    {
-        let capacity = setup.core.max_block_operations as u64 * SECOND / setup.core.min_block_spacing_us;
-        setup.max_usage.executed_entries =
-            capacity.clamp(MAX_USAGE.executed_entries, 2 * MAX_USAGE.executed_entries);
-    }
-    // These can keep a standby 20 blocks or entries behind, and each state sync would leave a new gap in its log.
-    if setup.adversaries.values().any(|it| matches!(it, Behavior::Coalition | Behavior::StarveStandbys)) {
-        setup.core.state_sync_threshold.iter_mut().for_each(|threshold| threshold.fixed_cost *= 100);
-    }
     setup
 }
 
@@ -271,7 +257,6 @@ impl RandomRun {
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.world.setup.backfill_delay_us = 0;
-        simulation.world.setup.replay_speedup = REPLAY_SPEEDUP;
         simulation.set_link_faults(LinkFaults::default());
         simulation.heal_partitions();
         for config in simulation.world.checker.iter_active_configs().cloned().collect::<Vec<_>>() {
@@ -432,25 +417,39 @@ impl RandomRun {
         self.simulation.processes[usize::from(node)].machine.slowdown = choose(&mut self.rng, &[1, 10, 50]);
     }
 
-    /// A quorum of clocks far ahead would stop the log until real time caught up, so verifiers lead by little.
-    /// Steps one wall clock or all, and may reboot the machine of `node` or pause it without its boot clock.
+    /// Steps one wall clock or all, and may reboot machines or pause that of `node` without its boot clock.
     fn disturb_clocks(&mut self, node: NodeIndex) {
         let max_skew_us = self.simulation.world.checker.get_max_clock_skew_us() as i64;
-        let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, HOUR_US]);
+        let max_error_us = choose(&mut self.rng, &[1, 2 * max_skew_us, 8 * max_skew_us, HOUR_US]);
         let error_us = self.rng.random_range(-max_error_us..=max_error_us);
         let nodes =
             if self.rng.random() { self.simulation.list_nodes() } else { [node].into_iter().collect() };
         nodes.for_each(|node| self.simulation.set_wall_clock_error(node, error_us));
         let duration_us = self.draw_duration();
         match self.rng.random_range(0..3) {
-            0 if self.simulation.can_disturb_time(node) => {
-                self.simulation.reboot_machine(node);
-                self.simulation.start_node(node, duration_us);
-            }
-            1 if self.simulation.can_disturb_time(node) => {
+            0 => self.reboot_machines(node, error_us),
+            1 if self.simulation.can_stop_boot_clock(node) => {
                 self.simulation.pause_virtual_machine(node, duration_us)
             }
             _ => {}
+        }
+    }
+
+    /// Reboots `first_node` and random others with wall clocks that are off by `error_us`, while others are down.
+    fn reboot_machines(&mut self, first_node: NodeIndex, error_us: i64) {
+        let [reboot_probability, outage_probability] = [(); 2].map(|()| choose(&mut self.rng, &[0.0, 0.5]));
+        for node in self.simulation.list_nodes() {
+            let is_chosen = node == first_node || self.rng.random_bool(reboot_probability);
+            if is_chosen && self.simulation.can_reboot_machine(node) {
+                self.simulation.world.record_coverage("reboot with a stepped clock");
+                self.simulation.set_wall_clock_error(node, error_us);
+                self.simulation.reboot_machine(node);
+                let delay_us = self.draw_duration();
+                self.simulation.start_node(node, delay_us);
+            } else if self.rng.random_bool(outage_probability) {
+                self.simulation.crash_node(node, CrashMode::KeepUnsynced);
+                self.simulation.start_node(node, self.rng.random_range(0..5 * SECOND));
+            }
         }
     }
 
