@@ -180,7 +180,7 @@ impl Intake {
         } else if let Some(open) = self.open_envelopes.get_mut(&hashed.hash) {
             open.requests.push(request);
         } else {
-            let queue_key = Some(self.queue.push_envelope(token, hashed.clone()));
+            let queue_key = Some(self.queue.push_envelope(request.token, hashed.clone()));
             self.review.add_envelope(hashed.hash);
             self.open_envelopes
                 .insert(hashed.hash, OpenEnvelope { hashed, requests: vec![request], queue_key });
