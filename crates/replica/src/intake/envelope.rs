@@ -25,7 +25,8 @@ pub struct HashedEnvelope {
 /// A peer's hash would not be trusted, so decoding computes it.
 impl BorshDeserialize for HashedEnvelope {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Envelope::deserialize_reader(reader).map(Self::from_envelope)
+        let (envelope, is_bulk) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { is_bulk, ..Self::from_envelope(envelope) })
     }
 }
 
