@@ -52,6 +52,10 @@ impl Link {
         self.unanswered.contains_key(&request_id)
     }
 
+    pub fn holds_late_envelope(&self) -> bool {
+        self.unanswered.keys().next().is_some_and(|request_id| !self.uncopied.contains_key(request_id))
+    }
+
     pub fn record_send(&mut self, request_id: RequestId, weight: usize) {
         self.unanswered.insert(request_id, weight);
         self.unanswered_weight += weight;
