@@ -29,7 +29,7 @@ pub const TARGETS: [Target; 19] = [
     messages::CLIENT_WIRE,
     messages::CONSENSUS,
     messages::STATE_SYNC,
-    messages::FORWARDING,
+    messages::STREAM,
     messages::DISSEMINATION,
     files::JOURNAL,
     files::SEGMENT,

@@ -1,5 +1,8 @@
 //! What arrives from clients and peers.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
@@ -7,10 +10,11 @@ use attestlog_consensus::{
     Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature, TipReport,
 };
 use attestlog_network::fuzzing::{create_transmission, receive_frames};
-use attestlog_replica::{ForwardedBatch, PooledEnvelope, Submissions};
+use attestlog_replica::{HashedEnvelope, Replica, StreamMessage, StreamPosition};
+use attestlog_storage::{MemoryFileSystem, StorageConfig, open_store};
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
-use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, Refusal, ServerMessage};
+use attestlog_types::wire::{Answer, ClientRequest, LookupAnswer, Query, QueryReply, ServerMessage};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Hash, NodeIndex};
 use bytes::Bytes;
 
@@ -76,23 +80,34 @@ pub const STATE_SYNC: Target = Target {
     },
 };
 
-/// An accepting sequencer pools the batch, and then refuses all of it.
-pub const FORWARDING: Target = Target {
-    name: "forwarding",
+/// The input is a list of frames. A building sequencer receives each from another one, which then falls silent.
+pub const STREAM: Target = Target {
+    name: "stream",
     create_seeds: || {
-        let pooled = create_envelopes(1).map(PooledEnvelope::new);
-        let refusals = vec![(pooled[0].hash, Refusal::PartlyLogged { is_logged: vec![true, false] })];
-        vec![encode_value(&ForwardedBatch { envelopes: (1..).zip(pooled).collect(), refusals })]
+        let batch = Arc::new(create_envelopes(1).map(HashedEnvelope::new).to_vec());
+        let encode_update = |first_open_number, end_number, batch| {
+            let position = StreamPosition { session: 1, first_open_number, end_number };
+            encode_value(&StreamMessage::Update { position, batch })
+        };
+        let frames = [
+            encode_update(0, 1, Some(batch.clone())),
+            encode_update(0, 3, Some(batch)),
+            encode_update(1, 4, None),
+            encode_value(&StreamMessage::Request { session: 0, numbers: vec![0, 2] }),
+        ];
+        frames.windows(1).chain(frames.windows(3)).map(|frames| encode_value(&frames)).collect()
     },
     check_input: |input| {
-        let Ok(batch) = ForwardedBatch::decode(input) else { return false };
-        assert_eq!(encode_value(&batch), input);
-        let mut submissions = Submissions::new(64);
-        submissions.set_accepting(true);
-        submissions.admit_batch(CLUSTER.committee.get_view_sequencer(1), batch);
-        submissions.set_accepting(false);
-        assert_eq!(submissions.get_pending_operation_count(), 0);
-        true
+        let frames: Vec<Vec<u8>> = borsh::from_slice(input).unwrap_or_default();
+        let decode_frame = |frame: &Vec<u8>| {
+            StreamMessage::decode(frame).ok().inspect(|message| assert_eq!(encode_value(message), *frame))
+        };
+        let messages: Vec<_> = frames.iter().filter_map(decode_frame).collect();
+        let is_valid = !messages.is_empty();
+        if is_valid {
+            deliver_stream_messages(messages);
+        }
+        is_valid
     },
 };
 
@@ -128,7 +143,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
         })
     };
     let requests = [
-        ClientRequest::Submit { request_id: 1, may_forward: true, envelope },
+        ClientRequest::Submit { request_id: 1, backlog_weight: 100, envelope },
         ClientRequest::Query { request_id: 2, min_height: 3, query: Query::Lookup { ids } },
     ];
     requests.iter().map(encode_value).chain(answers.map(encode_reply)).collect()
@@ -238,4 +253,28 @@ fn deliver_messages(node: NodeIndex, messages: &[Message]) {
     for (input, index) in senders.map(Input::PeerConnected).into_iter().chain(inputs).zip(0..) {
         core.handle_input(get_time(index * 100_000), input, &mut Vec::new());
     }
+}
+
+fn deliver_stream_messages(messages: Vec<StreamMessage>) {
+    const STEP_US: u64 = 100_000;
+    const SILENCE_US: u64 = 60_000_000;
+    let [node, origin] = [1, 2].map(|view| CLUSTER.committee.get_view_sequencer(view));
+    let (genesis, key) = (&CLUSTER.genesis, CLUSTER.node_keys[usize::from(node)].clone());
+    let disk = Arc::new(MemoryFileSystem::new(0));
+    let store = open_store(disk, Path::new("/data"), genesis.clone(), StorageConfig::new_small(0))
+        .expect("an empty disk opens");
+    let membership = attestlog_types::Membership::from_genesis(genesis.clone(), node, key);
+    let replica = Replica::new(membership, store.reader.clone(), &store.recovered);
+    replica.intake.lock().set_builders(vec![node, origin]);
+    let mut now_us = 0;
+    for message in messages {
+        replica.handle_stream_message(origin, message, || {});
+        now_us += STEP_US;
+        assert!(
+            replica.run_intake_step(now_us).messages.len() <= 1,
+            "a step sends at most one repair request"
+        );
+    }
+    replica.run_intake_step(now_us + SILENCE_US);
+    assert_eq!(replica.intake.lock().get_untaken_weight(), 0);
 }

@@ -1,9 +1,10 @@
 //! Forged envelopes and `AddSigner` operations, from their arrival at a sequencer to their verification in a block.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use attestlog_consensus::{EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult};
-use attestlog_replica::{Executor, ForwardedBatch, PooledEnvelope, Replica};
+use attestlog_replica::{ClientSink, Executor, HashedEnvelope, Replica, StreamMessage, StreamPosition};
 use attestlog_storage::MemoryFileSystem;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{Block, Domain, Envelope, Operation, Permissions, ResultCode, Signer, TransferId};
@@ -11,12 +12,26 @@ use attestlog_types::{Block, Domain, Envelope, Operation, Permissions, ResultCod
 use crate::node::Node;
 
 const STANDBY: u16 = 2;
+const SECOND_US: u64 = 1_000_000;
 
-/// An accepting sequencer. Signer 0 is an administrator, and signer 1 may only transfer.
+#[derive(Default)]
+struct InvalidEnvelopeCounter(AtomicUsize);
+
+impl ClientSink for InvalidEnvelopeCounter {
+    fn send_frames(&self, _: Vec<bytes::Bytes>) {}
+
+    fn record_invalid_envelope(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+}
+
+/// A leading sequencer. Signer 0 is an administrator, and signer 1 may only transfer.
 struct Fixture {
     keys: TestCluster,
     node: Node,
     next_id: u128,
+    batch_count: u64,
+    now_us: u64,
 }
 
 impl Fixture {
@@ -29,8 +44,8 @@ impl Fixture {
                 attestlog_ledger::compute_manifest(accounts, &genesis.signers).unwrap().compute_state_root();
         });
         let node = Node::start(&keys, 1, MemoryFileSystem::new(0));
-        node.replica.submissions.lock().set_accepting(true);
-        Self { keys, node, next_id: 0 }
+        node.replica.intake.lock().set_builders(vec![1]);
+        Self { keys, node, next_id: 0, batch_count: 0, now_us: 0 }
     }
 
     fn get_replica(&self) -> &Arc<Replica> {
@@ -64,11 +79,37 @@ impl Fixture {
         Envelope::decode_without_key_checks(bytes.into()).unwrap()
     }
 
-    /// Returns the number of operations that entered the pool.
-    fn forward_envelopes(&self, envelopes: &[Envelope]) -> usize {
-        let envelopes = envelopes.iter().map(|envelope| (1, PooledEnvelope::new(envelope.clone()))).collect();
-        self.get_replica().admit_batch(STANDBY, ForwardedBatch { envelopes, ..Default::default() });
-        self.get_replica().submissions.lock().get_pending_operation_count()
+    /// Closes the earlier batches of `STANDBY`. Returns whether the builder will examine this one.
+    fn receive_batch(&mut self, envelopes: &[Envelope]) -> bool {
+        let batch = Some(Arc::new(envelopes.iter().cloned().map(HashedEnvelope::new).collect()));
+        let position = StreamPosition {
+            session: 1,
+            first_open_number: self.batch_count,
+            end_number: self.batch_count + 1,
+        };
+        self.batch_count += 1;
+        self.get_replica().handle_stream_message(STANDBY, StreamMessage::Update { position, batch }, || {});
+        self.get_replica().intake.lock().get_untaken_weight() > 0
+    }
+
+    /// Submits `envelopes` as a client. Returns how many are refused as invalid.
+    fn submit_envelopes(&mut self, envelopes: &[Envelope]) -> usize {
+        let sink = Arc::new(InvalidEnvelopeCounter::default());
+        let client = self.get_replica().intake.lock().add_client(sink.clone(), 0);
+        for (request_id, hashed) in (0..).zip(envelopes.iter().cloned().map(HashedEnvelope::new)) {
+            self.get_replica().intake.lock().submit_envelope(client, request_id, 0, hashed).unwrap();
+        }
+        // The first step verifies, and the second answers.
+        self.run_steps(2);
+        sink.0.load(Relaxed)
+    }
+
+    /// The steps are a second apart.
+    fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            self.now_us += SECOND_US;
+            self.get_replica().run_intake_step(self.now_us);
+        }
     }
 
     fn run_request(&self, request: ExecutionRequest) -> ExecutionResult {
@@ -94,31 +135,33 @@ impl Fixture {
 }
 
 #[test]
-fn forgeries_of_a_standby_reach_the_builder_at_most_once() {
+fn forgeries_of_a_standby_reach_the_builder_once_per_stream_timeout() {
     let mut fixture = Fixture::new();
-    let pooled_counts = [(); 5].map(|()| {
+    let examined = [(); 7].map(|()| {
         let envelopes = ["forger", "signer-0", "forger"].map(|key_name| fixture.sign_transfer(key_name));
-        let pooled_count = fixture.forward_envelopes(&envelopes);
-        assert_eq!(fixture.publish_block().get_results(), [ResultCode::Committed]);
-        pooled_count
+        let is_examined = fixture.receive_batch(&envelopes);
+        assert_eq!(fixture.publish_block().get_results(), vec![ResultCode::Committed; is_examined.into()]);
+        fixture.run_steps(1);
+        is_examined
     });
-    // The first receipt earns the standby's envelopes a path without screening, until the builder finds a forgery.
-    assert_eq!(pooled_counts, [1, 3, 1, 1, 1]);
+    assert_eq!(examined, [true, false, false, false, false, true, false]);
 }
 
 #[test]
-fn forgeries_that_are_verified_early_stay_out_of_the_block() {
-    let mut fixture = Fixture::new();
-    let envelope = fixture.sign_transfer("signer-0");
-    fixture.forward_envelopes(&[envelope]);
-    fixture.publish_block();
-    let key_names = ["signer-0", "forger", "signer-0"].repeat(20);
-    let envelopes: Vec<_> = key_names.iter().map(|key_name| fixture.sign_transfer(key_name)).collect();
-    assert_eq!(fixture.forward_envelopes(&envelopes), 60);
-    assert_eq!([(); 2].map(|()| fixture.get_replica().verify_pooled_envelopes()), [true, false]);
-    let expected = envelopes.iter().zip(key_names).filter(|(_, key_name)| *key_name != "forger");
-    let expected: Vec<_> = expected.map(|(envelope, _)| envelope.get_operations()[0]).collect();
-    assert_eq!(fixture.publish_block().get_body().get_operations(), expected);
+fn forgeries_of_a_client_or_a_standby_stay_out_of_the_block() {
+    for is_from_client in [true, false] {
+        let mut fixture = Fixture::new();
+        let key_names = ["signer-0", "forger", "signer-0"].repeat(20);
+        let envelopes: Vec<_> = key_names.iter().map(|key_name| fixture.sign_transfer(key_name)).collect();
+        if is_from_client {
+            assert_eq!(fixture.submit_envelopes(&envelopes), 20);
+        } else {
+            assert!(fixture.receive_batch(&envelopes));
+        }
+        let expected = envelopes.iter().zip(key_names).filter(|(_, key_name)| *key_name != "forger");
+        let expected: Vec<_> = expected.map(|(envelope, _)| envelope.get_operations()[0]).collect();
+        assert_eq!(fixture.publish_block().get_body().get_operations(), expected);
+    }
 }
 
 #[test]
@@ -136,12 +179,7 @@ fn builder_and_verifiers_agree_on_which_add_signer_envelopes_a_block_must_hold()
             .run_request(ExecutionRequest::CheckEnvelope { envelope: envelope.clone(), min_timestamp_us: 0 });
         let is_admissible = matches!(checked, ExecutionResult::Checked(_, EnvelopeState::Admissible));
         assert_eq!(is_admissible, !expected_results.is_empty());
-        fixture
-            .get_replica()
-            .submissions
-            .lock()
-            .submit_envelope(1, 0, PooledEnvelope::new(envelope))
-            .unwrap();
+        fixture.submit_envelopes(&[envelope]);
         assert_eq!(fixture.publish_block().get_results(), expected_results);
     }
 }
