@@ -61,8 +61,8 @@ class LocalCluster(Cluster, ExitStack):
         text = self.send_raw_request(name, "/metrics")[2].decode()
         return float(re.search(rf"^attestlog_{metric} (\S+)$", text, re.MULTILINE)[1])
 
-    def count_forwarded_envelopes(self, names):
-        return sum(self.read_metric(name, "forwarded_envelopes_total") for name in names)
+    def count_admitted_envelopes(self):
+        return {name: self.read_metric(name, "admitted_envelopes_total") for name in self.list_names("sequencer")}
 
     def run_failing_command(self, *arguments):
         """Returns the error message."""

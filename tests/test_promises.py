@@ -35,13 +35,6 @@ def test_promises_hold(tmp_path, scenario, duration, expected_fault):
 @pytest.mark.parametrize(
     ("scenario", "duration", "expected_fault"), [("worst-case", 16, "SIGSTOP"), ("partitions", 15, "partition")]
 )
-def test_promises_hold_with_forwarding(tmp_path, scenario, duration, expected_fault):
-    check_scenario(tmp_path, scenario, duration, expected_fault, forwarding_min_connections=0)
-
-
-@pytest.mark.parametrize(
-    ("scenario", "duration", "expected_fault"), [("worst-case", 16, "SIGSTOP"), ("partitions", 15, "partition")]
-)
 def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, duration, expected_fault):
     tuning = {"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0}
     check_scenario(tmp_path, scenario, duration, expected_fault, **tuning)

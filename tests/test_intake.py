@@ -1,4 +1,4 @@
-"""Standby sequencers that forward envelopes, while they or the leader fail. docs/network.md describes the protocol."""
+"""Sequencers that stream their clients' envelopes, while they or the leader fail. See docs/intake.md."""
 
 import json
 import os
@@ -8,34 +8,41 @@ import subprocess
 import pytest
 from faulty_cluster import GATEWAY_SIGNER, IS_FULL_SCALE, SEQUENCERS, check_gap
 
-from harness.cluster import wait_until
+from harness.cluster import GATEWAY, wait_until
 
 STAKES = [1, 1, 1, 1]
 SMALL_ENVELOPES = ["--envelope-size=1", "--unlinked"]
-OFFER_MESSAGE = "offering to forward envelopes"
 
 
-def start_forwarding_cluster(cluster):
-    """The term is long, so that the leader changes only because of a fault. Returns the leader and the standbys."""
-    cluster.start_cluster(stakes=STAKES).apply_tuning(forwarding_min_connections=0, term="1h")
+def start_cluster_with_standby_origin(cluster):
+    """The term is long, so that the leader changes only because of a fault.
 
-    def find_leader():
+    Returns the leader and the standbys. The gateway submits to the first standby.
+    """
+    cluster.start_cluster(stakes=STAKES).apply_tuning(term="1h")
+
+    def find_roles():
+        previous_counts = cluster.count_admitted_envelopes()
         cluster.commit_transfer()
-        leader = cluster.fetch_status("gateway")["sequencer"]
-        return cluster.count_forwarded_envelopes([leader]) > 0 and leader
+        origins = [name for name, count in cluster.count_admitted_envelopes().items() if count > previous_counts[name]]
+        leader = cluster.fetch_status(GATEWAY)["sequencer"]
+        if len(origins) == 1 and leader not in origins:
+            return leader, origins + [name for name in SEQUENCERS if name not in (leader, *origins)]
+        # A gateway selects a random sequencer at each start.
+        cluster.run_command("cluster", "stop", GATEWAY)
+        cluster.run_command("cluster", "up")
 
-    leader = wait_until(find_leader, "the leader has received a forwarded envelope")
-    return leader, [name for name in cluster.list_names("sequencer") if name != leader]
+    return wait_until(find_roles, "the gateway submits to one standby")
 
 
-def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faulty_cluster):
+def test_clients_send_one_copy_and_spread_out_and_two_generators_share_a_cluster(faulty_cluster):
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
     arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", *SMALL_ENVELOPES]
     assert cluster.run_json(*arguments, "--clients=8")["unresolved_count"] == 0
-    assert not any(OFFER_MESSAGE in cluster.read_output(name) for name in SEQUENCERS)
-    # Of the 900 envelopes, only the hedges of late ones are forwarded. How many are late depends on the machine.
-    hedge_count = cluster.count_forwarded_envelopes(SEQUENCERS)
-    assert not IS_FULL_SCALE or hedge_count <= 900 / 50
+    # Of the 900 envelopes, only late ones are copied to the other sequencers. How many depends on the machine.
+    first_counts = cluster.count_admitted_envelopes()
+    late_count = (sum(first_counts.values()) - 900) / (len(SEQUENCERS) - 1)
+    assert late_count <= 900 / (50 if IS_FULL_SCALE else 2)
 
     processes = [
         cluster.start_command(
@@ -44,17 +51,17 @@ def test_only_many_clients_are_forwarded_and_two_generators_share_a_cluster(faul
         for first in (0, 64)
     ]
     assert [json.loads(process.communicate()[0])["unresolved_count"] for process in processes] == [0, 0]
-    assert any(OFFER_MESSAGE in cluster.read_output(name) for name in SEQUENCERS)
-    assert cluster.count_forwarded_envelopes(SEQUENCERS) - hedge_count > 1800 / 2
+    counts = [count - first_counts[name] for name, count in cluster.count_admitted_envelopes().items()]
+    assert min(counts) > 0 and max(counts) < sum(counts) / 2, counts
     assert "--first-submitter is 512" in cluster.run_failing_command(*arguments, "--first-submitter=512")
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
-@pytest.mark.parametrize("role", ["leader", "forwarder", "every_forwarder"])
+@pytest.mark.parametrize("role", ["leader", "origin", "every_standby"])
 def test_every_transfer_is_resolved_while_a_sequencer_is_down(faulty_cluster, role, fault):
     cluster = faulty_cluster
-    leader, standbys = start_forwarding_cluster(cluster)
-    names = {"leader": [leader], "forwarder": standbys[:1], "every_forwarder": standbys}[role]
+    leader, standbys = start_cluster_with_standby_origin(cluster)
+    names = {"leader": [leader], "origin": standbys[:1], "every_standby": standbys}[role]
     pids = [cluster.get_pids()[name] for name in names]
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(4, "--clients=32", *SMALL_ENVELOPES)
     try:
@@ -75,9 +82,9 @@ def test_every_transfer_is_resolved_while_a_sequencer_is_down(faulty_cluster, ro
     [({"censored_signer": GATEWAY_SIGNER}, "censored an envelope"), ({"client_lie": "result"}, None)],
     ids=["censor", "false_receipt"],
 )
-def test_faulty_forwarders_cannot_stop_or_falsify_a_transfer(faulty_cluster, fault, log_message):
+def test_faulty_standbys_cannot_stop_or_falsify_a_transfer(faulty_cluster, fault, log_message):
     cluster = faulty_cluster
-    _, standbys = start_forwarding_cluster(cluster)
+    _, standbys = start_cluster_with_standby_origin(cluster)
     cluster.set_faults(standbys, **fault)
     for _ in range(10):
         check_gap("latency", cluster.commit_transfer())
