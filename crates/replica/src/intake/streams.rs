@@ -136,7 +136,11 @@ impl Streams {
 
     /// For an origin that has sent a forgery, which an honest one would have found itself.
     pub fn ignore_origin(&mut self, origin: NodeIndex, now_us: u64) {
-        self.streams.insert(origin, Stream { is_ignored: true, update_us: now_us, ..Stream::default() });
+        let ignored = Stream { is_ignored: true, update_us: now_us, ..Stream::default() };
+        if self.streams.insert(origin, ignored).is_none_or(|previous| !previous.is_ignored) {
+            // The builder may have dropped a valid envelope of another stream, because a forgery had its ids.
+            self.rewind_streams();
+        }
     }
 
     /// Drops the streams of silent origins, and returns the requests for the batches that the others have sent in vain.
