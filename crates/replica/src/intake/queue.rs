@@ -9,7 +9,7 @@ use super::credits::TokenId;
 use super::envelope::HashedEnvelope;
 
 /// The most weight that overtakes a bulk envelope.
-const MAX_OVERTAKING_WEIGHT: u64 = 1 << 16;
+pub(super) const MAX_OVERTAKING_WEIGHT: u64 = 1 << 16;
 
 /// Locates an envelope in the queue.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,9 @@ struct TokenQueue {
 pub(super) struct FairQueue {
     /// None is empty.
     tokens: BTreeMap<TokenId, TokenQueue>,
+    /// The `start_time` of the tokens that have left `tokens` since it was last empty. A token that queues one envelope
+    /// at a time would otherwise always be due first.
+    idle_start_times: BTreeMap<TokenId, u64>,
     virtual_time: u64,
     arrived_weight: u64,
     operation_count: usize,
@@ -48,7 +51,8 @@ impl FairQueue {
 
     pub fn push_envelope(&mut self, token: TokenId, hashed: Arc<HashedEnvelope>) -> QueueKey {
         let queue = self.tokens.entry(token).or_default();
-        queue.start_time = queue.start_time.max(self.virtual_time);
+        let start_time = self.idle_start_times.remove(&token).unwrap_or(queue.start_time);
+        queue.start_time = start_time.max(self.virtual_time);
         self.operation_count += hashed.envelope.get_operations().len();
         let rank =
             (self.arrived_weight + u64::from(hashed.is_bulk) * MAX_OVERTAKING_WEIGHT, self.arrived_weight);
@@ -70,7 +74,11 @@ impl FairQueue {
         let hashed = queue.envelopes.remove(&key.rank)?;
         self.operation_count -= hashed.envelope.get_operations().len();
         if queue.envelopes.is_empty() {
+            self.idle_start_times.insert(key.token, queue.start_time);
             self.tokens.remove(&key.token);
+        }
+        if self.tokens.is_empty() {
+            self.idle_start_times.clear();
         }
         Some(hashed)
     }
