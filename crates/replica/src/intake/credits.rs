@@ -114,6 +114,13 @@ impl Credits {
         self.connections.get(&client).map(|connection| &connection.sink)
     }
 
+    /// Whether every admitted request has been released.
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        self.tokens.values().all(|token| token.unanswered_weight == 0)
+            && self.connections.values().all(|it| it.unanswered_weight == 0 && it.backlogged_count == 0)
+    }
+
     pub fn set_accepting(&mut self, is_accepting: bool) {
         if std::mem::replace(&mut self.is_accepting, is_accepting) != is_accepting {
             let frame = encode_frame(&ServerMessage::Accepting(is_accepting));
