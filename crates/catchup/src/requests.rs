@@ -16,10 +16,10 @@ const RESEND_DELAY_US: u64 = 1_000_000;
 const PROMPT_REPLY_US: u64 = 250_000;
 /// This only frees the peer's slot, so it can be long enough for a slow link.
 const TIMEOUT_US: u64 = 10_000_000;
-/// How long a peer gets no request after a refusal, a disconnection, a timeout and an invalid reply.
+/// How long a peer gets no request after a refusal, a disconnection or timeout, and an invalid reply. The second
+/// delays the recovery from a partition, in which every request times out.
 const REFUSAL_DELAY_US: u64 = 40_000;
-const DISCONNECTION_DELAY_US: u64 = 1_000_000;
-const TIMEOUT_DELAY_US: u64 = 5_000_000;
+const UNREACHABLE_DELAY_US: u64 = 1_000_000;
 const INVALID_REPLY_DELAY_US: u64 = 60_000_000;
 
 pub(crate) struct Requests {
@@ -175,7 +175,7 @@ impl Requests {
         while let Some(((peer, _), _)) =
             self.send_times_us.iter().find(|(_, time_us)| **time_us + TIMEOUT_US <= self.now_us)
         {
-            self.suspend_peer(*peer, TIMEOUT_DELAY_US);
+            self.suspend_peer(*peer, UNREACHABLE_DELAY_US);
         }
     }
 
@@ -196,7 +196,7 @@ impl Requests {
 
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
         if self.committee.is_member(peer) {
-            self.suspend_peer(peer, DISCONNECTION_DELAY_US);
+            self.suspend_peer(peer, UNREACHABLE_DELAY_US);
         }
     }
 
