@@ -14,7 +14,7 @@ use attestlog_network::dissemination::SessionId;
 use attestlog_replica::StreamMessage;
 use attestlog_types::epoch::{EpochConfig, Member};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
-use attestlog_types::{Membership, NodeIndex, Role};
+use attestlog_types::{Envelope, Membership, NodeIndex, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -81,6 +81,11 @@ pub(crate) enum Task {
     Intake,
     /// A batch that an adversary gives to its own node, as if from a further sequencer.
     Padding(StreamMessage),
+    /// A submission of a coalition's client.
+    FloodEnvelope {
+        envelope: Envelope,
+        backlog_weight: u32,
+    },
     /// The timeout of the state probe.
     EndProbe,
     /// Kills a node that is shutting down.

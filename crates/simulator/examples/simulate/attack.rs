@@ -23,7 +23,6 @@ pub struct AttackArguments {
     /// Otherwise two of the seven verifiers are faulty
     #[arg(long)]
     honest_verifiers: bool,
-    #[arg(long)]
     /// Four sites with a round trip of 30 ms
     #[arg(long)]
     sites: bool,

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 
 use attestlog_driver::{DriverEvent, PeerFrame};
-use attestlog_replica::{Replica, StreamMessage};
-use attestlog_types::{NodeIndex, Role};
+use attestlog_replica::{ClientId, ClientSink, HashedEnvelope, Replica, StreamMessage, TokenId};
+use attestlog_types::{Envelope, NodeIndex, Role};
+use bytes::Bytes;
 
 use super::timer::Timer;
 use super::{Exit, Machine, NodeRuntime};
@@ -15,6 +16,14 @@ use crate::world::{Task, World};
 
 /// The origin of every `Task::Padding`. No node has this index.
 pub(super) const PADDING_ORIGIN: NodeIndex = NodeIndex::MAX;
+
+const FLOOD_TOKEN: TokenId = 2;
+
+struct DiscardingSink;
+
+impl ClientSink for DiscardingSink {
+    fn send_frames(&self, _frames: Vec<Bytes>) {}
+}
 
 struct WakeFlag(AtomicBool);
 
@@ -27,6 +36,8 @@ impl Wake for WakeFlag {
 pub(super) struct IntakeThread {
     wake_flag: Arc<WakeFlag>,
     timer: Timer,
+    /// The connection of a coalition's client.
+    flood_client: Option<ClientId>,
 }
 
 impl IntakeThread {
@@ -35,7 +46,7 @@ impl IntakeThread {
         (replica.role == Role::Sequencer).then(|| {
             let wake_flag = Arc::new(WakeFlag(AtomicBool::new(true)));
             replica.intake.lock().set_waker(Waker::from(wake_flag.clone()));
-            Self { wake_flag, timer: Timer::default() }
+            Self { wake_flag, timer: Timer::default(), flood_client: None }
         })
     }
 }
@@ -61,6 +72,20 @@ impl NodeRuntime {
             machine.send_frame(world, peer, PeerFrame::Stream(message));
         }
         if step.has_new_weight { self.handle_event(machine, world, DriverEvent::StreamsGrew) } else { Ok(()) }
+    }
+
+    /// The client ignores its credit, so most of its envelopes are refused. It then reconnects, because a refused envelope
+    /// uses credit too.
+    pub(super) fn submit_flood_envelope(&mut self, envelope: Envelope, backlog_weight: u32) {
+        let Some(thread) = &mut self.intake else { return };
+        let mut intake = self.replica.intake.lock();
+        let client = *thread
+            .flood_client
+            .get_or_insert_with(|| intake.add_client(Arc::new(DiscardingSink), FLOOD_TOKEN));
+        if intake.submit_envelope(client, 0, backlog_weight, HashedEnvelope::new(envelope)).is_err() {
+            intake.remove_client(client);
+            thread.flood_client = None;
+        }
     }
 
     pub(super) fn handle_stream_message(

@@ -82,6 +82,9 @@ impl NodeRuntime {
             }
             Task::Intake => self.run_intake_step(machine, world)?,
             Task::Padding(message) => self.handle_stream_message(machine, world, PADDING_ORIGIN, message)?,
+            Task::FloodEnvelope { envelope, backlog_weight } => {
+                self.submit_flood_envelope(envelope, backlog_weight)
+            }
             Task::EndProbe => self.finish_startup(machine, world, true)?,
             Task::Exit => return Err(Exit::PlannedCrash),
             Task::Misbehave if machine.adversary.is_none() => {}

@@ -137,7 +137,7 @@ impl Adversary for Member {
     }
 
     fn send_stream_message(&mut self, context: &mut Context, to: NodeIndex, message: StreamMessage) {
-        streams::send_stream_message(context, to, message);
+        self.alter_stream(context, to, message);
     }
 
     fn observe_message(&mut self, context: &mut Context, from: NodeIndex, message: &Message) {

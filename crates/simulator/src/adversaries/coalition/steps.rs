@@ -1,19 +1,28 @@
 //! The messages that a member of a coalition invents.
 
 use attestlog_consensus::{Message, Proposal, Recipients};
-use attestlog_types::{Envelope, Hash, Operation, TransferId};
+use attestlog_types::{Envelope, Hash, NodeIndex, Operation, TransferId};
 use rand::Rng;
 
+use super::streams::MAX_PADDING_OPERATIONS;
 use super::{Context, Member, Parameter, Strategy};
+use crate::world::{Event, Task};
 
 /// Marks the transfers of the coalition's client.
 pub(super) const OWN_AMOUNT: u64 = 0;
 
-pub(super) fn create_envelope(context: &mut Context, operation_count: usize, is_forged: bool) -> Envelope {
-    let time_ms = context.world.get_wall_us() / 1000;
+pub(super) fn create_transfers(context: &mut Context, count: usize, time_ms: u64) -> Vec<Operation> {
     let create_transfer =
         |_| Operation::new_transfer(TransferId::new(time_ms, context.world.rng.random()), 1, 2, OWN_AMOUNT);
-    let operations = (0..operation_count).map(create_transfer).collect();
+    (0..count).map(create_transfer).collect()
+}
+
+pub(super) fn create_envelope(context: &mut Context, operation_count: usize, is_forged: bool) -> Envelope {
+    let operations = create_transfers(context, operation_count, context.world.get_wall_us() / 1000);
+    sign_envelope(context, operations, is_forged)
+}
+
+pub(super) fn sign_envelope(context: &Context, operations: Vec<Operation>, is_forged: bool) -> Envelope {
     let key = if is_forged { context.get_key() } else { &context.cluster.signer_key };
     Envelope::sign(&context.cluster.genesis, 0, key, operations).expect("the operations are valid")
 }
@@ -30,6 +39,17 @@ fn send_false_reports(context: &mut Context, kind: &str) {
         let Some(envelope) = envelope.clone() else { return };
         context.send_message(verifier, Message::Overdue { view: context.world.coalition.view, envelope });
     }
+}
+
+/// `claim` is a value of `Parameter::ClientFlood`.
+fn submit_flood_envelope(context: &mut Context, sequencer: NodeIndex, claim: &str) {
+    let operation_count =
+        (context.world.setup.core.max_block_operations / 10).clamp(1, MAX_PADDING_OPERATIONS / 5);
+    let task = Task::FloodEnvelope {
+        envelope: create_envelope(context, operation_count, false),
+        backlog_weight: if claim == "no_backlog" { 0 } else { u32::MAX },
+    };
+    context.world.schedule_event(0, Event::Process { index: sequencer.into(), boot: None, task });
 }
 
 impl Member {
@@ -59,11 +79,13 @@ impl Member {
         if !is_own_view && strategy.is_set(Parameter::FalseReports) {
             send_false_reports(context, strategy.get_value(Parameter::FalseReports));
         }
-        if strategy.is_set(Parameter::StreamFlood) {
-            for sequencer in context.get_committee().get_sequencers() {
-                if !context.world.checker.is_byzantine(sequencer) {
-                    self.flood_sequencer(context, sequencer, strategy.get_value(Parameter::StreamFlood));
-                }
+        for sequencer in context.get_committee().get_sequencers() {
+            let is_honest = !context.world.checker.is_byzantine(sequencer);
+            if is_honest && strategy.is_set(Parameter::StreamFlood) {
+                self.flood_sequencer(context, sequencer, strategy.get_value(Parameter::StreamFlood));
+            }
+            if is_honest && strategy.is_set(Parameter::ClientFlood) {
+                submit_flood_envelope(context, sequencer, strategy.get_value(Parameter::ClientFlood));
             }
         }
     }

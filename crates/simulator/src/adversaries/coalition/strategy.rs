@@ -78,9 +78,16 @@ pub enum Parameter {
     BatchDelay,
     /// Honest sequencers get other batches under the same numbers.
     EquivocatesBatches,
-    /// What honest sequencers get about every 10 ms: half a block of valid transfers, a forgery, a new session, a batch
-    /// with the highest number, a client's latest envelope, or a request for their whole stream.
+    /// What honest sequencers get about every 10 ms: a forgery, a forgery that contains a client's latest envelope, a new
+    /// session, a batch with the highest number, a client's latest envelope, a request for their whole stream, a block of
+    /// expired transfers, or half a block of valid ones.
     StreamFlood,
+    /// Which envelopes of its stream it marks as bulk: those of honest clients, so that its flood overtakes them, those of
+    /// the flood, or random ones. The flood and the clients' envelopes then share one session.
+    BulkClaim,
+    /// A client of the coalition, with a token of its own, offers each honest sequencer a tenth of a block about every
+    /// 10 ms. It claims an unlimited backlog to get more credit, or none so that its envelopes do not count as bulk.
+    ClientFlood,
 
     /// A `Behavior` that each verifier adds.
     VerifierBehavior,
@@ -142,7 +149,11 @@ impl Parameter {
             Self::VictimRatio => &["1", "2", "16", "256"],
             Self::Refusal => &["none", "not_sequencer", "exceeds_credit", "already_logged", "partly_logged"],
             Self::CreditClaim => &["true", "zero", "alternating", "unlimited"],
-            Self::StreamFlood => &["none", "forged", "sessions", "gaps", "copies", "requests", "valid"],
+            Self::StreamFlood => {
+                &["none", "forged", "supersets", "sessions", "gaps", "copies", "requests", "expired", "valid"]
+            }
+            Self::BulkClaim => &["true", "flood", "random", "clients"],
+            Self::ClientFlood => &["none", "unlimited_backlog", "no_backlog"],
             Self::AcceptingClaim => &["true", "always", NEVER, "alternating"],
             Self::FalseReports => &["none", "latest", "own", "distinct", "forged"],
             Self::VerifierBehavior => &[

@@ -7,15 +7,17 @@ use attestlog_replica::{HashedEnvelope, StreamMessage, StreamPosition};
 use attestlog_types::{Envelope, NodeIndex};
 use rand::Rng;
 
-use super::steps::create_envelope;
+use super::steps::{OWN_AMOUNT, create_envelope, create_transfers, sign_envelope};
 use super::{Context, Member, Parameter};
 use crate::world::{Event, Task};
 
 /// Bounds the cost of a seed. A block of the production size cannot be filled.
-const MAX_PADDING_OPERATIONS: usize = 100;
+pub(super) const MAX_PADDING_OPERATIONS: usize = 100;
 /// An invented stream closes all but this many batches, so that the recipient's window has room for more.
 const OPEN_BATCH_COUNT: u64 = 16;
 const REQUESTED_BATCH_COUNT: u64 = 1024;
+/// A builder omits an envelope whose ids are all in an earlier one of this size.
+const SUPERSET_OPERATIONS: usize = 64;
 
 fn create_update(position: StreamPosition, envelope: Envelope) -> StreamMessage {
     StreamMessage::Update { position, batch: Some(Arc::new(vec![HashedEnvelope::new(envelope)])) }
@@ -27,21 +29,45 @@ fn create_padding(context: &mut Context) -> Envelope {
     create_envelope(context, operation_count, false)
 }
 
-/// Delays, drops or replaces a message of the wrapped node.
-pub(super) fn send_stream_message(context: &mut Context, to: NodeIndex, mut message: StreamMessage) {
-    let strategy = context.world.get_current_strategy();
-    if let StreamMessage::Update { position, batch: Some(_) } = message
-        && strategy.is_set(Parameter::EquivocatesBatches)
-        && !context.world.checker.is_byzantine(to)
-    {
-        message = create_update(position, create_envelope(context, 1, false));
-    }
-    if let Some(delay_us) = strategy.get_duration_us(Parameter::BatchDelay) {
-        context.world.send_frame(context.index, to, PeerFrame::Stream(message), delay_us);
+/// Sets `is_bulk` as `Parameter::BulkClaim` says, through the encoding, which is all that a real liar has.
+fn apply_bulk_claim(context: &mut Context, message: &mut StreamMessage) {
+    let claim = context.world.get_current_strategy().get_value(Parameter::BulkClaim);
+    let StreamMessage::Update { batch: Some(batch), .. } = message else { return };
+    for hashed in Arc::make_mut(batch) {
+        let is_flood = hashed.envelope.get_operations()[0].amount == OWN_AMOUNT;
+        let is_bulk = match claim {
+            "clients" => !is_flood,
+            "flood" => is_flood,
+            "random" => context.world.rng.random(),
+            _ => return,
+        };
+        let bytes = borsh::to_vec(&(&hashed.envelope, is_bulk)).expect("an envelope encodes");
+        *hashed = Arc::new(borsh::from_slice(&bytes).expect("a streamed envelope decodes"));
     }
 }
 
 impl Member {
+    /// Delays, drops or replaces a message of the wrapped node.
+    pub(super) fn alter_stream(&mut self, context: &mut Context, to: NodeIndex, mut message: StreamMessage) {
+        let strategy = context.world.get_current_strategy();
+        let is_honest_recipient = !context.world.checker.is_byzantine(to);
+        if is_honest_recipient && let StreamMessage::Update { position, batch } = &mut message {
+            if strategy.is_set(Parameter::BulkClaim) && strategy.is_set(Parameter::StreamFlood) {
+                if batch.is_none() {
+                    return;
+                }
+                *position = self.append_batch();
+            }
+            if batch.is_some() && strategy.is_set(Parameter::EquivocatesBatches) {
+                message = create_update(*position, create_envelope(context, 1, false));
+            }
+        }
+        apply_bulk_claim(context, &mut message);
+        if let Some(delay_us) = strategy.get_duration_us(Parameter::BatchDelay) {
+            context.world.send_frame(context.index, to, PeerFrame::Stream(message), delay_us);
+        }
+    }
+
     fn append_batch(&mut self) -> StreamPosition {
         self.batch_count += 1;
         let first_open_number = self.batch_count.saturating_sub(OPEN_BATCH_COUNT);
@@ -64,9 +90,23 @@ impl Member {
     /// `kind` is a value of `Parameter::StreamFlood`.
     pub(super) fn flood_sequencer(&mut self, context: &mut Context, to: NodeIndex, kind: &str) {
         let position = self.append_batch();
-        let message = match kind {
+        let mut message = match kind {
             "valid" => create_update(position, create_padding(context)),
             "forged" => create_update(position, create_envelope(context, 1, true)),
+            "supersets" => {
+                let Some(latest) = context.world.coalition.latest_envelope.clone() else { return };
+                let padding =
+                    create_transfers(context, SUPERSET_OPERATIONS, context.world.get_wall_us() / 1000);
+                create_update(
+                    position,
+                    sign_envelope(context, [latest.get_operations(), &padding].concat(), true),
+                )
+            }
+            "expired" => {
+                let count = context.world.setup.core.max_block_operations.min(2 * MAX_PADDING_OPERATIONS);
+                let operations = create_transfers(context, count, 0);
+                create_update(position, sign_envelope(context, operations, false))
+            }
             "sessions" => {
                 let session = context.world.rng.random();
                 create_update(StreamPosition { session, ..position }, create_padding(context))
@@ -85,6 +125,7 @@ impl Member {
             }
             _ => unreachable!("stream_flood has no value {kind:?}"),
         };
+        apply_bulk_claim(context, &mut message);
         context.world.send_frame(context.index, to, PeerFrame::Stream(message), 0);
     }
 }
