@@ -15,8 +15,10 @@ pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
 /// A stream is reported once it is this far behind, even if every block has served it.
 pub(super) const MAX_LAG_US: u64 = 400_000;
-/// A sequencer whose stream has waited this long serves it first, for twice as long.
+/// A sequencer whose stream has waited this long gives it priority, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
+/// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
+pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
 pub(super) const MAX_BATCH_WEIGHT: usize = 4096;
 /// The largest attachment weighs no more than the most operations do.

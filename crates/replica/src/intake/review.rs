@@ -8,7 +8,7 @@ use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{ENVELOPE_WEIGHT, Hash};
 
-use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US};
+use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
 use super::{HashedEnvelope, Intake, RecentBlock};
 use crate::Executor;
 use crate::admission::check_ids;
@@ -21,8 +21,9 @@ pub(super) struct ReviewState {
     unreviewed: Vec<Hash>,
     /// The executor's tip at the last search.
     tip_hash: Option<Hash>,
-    /// Of the executor's tip: this sequencer's envelopes, and all.
-    tip_weights: (usize, usize),
+    tip_weight: usize,
+    /// Decaying sums over the last blocks: of this sequencer's envelopes, and of all.
+    recent_weights: (usize, usize),
     priority_end_us: u64,
 }
 
@@ -31,7 +32,7 @@ impl ReviewState {
         self.unreviewed.extend((self.unreviewed.len() < MAX_UNREVIEWED_ENVELOPES).then_some(hash));
     }
 
-    /// Whether this sequencer, if it leads, serves its own stream first.
+    /// Whether this sequencer, if it leads, gives its own stream `PRIORITY_SHARE_COUNT` shares.
     pub fn has_priority(&self, now_us: u64) -> bool {
         now_us < self.priority_end_us
     }
@@ -82,17 +83,20 @@ impl Intake {
         Some(OverdueEnvelope { envelope, blames_leader: omitted.is_some() })
     }
 
-    /// An honest leader omits envelopes only from a full block, and then gives each stream an equal share.
+    /// An honest leader omits envelopes only from a full block, and then gives each stream a share. That can be less
+    /// than one envelope, so it is measured over several blocks.
     fn has_share_of_full_tip(&self, sequencer_count: usize) -> bool {
-        let (own_weight, total_weight) = self.review.tip_weights;
-        total_weight >= self.limits.get_min_full_block_weight()
-            && 2 * sequencer_count * own_weight >= total_weight
+        let (own_weight, total_weight) = self.review.recent_weights;
+        self.review.tip_weight >= self.limits.get_min_full_block_weight()
+            && PRIORITY_SHARE_COUNT * sequencer_count * own_weight >= total_weight
     }
 
     pub(super) fn record_tip_weights(&mut self, tip: &RecentBlock) {
         let own_envelopes = tip.hashes.iter().filter_map(|hash| self.open_envelopes.get(hash));
-        let total_weight = ENVELOPE_WEIGHT * tip.hashes.len() + tip.get_block().get_results().len();
-        self.review.tip_weights = (own_envelopes.map(|open| open.hashed.get_weight()).sum(), total_weight);
+        let own_weight: usize = own_envelopes.map(|open| open.hashed.get_weight()).sum();
+        let ReviewState { tip_weight, recent_weights: (own_sum, total_sum), .. } = &mut self.review;
+        *tip_weight = ENVELOPE_WEIGHT * tip.hashes.len() + tip.get_block().get_results().len();
+        (*own_sum, *total_sum) = (*own_sum * 3 / 4 + own_weight, *total_sum * 3 / 4 + *tip_weight);
     }
 }
 

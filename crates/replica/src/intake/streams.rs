@@ -7,7 +7,7 @@ use attestlog_consensus::MAX_BLOCK_ENVELOPES;
 use attestlog_types::{Envelope, MAX_BLOCK_BODY_BYTES, MAX_BLOCK_ENTRIES, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, STREAM_TIMEOUT_US};
+use super::limits::{IntakeLimits, PRIORITY_SHARE_COUNT, STREAM_TIMEOUT_US};
 use super::message::{Batch, MAX_REQUESTED_BATCHES, StreamMessage, StreamPosition};
 
 /// What a block can still take.
@@ -165,8 +165,8 @@ impl Streams {
         }
     }
 
-    /// Fills `space` from all streams in equal shares, or from that of `preferred_origin` first. An envelope for which
-    /// `is_new` is false takes no share. Returns the envelopes with their origins.
+    /// Fills `space` from all streams in equal shares, of which `preferred_origin` gets `PRIORITY_SHARE_COUNT`. An
+    /// envelope for which `is_new` is false takes no share. Returns the envelopes with their origins.
     pub fn take_envelopes(
         &mut self,
         mut space: BlockSpace,
@@ -176,16 +176,15 @@ impl Streams {
         let mut taken = Vec::new();
         while let Some((&origin, stream)) =
             (self.streams.iter_mut().filter(|(_, stream)| !stream.untaken.is_empty()))
-                .min_by_key(|(origin, stream)| (Some(**origin) != preferred_origin, stream.start_time))
+                .min_by_key(|(origin, stream)| (stream.start_time, Some(**origin) != preferred_origin))
         {
             if let Some(hashed) = stream.peek_envelope().filter(|hashed| is_new(hashed)).cloned() {
                 if !space.try_reserve(&hashed.envelope) {
                     break;
                 }
-                if Some(origin) != preferred_origin {
-                    self.virtual_time = stream.start_time;
-                    stream.start_time += hashed.get_weight() as u64;
-                }
+                let cost_factor = if Some(origin) == preferred_origin { 1 } else { PRIORITY_SHARE_COUNT };
+                self.virtual_time = stream.start_time;
+                stream.start_time += (cost_factor * hashed.get_weight()) as u64;
                 taken.push((origin, hashed));
             }
             stream.pop_envelope();
