@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use attestlog_simulator::{CostModel, MILLISECOND, SECOND, create_overload_setup, run_overload};
+use attestlog_simulator::{CostModel, MILLISECOND, SECOND, Setup, create_overload_setup, run_overload};
 use clap::{Parser, value_parser};
 use rayon::prelude::*;
 
@@ -31,13 +31,20 @@ struct Arguments {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Print every input and action
+    #[arg(long)]
+    trace: bool,
 }
 
 fn measure_rate(arguments: &Arguments, rate: u64) -> String {
     let envelope_scale = if arguments.single_signatures { arguments.scale } else { 10 };
     let model = CostModel { core_count: arguments.cores, ..CostModel::new(arguments.scale, envelope_scale) };
     let (setup, start) = (create_overload_setup(arguments.seed, model, rate), Instant::now());
-    match run_overload(setup, arguments.seconds * SECOND, arguments.pause) {
+    match run_overload(
+        Setup { prints_trace: arguments.trace, ..setup },
+        arguments.seconds * SECOND,
+        arguments.pause,
+    ) {
         Ok(outcome) => format!(
             "{:8}{:8}{:8.2}{:8}{:11}{:8}{:8}{:>12}{:8.1}",
             outcome.offered_rate,
