@@ -32,6 +32,9 @@ pub struct AttackArguments {
     /// The last faulty sequencer ends an epoch, which restarts the rotation
     #[arg(long)]
     epoch: bool,
+    /// In milliseconds
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=200))]
+    block_interval: Option<u32>,
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(11..=3600))]
     seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -51,6 +54,7 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         has_faulty_verifiers: !arguments.honest_verifiers,
         has_sites: arguments.sites,
         changes_epoch: arguments.epoch,
+        block_interval_ms: arguments.block_interval,
         is_busy: arguments.busy,
         duration_us: arguments.seconds * SECOND,
         strategy: arguments.strategy,

@@ -29,6 +29,7 @@ pub struct Attack {
     pub is_busy: bool,
     /// Whether the last faulty sequencer ends an epoch late in its term, so that the others lead again before the honest one.
     pub changes_epoch: bool,
+    pub block_interval_ms: Option<u32>,
     /// How long the coalition lies. It must exceed `DETECTION_US`.
     pub duration_us: u64,
     pub strategy: Strategy,
@@ -64,6 +65,9 @@ impl Attack {
             (setup.payment_interval_us, setup.max_execution_delay_us) = (12 * MILLISECOND, 10 * MILLISECOND);
             (setup.core.max_block_operations, setup.core.backlog_operations) = (200, 50);
         }
+        // A node's default limit doubles with a block interval.
+        setup.core.max_block_operations *= if self.block_interval_ms.is_some() { 2 } else { 1 };
+        setup.block_interval_ms = self.block_interval_ms;
         (setup.site_count, setup.site_delay_us) = (if self.has_sites { 4 } else { 1 }, 15 * MILLISECOND);
         setup
     }

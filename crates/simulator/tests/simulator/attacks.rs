@@ -14,6 +14,7 @@ pub fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
         has_sites: false,
         is_busy: false,
         changes_epoch: false,
+        block_interval_ms: None,
         duration_us: 20 * SECOND,
         strategy: strategy.parse().unwrap(),
     }
@@ -170,4 +171,15 @@ fn false_report_that_one_verifier_believes_costs_the_leader_no_turn() {
         let attack = Attack { seed, has_sites: true, has_faulty_verifiers: true, ..attack };
         assert_eq!(require_max_delay(attack, SECOND).deposed_percent, 0);
     }
+}
+
+/// The unlimited credit keeps the payments from being batched, and the reports limit the honest term to two intervals.
+#[test]
+fn block_interval_does_not_let_liars_throttle_the_honest_sequencer() {
+    let strategy =
+        "term=never short_term=never envelope_delay=never credit_claim=unlimited false_reports=own";
+    require_max_delay(
+        Attack { block_interval_ms: Some(200), ..create_attack(3, strategy) },
+        RESUME_TIMEOUT_US,
+    );
 }

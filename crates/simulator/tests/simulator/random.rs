@@ -18,6 +18,16 @@ fn quick_seeds_pass() {
     require_passes(0..QUICK_SEED_COUNT, RunOptions::default());
 }
 
+/// A seed's run changes with the code, so each cause that was fixed also has a scenario.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let seeds = [
+        1009115, 1036749, 1064443, 1079139, 2081319, 3042745, 3057698, 3066814, 3070164, 3073870, 3078222,
+        4003868,
+    ];
+    require_passes(seeds, RunOptions::default());
+}
+
 #[test]
 fn seeds_reboot_machines_with_stepped_clocks() {
     let count_reboots = |seed| {
