@@ -246,7 +246,7 @@ impl BlockTree {
             }
             self.certified_hashes.insert(id.height, id.hash);
             let Some(node) = self.nodes.get_mut(&id) else { return };
-            // A final block gets a second execution before a failure condemns the local state.
+            // A final block gets a second execution before a failure starts a state sync.
             if node.verdict == Verdict::Failed {
                 node.verdict = Verdict::Unexecuted;
             }
@@ -283,9 +283,9 @@ impl BlockTree {
         let mut entry_count = 0;
         let retained_count = (self.recent_blocks.iter().rev().take(MAX_RECENT_BLOCKS))
             .take_while(|block| {
-                let has_room = entry_count < MAX_RECENT_ENTRIES;
+                let has_capacity = entry_count < MAX_RECENT_ENTRIES;
                 entry_count += block.get_results().len();
-                has_room
+                has_capacity
             })
             .count();
         self.recent_blocks.drain(..self.recent_blocks.len() - retained_count);

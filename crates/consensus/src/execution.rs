@@ -39,7 +39,7 @@ pub enum ExecutionRequest {
     Trace { block: Arc<Block> },
     /// Reads an unfinalized block of an earlier `Action::Persist`. Answered by `ExecutionResult::Loaded`.
     Load { height: u64, block_hash: Hash },
-    /// Judges an envelope against the executor's latest block, at its time or at `min_timestamp_us` if that is later.
+    /// Checks an envelope against the executor's latest block, at its time or at `min_timestamp_us` if that is later.
     /// Answered by `ExecutionResult::Checked`.
     CheckEnvelope { envelope: Envelope, min_timestamp_us: u64 },
     /// Answered by `ExecutionResult::FoundOverdue`.

@@ -1,4 +1,4 @@
-//! Judges a block's timestamp. This is local policy: safety depends on none of it.
+//! Checks a block's timestamp. This is local policy: safety depends on none of it.
 //!
 //! Only a timestamp in the future delays a vote. An old block may have been signed before a long handover, and a
 //! verifier that refused it would let another block take its height.
@@ -30,7 +30,7 @@ impl Core {
 
     /// Complains about a leader whose newest block stays stale while its view finalizes blocks. An inherited block
     /// can have any age, but an honest leader cuts a current one as soon as the inherited ones become final.
-    pub(super) fn judge_timestamps(&mut self) {
+    pub(super) fn evaluate_timestamps(&mut self) {
         let max_age_us = MAX_DELIVERY_US + self.get_max_clock_skew_us();
         let min_timestamp_us = self.clock.now.wall_us.saturating_sub(max_age_us);
         let newest_header =

@@ -43,7 +43,7 @@ impl Core {
             self.time_proposal(proposal.get_block());
             self.collect_as_standby(proposal);
             if proposal.get_view_block().get_rank() > self.rules.get_lock().get_rank() {
-                self.judge.pace.record_proposal(proposal.get_block(), self.view.activity_us);
+                self.monitor.latency.record_proposal(proposal.get_block(), self.view.activity_us);
             }
         }
         self.proposals.insert_proposal(&self.committee, proposal)

@@ -145,8 +145,8 @@ impl Core {
             self.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
             self.record_lock_progress();
-            if lock.view == self.rules.get_view() && !self.judge.links.is_spread() {
-                self.judge.pace.record_lock(lock.block.height, self.clock.get_now_us());
+            if lock.view == self.rules.get_view() && !self.monitor.links.is_spread() {
+                self.monitor.latency.record_lock(lock.block.height, self.clock.get_now_us());
             }
             if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {
                 self.verifier.queue_commit(lock);

@@ -32,7 +32,7 @@ pub(super) fn find_announced_vote(message: &Message) -> Option<Vote> {
 
 impl Core {
     pub(super) fn get_vote_recipients(&self) -> Recipients {
-        match self.judge.links.is_spread() {
+        match self.monitor.links.is_spread() {
             true => Recipients::Sequencers,
             false => Recipients::Node(self.get_view_sequencer()),
         }
@@ -70,11 +70,13 @@ impl Core {
         }
     }
 
-    /// The pace is the leader's own, so it counts the leader's locks although a collector's came first.
+    /// The latency is the leader's own, so it counts the leader's locks although a collector's came first.
     pub(super) fn record_leader_lock(&mut self, announced: Vote) {
         let lock = self.rules.get_lock();
         if announced.view == self.rules.get_view() && announced.view == lock.view {
-            self.judge.pace.record_lock(announced.height.min(lock.block.height), self.clock.get_now_us());
+            self.monitor
+                .latency
+                .record_lock(announced.height.min(lock.block.height), self.clock.get_now_us());
         }
     }
 

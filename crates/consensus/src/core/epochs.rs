@@ -90,8 +90,8 @@ impl Core {
         self.skips = Default::default();
         self.overdue = Default::default();
         self.equivocation = Default::default();
-        self.judge = complaints::Judge::new(&self.config, self.committee.get_sequencers().len());
-        self.start_judging_view();
+        self.monitor = complaints::LeaderMonitor::new(&self.config, self.committee.get_sequencers().len());
+        self.start_monitoring_view();
         self.sequencer.term = None;
         self.votes.reset_view(self.rules.get_view());
         self.site_verifiers.retain(|verifier| self.committee.is_verifier(*verifier));

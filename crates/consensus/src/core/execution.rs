@@ -120,7 +120,7 @@ impl Core {
             false => Verdict::Failed,
         };
         let block = node.block.clone();
-        self.judge_block(&block, &outcome);
+        self.evaluate_block(&block, &outcome);
         match outcome {
             ExecutionOutcome::Matched | ExecutionOutcome::ParentUnavailable => {}
             ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace } => {
@@ -136,7 +136,7 @@ impl Core {
         }
     }
 
-    fn judge_block(&mut self, block: &Block, outcome: &ExecutionOutcome) {
+    fn evaluate_block(&mut self, block: &Block, outcome: &ExecutionOutcome) {
         let proposal = self.proposals.find_proposal(self.rules.get_view(), block.get_height());
         let is_proposed = proposal.is_some_and(|proposal| proposal.block_hash == block.get_hash())
             && block.get_height() > self.rules.get_base().height;

@@ -98,7 +98,8 @@ impl Core {
     /// its vote may be missing. A faulty leader can leave verifiers behind, so that its successor looks slow.
     pub(super) fn poll_urgency(&mut self, height: u64) -> bool {
         let is_inherited = self.role == Role::Verifier && height <= self.view.opening_height;
-        let deadlines_us = [self.judge.pace.find_lateness_deadline_us(), self.find_finality_deadline_us()];
+        let deadlines_us =
+            [self.monitor.latency.find_lateness_deadline_us(), self.find_finality_deadline_us()];
         let deadline_us = deadlines_us.into_iter().flatten().min().filter(|_| is_inherited);
         self.get_carry_over_target().is_some() || deadline_us.is_some_and(|it| self.clock.poll_deadline(it))
     }

@@ -8,7 +8,7 @@ use super::Core;
 use crate::{Message, Recipients};
 
 /// About this many verifiers answer each heartbeat of a lagging sequencer.
-const INFORMANT_COUNT: u128 = 4;
+const CERTIFICATE_SENDER_COUNT: u128 = 4;
 
 /// A heartbeat that was ahead of this node when it arrived.
 #[derive(Clone, Copy, Debug)]
@@ -52,9 +52,9 @@ impl Core {
             self.heartbeats.leading.entry(from).or_insert(heartbeat);
             let (is_leading, now_us) = (from == self.get_view_sequencer(), self.clock.get_now_us());
             // A leader's heartbeats queue behind its blocks, and under overload anybody's wait for the processor.
-            let is_excused = is_leading || self.is_overloaded();
+            let is_delay_expected = is_leading || self.is_overloaded();
             if self.role == Role::Verifier
-                && self.judge.links.record_heartbeat(from, is_excused, now_us)
+                && self.monitor.links.record_heartbeat(from, is_delay_expected, now_us)
                 && is_leading
             {
                 self.overdue.reports.restart_timers(now_us);
@@ -75,7 +75,7 @@ impl Core {
         let is_lagging = view < follower.view || certified_height < follower.certified_height;
         (follower.view, follower.certified_height) = (own_view, own_height);
         if is_lagging {
-            follower.credit += u128::from(stake) * INFORMANT_COUNT;
+            follower.credit += u128::from(stake) * CERTIFICATE_SENDER_COUNT;
         }
         if follower.credit >= total_stake.into() {
             follower.credit %= u128::from(total_stake);

@@ -82,7 +82,7 @@ pub struct Core {
     votes: votes::VoteCollector,
     site_verifiers: collectors::SiteVerifiers,
     timeouts: timeouts::TimeoutCollector,
-    judge: complaints::Judge,
+    monitor: complaints::LeaderMonitor,
     skips: skips::SkippedViews,
     overdue: overdue::OverdueState,
     divergence: divergence::DivergenceState,
@@ -118,7 +118,7 @@ impl Core {
             peers: Peers::new(committee.get_id_limit(), config.silence_timeout_us),
             heartbeats: Default::default(),
             sampler: sampler::VerifierSampler::new(sampler_secret),
-            judge: complaints::Judge::new(&config, committee.get_sequencers().len()),
+            monitor: complaints::LeaderMonitor::new(&config, committee.get_sequencers().len()),
             skips: Default::default(),
             overdue: Default::default(),
             rules: SigningRules::new(genesis.get_header().compute_hash(), Default::default()),
@@ -202,7 +202,7 @@ impl Core {
             Input::Persisted { sequence } => {
                 self.outbox.release_messages(sequence);
                 self.verifier.record_sync(sequence, self.clock.get_now_us());
-                self.judge.pace.record_sync(sequence, self.clock.get_now_us());
+                self.monitor.latency.record_sync(sequence, self.clock.get_now_us());
             }
             Input::Executed(result) => self.handle_execution_result(result),
             Input::PendingOperations(count) => self.sequencer.pending_operations = count,
@@ -254,7 +254,9 @@ impl Core {
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us, is_nearest } => self.handle_ping(from, sent_us, is_nearest),
-            Message::Pong { sent_us } => self.judge.links.record_pong(from, sent_us, self.clock.get_now_us()),
+            Message::Pong { sent_us } => {
+                self.monitor.links.record_pong(from, sent_us, self.clock.get_now_us())
+            }
             Message::Skip(certificate) => self.handle_skip_certificate(certificate),
             Message::Overdue { view, envelope } => self.handle_overdue_envelope(from, view, envelope),
             Message::Complaint(complaint) if is_to_sequencer => self.handle_complaint(from, complaint),
@@ -292,7 +294,7 @@ impl Core {
         self.schedule_execution();
         if self.role == Role::Verifier {
             self.recheck_relayed_envelopes();
-            self.advance_judge();
+            self.advance_monitor();
             self.advance_verifier();
         } else if self.membership.own.role == Role::Verifier {
             self.advance_guest_verifier();

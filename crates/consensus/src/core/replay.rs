@@ -241,8 +241,8 @@ impl Core {
                 let peer = if heights.start == first_height {
                     self.choose_peer_for_first_gap()
                 } else {
-                    let has_room = self.replay.requests.len() < self.config.max_replay_requests;
-                    self.iter_idle_peers().find(|peer| has_room && self.is_preferred_peer(*peer))
+                    let has_capacity = self.replay.requests.len() < self.config.max_replay_requests;
+                    self.iter_idle_peers().find(|peer| has_capacity && self.is_preferred_peer(*peer))
                 };
                 let Some(peer) = peer else { return };
                 self.request_range(peer, heights);

@@ -242,7 +242,7 @@ impl Core {
             return true;
         }
         // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
-        let drain_us = (3 * self.judge.pace.get_last_local_us()).min(self.config.resend_interval_us);
+        let drain_us = (3 * self.monitor.latency.get_last_local_us()).min(self.config.resend_interval_us);
         let grace_us = 2 * self.config.resend_interval_us + drain_us.max(self.get_disk_allowance_us());
         let short_limit_us = self.find_short_term_end_us().map(|end_us| end_us + grace_us);
         let has_overrun = self
@@ -280,7 +280,7 @@ impl Core {
         if self.view.failed_view_count < 2 {
             return deadline_us;
         }
-        let work_us = self.get_disk_allowance_us().max(3 * self.judge.pace.get_last_local_us());
+        let work_us = self.get_disk_allowance_us().max(3 * self.monitor.latency.get_last_local_us());
         deadline_us
             .min(self.view.progress_us + timeout_us.max(self.config.progress_timeout_us * 3 / 2) + work_us)
     }
@@ -319,7 +319,7 @@ impl Core {
             if let Some(attested) =
                 self.rules.get_record().last_attested.filter(|it| it.view == self.rules.get_view())
             {
-                self.judge.pace.record_attestations(attested.block.height, sequence);
+                self.monitor.latency.record_attestations(attested.block.height, sequence);
             }
         }
         for (to, message) in batch.messages {

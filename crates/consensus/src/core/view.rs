@@ -59,7 +59,7 @@ impl Core {
     }
 
     fn enter_view(&mut self, previous_view: u64) {
-        self.judge_ended_view(previous_view);
+        self.evaluate_ended_view(previous_view);
         let has_failed = !std::mem::take(&mut self.view.has_finality);
         self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
         self.view.entered_us = self.clock.get_now_us();
@@ -69,7 +69,7 @@ impl Core {
         self.verifier.reset_view();
         self.reset_overdue_view();
         self.skips.remove_old_views(self.rules.get_view(), self.get_cycle_length());
-        self.start_judging_view();
+        self.start_monitoring_view();
         if self.role == Role::Sequencer {
             self.timeouts.reset_view();
             self.count_failed_proposals(previous_view);

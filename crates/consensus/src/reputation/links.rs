@@ -80,11 +80,11 @@ impl LinkMonitor {
     }
 
     /// Returns whether the heartbeat is late.
-    pub fn record_heartbeat(&mut self, sequencer: NodeIndex, is_excused: bool, now_us: u64) -> bool {
+    pub fn record_heartbeat(&mut self, sequencer: NodeIndex, is_delay_expected: bool, now_us: u64) -> bool {
         let link = self.links.entry(sequencer).or_default();
         let gap_us = link.heartbeat_us.replace(now_us).map_or(0, |previous_us| now_us - previous_us);
         let is_late = gap_us > self.heartbeat_interval_us * 8 / 5;
-        link.gaps.extend((is_late && !is_excused).then_some((now_us, gap_us)));
+        link.gaps.extend((is_late && !is_delay_expected).then_some((now_us, gap_us)));
         is_late
     }
 
@@ -107,7 +107,7 @@ impl LinkMonitor {
 
     /// Compares each link with the median of the others. The best one would not do as the reference: with a
     /// sequencer in each site, every verifier would object to all but its own.
-    pub fn judge_links(&mut self, is_live: impl Fn(NodeIndex) -> bool, now_us: u64) {
+    pub fn evaluate_links(&mut self, is_live: impl Fn(NodeIndex) -> bool, now_us: u64) {
         self.links.retain(|sequencer, _| is_live(*sequencer));
         let gap_window_us = GAP_WINDOW_INTERVALS * self.heartbeat_interval_us;
         for link in self.links.values_mut() {
@@ -118,7 +118,7 @@ impl LinkMonitor {
             {}
             while link.gaps.pop_front_if(|(time_us, _)| *time_us + gap_window_us < now_us).is_some() {}
         }
-        let faults: Vec<_> = self.links.keys().map(|sequencer| self.judge_link(*sequencer)).collect();
+        let faults: Vec<_> = self.links.keys().map(|sequencer| self.evaluate_link(*sequencer)).collect();
         self.links.values_mut().zip(faults).for_each(|(link, fault)| link.fault = fault);
         let longest_gaps = self.links.values().map(|link| link.gaps.iter().map(|(_, gap_us)| *gap_us).max());
         self.typical_gap_us = find_median(longest_gaps.map(Option::unwrap_or_default)).unwrap_or(0);
@@ -137,7 +137,7 @@ impl LinkMonitor {
             (typical_us > MAX_SITE_ROUND_TRIP_US, nearest.map(|(_, sequencer)| sequencer));
     }
 
-    fn judge_link(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {
+    fn evaluate_link(&self, sequencer: NodeIndex) -> Option<ComplaintReason> {
         let link = &self.links[&sequencer];
         let others = || self.links.iter().filter(|(other, _)| **other != sequencer).map(|(_, link)| link);
         let round_trips_us =

@@ -1,12 +1,12 @@
 //! What one verifier thinks of each sequencer. Nothing here needs agreement. See `journal/reputation.md`.
 
+mod latency;
 mod links;
-mod pace;
 mod penalties;
 mod utilization;
 
+pub(crate) use latency::LatencyMonitor;
 pub(crate) use links::LinkMonitor;
-pub(crate) use pace::PaceMonitor;
 pub(crate) use penalties::Penalties;
 pub(crate) use utilization::Utilization;
 

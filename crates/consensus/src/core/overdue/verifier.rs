@@ -41,7 +41,7 @@ struct ViewReports {
     /// The proposals since the first relay.
     proposal_count: u64,
     /// The origins that still had an overdue envelope after `CONCLUSIVE_PROPOSALS`.
-    witnesses: BTreeSet<NodeIndex>,
+    repeating_origins: BTreeSet<NodeIndex>,
     was_leader_paused: bool,
 }
 
@@ -132,7 +132,7 @@ impl Core {
         }
     }
 
-    pub(super) fn judge_reported_envelope(
+    pub(super) fn evaluate_reported_envelope(
         &mut self,
         check: EnvelopeCheck,
         envelope: Envelope,
@@ -148,9 +148,9 @@ impl Core {
             return;
         }
         if check.sender == self.node {
-            self.judge_omission(&envelope, is_admissible);
+            self.evaluate_omission(&envelope, is_admissible);
         } else if is_admissible && self.overdue.reports.view.relayed.contains_key(&check.sender) {
-            self.record_witness(check.sender);
+            self.record_repeated_report(check.sender);
         } else if is_admissible {
             self.relay_envelope(check.sender, envelope);
         }
@@ -159,7 +159,7 @@ impl Core {
     fn relay_envelope(&mut self, origin: NodeIndex, envelope: Envelope) {
         let since_us = self.clock.get_now_us();
         self.send_to_leader(envelope.clone());
-        let unlocked_us = self.judge.pace.find_oldest_unlocked_us().unwrap_or(since_us);
+        let unlocked_us = self.monitor.latency.find_oldest_unlocked_us().unwrap_or(since_us);
         let could_cut = since_us < unlocked_us + self.get_relay_timeout_us() / 2;
         let relayed =
             RelayedEnvelope { envelope, could_cut, since_us, proposal_count: 0, stage: Stage::Waiting };
@@ -175,7 +175,7 @@ impl Core {
             .filter(|_| !reports.was_leader_paused && self.is_sequencer_majority(blame_count))
     }
 
-    fn judge_omission(&mut self, envelope: &Envelope, is_missing: bool) {
+    fn evaluate_omission(&mut self, envelope: &Envelope, is_missing: bool) {
         let reason = self.explain_omission().filter(|_| is_missing);
         let mut relayed = self.overdue.reports.view.relayed.values_mut();
         let Some(relayed) =
@@ -196,11 +196,11 @@ impl Core {
 
     /// Catches a leader that includes only what the verifiers relay. It takes the word of most sequencers, and the
     /// view runs on, because they may all be lying.
-    fn record_witness(&mut self, origin: NodeIndex) {
+    fn record_repeated_report(&mut self, origin: NodeIndex) {
         let reports = &mut self.overdue.reports.view;
-        reports.witnesses.extend((reports.proposal_count >= CONCLUSIVE_PROPOSALS).then_some(origin));
-        let witness_count = reports.witnesses.len();
-        if let Some(reason) = self.explain_omission().filter(|_| self.is_sequencer_majority(witness_count)) {
+        reports.repeating_origins.extend((reports.proposal_count >= CONCLUSIVE_PROPOSALS).then_some(origin));
+        let origin_count = reports.repeating_origins.len();
+        if let Some(reason) = self.explain_omission().filter(|_| self.is_sequencer_majority(origin_count)) {
             self.list_sequencer(self.get_view_sequencer(), reason);
         }
     }
@@ -208,7 +208,7 @@ impl Core {
     /// Returns `None` if the leader may have quarantined the envelope.
     pub(in crate::core) fn explain_omission(&self) -> Option<ComplaintReason> {
         // On a congested link, the blocks that arrive now were cut long ago.
-        let is_slow = self.judge.pace.was_last_block_slow();
+        let is_slow = self.monitor.latency.was_last_block_slow();
         (!self.has_recent_mismatch()).then_some(if is_slow {
             ComplaintReason::Slow
         } else {

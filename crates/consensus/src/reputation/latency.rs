@@ -32,19 +32,19 @@ struct UnlockedBlock {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Pace {
+struct LockLatency {
     wait_us: u64,
     local_us: u64,
 }
 
 impl UnlockedBlock {
-    fn measure_pace(&self, now_us: u64) -> Pace {
+    fn measure_latency(&self, now_us: u64) -> LockLatency {
         let local_us = self.available_us.map_or(0, |start_us| self.attested_us.unwrap_or(now_us) - start_us);
-        Pace { wait_us: now_us - self.proposed_us - local_us, local_us }
+        LockLatency { wait_us: now_us - self.proposed_us - local_us, local_us }
     }
 }
 
-impl Pace {
+impl LockLatency {
     fn get_threshold_us(&self, typical_wait_us: u64) -> u64 {
         typical_wait_us + (typical_wait_us / 2).max(MIN_EXCESS_US) + self.local_us
     }
@@ -55,26 +55,26 @@ impl Pace {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct PaceMonitor {
+pub(crate) struct LatencyMonitor {
     unlocked_blocks: VecDeque<UnlockedBlock>,
-    samples: Vec<Pace>,
+    samples: Vec<LockLatency>,
     has_lock: bool,
     /// The times of the first and the last of the latest consecutive slow samples.
     slow_streak_us: Option<(u64, u64)>,
     /// By sequencer, the median of its last term, and whether that was slow and awaits a faster successor.
-    terms: BTreeMap<NodeIndex, (Pace, bool)>,
+    terms: BTreeMap<NodeIndex, (LockLatency, bool)>,
     /// The median wait of the sequencers other than the current leader.
     typical_wait_us: Option<u64>,
     last_local_us: u64,
 }
 
-impl PaceMonitor {
+impl LatencyMonitor {
     pub fn start_term(&mut self, leader: NodeIndex) {
         self.unlocked_blocks.clear();
         self.samples.clear();
         (self.slow_streak_us, self.has_lock) = (None, false);
         let others = self.terms.iter().filter(|(sequencer, _)| **sequencer != leader);
-        self.typical_wait_us = find_median(others.map(|(_, (pace, _))| pace.wait_us));
+        self.typical_wait_us = find_median(others.map(|(_, (latency, _))| latency.wait_us));
     }
 
     /// Returns how long this verifier needed to execute and sync the last locked block.
@@ -118,12 +118,13 @@ impl PaceMonitor {
 
     pub fn record_lock(&mut self, height: u64, now_us: u64) {
         for block in self.unlocked_blocks.iter().filter(|block| block.id.height <= height) {
-            let pace = block.measure_pace(now_us);
-            (self.last_local_us, self.has_lock) = (pace.local_us, true);
-            let is_slow = self.typical_wait_us.is_some_and(|typical_us| pace.is_slow(typical_us));
+            let latency = block.measure_latency(now_us);
+            (self.last_local_us, self.has_lock) = (latency.local_us, true);
+            let is_slow = self.typical_wait_us.is_some_and(|typical_us| latency.is_slow(typical_us));
             let first_us = self.slow_streak_us.map_or(now_us, |(first_us, _)| first_us);
             self.slow_streak_us = is_slow.then_some((first_us, now_us));
-            self.samples.extend((!block.is_initial && self.samples.len() < MAX_TERM_SAMPLES).then_some(pace));
+            self.samples
+                .extend((!block.is_initial && self.samples.len() < MAX_TERM_SAMPLES).then_some(latency));
         }
         self.unlocked_blocks.retain(|block| block.id.height > height);
     }
@@ -136,7 +137,7 @@ impl PaceMonitor {
     /// Returns when the oldest block without a lock will have waited longer than other leaders' blocks do.
     pub fn find_lateness_deadline_us(&self) -> Option<u64> {
         let threshold_us =
-            Pace { wait_us: 0, local_us: self.last_local_us }.get_threshold_us(self.typical_wait_us?);
+            LockLatency { wait_us: 0, local_us: self.last_local_us }.get_threshold_us(self.typical_wait_us?);
         Some(self.find_oldest_unlocked_us()? + threshold_us)
     }
 
@@ -154,36 +155,36 @@ impl PaceMonitor {
             .unlocked_blocks
             .front()
             .filter(|it| it.available_us.is_none() || it.attested_us.is_some())?;
-        let pace = block.measure_pace(now_us);
-        let stall_us = MIN_STALL_US.max(4 * pace.get_threshold_us(self.typical_wait_us?));
-        Some(block.proposed_us + pace.local_us + if block.is_initial { 2 * stall_us } else { stall_us })
+        let latency = block.measure_latency(now_us);
+        let stall_us = MIN_STALL_US.max(4 * latency.get_threshold_us(self.typical_wait_us?));
+        Some(block.proposed_us + latency.local_us + if block.is_initial { 2 * stall_us } else { stall_us })
     }
 
-    /// Counts the stalled block as the leader's pace. If the cause lies elsewhere, the next leaders then get longer.
+    /// Counts the stalled block as the leader's latency. If the cause lies elsewhere, the next leaders then get longer.
     pub fn record_stall(&mut self, leader: NodeIndex, now_us: u64) {
         if let Some(block) = self.unlocked_blocks.front() {
-            self.terms.insert(leader, (block.measure_pace(now_us), true));
+            self.terms.insert(leader, (block.measure_latency(now_us), true));
             self.samples.clear();
         }
     }
 
     /// Records the term so far. Returns whether it is slow, or `None` if it has too few blocks to tell.
-    pub fn judge_term(&mut self, leader: NodeIndex) -> Option<bool> {
+    pub fn evaluate_term(&mut self, leader: NodeIndex) -> Option<bool> {
         let samples = Some(&self.samples).filter(|samples| samples.len() >= MIN_TERM_SAMPLES)?;
-        let pace = Pace {
-            wait_us: find_median(samples.iter().map(|pace| pace.wait_us))?,
-            local_us: find_median(samples.iter().map(|pace| pace.local_us))?,
+        let latency = LockLatency {
+            wait_us: find_median(samples.iter().map(|latency| latency.wait_us))?,
+            local_us: find_median(samples.iter().map(|latency| latency.local_us))?,
         };
-        let is_slow = self.typical_wait_us.is_some_and(|typical_us| pace.is_slow(typical_us));
-        self.terms.insert(leader, (pace, is_slow));
+        let is_slow = self.typical_wait_us.is_some_and(|typical_us| latency.is_slow(typical_us));
+        self.terms.insert(leader, (latency, is_slow));
         Some(is_slow)
     }
 
     /// Returns the sequencers whose last terms were slower than both the earlier terms and that of `leader`, which
-    /// `judge_term` has just recorded. A slowdown of the whole cluster would have lasted into this term.
+    /// `evaluate_term` has just recorded. A slowdown of the whole cluster would have lasted into this term.
     pub fn take_slow_sequencers(&mut self, leader: NodeIndex) -> Vec<NodeIndex> {
         let wait_us = self.terms[&leader].0.wait_us;
-        let slow_terms = self.terms.iter_mut().filter(|(_, (pace, _))| pace.is_slow(wait_us));
+        let slow_terms = self.terms.iter_mut().filter(|(_, (latency, _))| latency.is_slow(wait_us));
         slow_terms
             .filter_map(|(sequencer, (_, is_suspect))| std::mem::take(is_suspect).then_some(*sequencer))
             .collect()
