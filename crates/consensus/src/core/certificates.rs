@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use attestlog_types::{Certificate, NodeIndex, Phase, Role};
 
-use super::Core;
+use super::{Context, Core, ProtocolState};
 use crate::handover::get_view_block;
 use crate::rules::Rank;
 use crate::{Certificates, HandoverCertificate, Message, Recipients};
@@ -32,28 +32,14 @@ impl CertificateStore {
     }
 }
 
-impl Core {
-    /// Returns the highest finality certificate seen, which may be above the final height.
-    pub fn get_highest_finality(&self) -> Option<&Certificate> {
-        self.certificates.highest.finality.as_ref()
-    }
-
-    /// Returns the view, the lock's rank and the certified height. Only a quorum's signatures can change them.
-    pub fn get_progress(&self) -> (u64, Rank, u64) {
-        (self.rules.get_view(), self.rules.get_lock().get_rank(), self.get_certified_height())
-    }
-
-    pub(super) fn get_certified_height(&self) -> u64 {
-        self.get_highest_finality().map_or(0, |certificate| certificate.vote.height)
-    }
-
+impl ProtocolState {
     /// Returns the certificate that opened the current view, unless the lock already proves that.
-    pub(super) fn get_opening_handover(&self) -> Option<&HandoverCertificate> {
+    pub fn get_opening_handover(&self) -> Option<&HandoverCertificate> {
         let is_needed = self.rules.get_lock().view < self.rules.get_view();
         self.certificates.highest.handover.as_ref().filter(|_| is_needed)
     }
 
-    pub(super) fn get_highest_certificates(&self) -> Certificates {
+    pub fn get_highest_certificates(&self) -> Certificates {
         let Certificates { lock, finality, .. } = &self.certificates.highest;
         Certificates {
             handover: self.get_opening_handover().cloned(),
@@ -62,21 +48,36 @@ impl Core {
         }
     }
 
-    pub(super) fn send_certificates(&mut self, to: Recipients) {
-        self.outbox.send(to, Message::Certificates(Box::new(self.get_highest_certificates())));
+    pub fn send_certificates(&self, context: &mut Context, to: Recipients) {
+        context.outbox.send(to, Message::Certificates(Box::new(self.get_highest_certificates())));
     }
 
     /// Returns a verified certificate of the same vote. It can be an earlier one, so the caller must not
     /// store or relay the argument.
-    pub(super) fn verify_certificate(&mut self, certificate: &Certificate) -> Option<Certificate> {
+    pub fn verify_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: &Certificate,
+    ) -> Option<Certificate> {
         let store = &mut self.certificates;
         let mut known = store.highest.lock.iter().chain(store.verified.iter().rev());
         if let Some(known) = known.find(|known| known.vote == certificate.vote) {
             return Some(known.clone());
         }
-        self.membership.epochs.verify_certificate(certificate).ok()?;
+        context.membership.epochs.verify_certificate(certificate).ok()?;
         store.remember_verified(certificate);
         Some(certificate.clone())
+    }
+}
+
+impl Core {
+    /// Returns the view, the lock's rank and the certified height. Only a quorum's signatures can change them.
+    pub fn get_progress(&self) -> (u64, Rank, u64) {
+        (
+            self.protocol.rules.get_view(),
+            self.protocol.rules.get_lock().get_rank(),
+            self.protocol.get_certified_height(),
+        )
     }
 
     pub(super) fn accept_certificates(&mut self, from: NodeIndex, certificates: Certificates) {
@@ -90,15 +91,16 @@ impl Core {
 
     pub(super) fn handle_certificate(&mut self, from: NodeIndex, certificate: Certificate) {
         // Only the view's sequencer can displace a deferred certificate, and only its own view suffers.
-        let is_deferrable = self.role == Role::Verifier
+        let is_deferrable = self.context.role == Role::Verifier
             && certificate.vote.phase == Phase::Commit
-            && certificate.vote.view == self.rules.get_view()
-            && from == self.get_view_sequencer()
-            && !self.is_boundary(get_view_block(&certificate.vote).block);
+            && certificate.vote.view == self.protocol.rules.get_view()
+            && from == self.protocol.get_view_sequencer(&self.context)
+            && !self.protocol.is_boundary(&self.context, get_view_block(&certificate.vote).block);
         if is_deferrable {
-            self.certificates.deferred_finality = Some(certificate);
+            self.protocol.certificates.deferred_finality = Some(certificate);
         } else if self.votes.is_open(&certificate.vote) {
-            self.verify_certificate(&certificate)
+            self.protocol
+                .verify_certificate(&mut self.context, &certificate)
                 .into_iter()
                 .for_each(|verified| self.complete_tally(verified));
         } else {
@@ -107,15 +109,16 @@ impl Core {
     }
 
     pub(super) fn accept_deferred_finality(&mut self) {
-        let Some(vote) = self.certificates.deferred_finality.as_ref().map(|certificate| certificate.vote)
+        let Some(vote) =
+            self.protocol.certificates.deferred_finality.as_ref().map(|certificate| certificate.vote)
         else {
             return;
         };
-        let is_due = vote.height >= self.get_certified_height() + MAX_DEFERRED_HEIGHTS
-            || self.clock.poll_deadline(self.certificates.next_finality_us);
-        if let Some(certificate) = self.certificates.deferred_finality.take_if(|_| is_due) {
-            self.certificates.next_finality_us =
-                self.clock.get_now_us() + self.config.verifier_finality_spacing_us;
+        let is_due = vote.height >= self.protocol.get_certified_height() + MAX_DEFERRED_HEIGHTS
+            || self.context.clock.poll_deadline(self.protocol.certificates.next_finality_us);
+        if let Some(certificate) = self.protocol.certificates.deferred_finality.take_if(|_| is_due) {
+            self.protocol.certificates.next_finality_us =
+                self.context.clock.get_now_us() + self.context.config.verifier_finality_spacing_us;
             self.accept_certificate(&certificate);
         }
     }
@@ -124,16 +127,16 @@ impl Core {
     pub(super) fn accept_certificate(&mut self, certificate: &Certificate) {
         self.detect_amnesia_in_certificate(certificate);
         let vote = &certificate.vote;
-        let is_news = get_view_block(vote).get_rank() > self.rules.get_lock().get_rank()
-            || (vote.phase == Phase::Commit && vote.height > self.get_certified_height());
-        if is_news && let Some(verified) = self.verify_certificate(certificate) {
+        let is_news = get_view_block(vote).get_rank() > self.protocol.rules.get_lock().get_rank()
+            || (vote.phase == Phase::Commit && vote.height > self.protocol.get_certified_height());
+        if is_news && let Some(verified) = self.protocol.verify_certificate(&mut self.context, certificate) {
             self.adopt_certificate(&verified);
         }
     }
 
     /// Adopts a certificate that this node assembled from verified votes.
     pub(super) fn adopt_own_certificate(&mut self, certificate: &Certificate) {
-        self.certificates.remember_verified(certificate);
+        self.protocol.certificates.remember_verified(certificate);
         self.adopt_certificate(certificate);
     }
 
@@ -141,55 +144,60 @@ impl Core {
     pub(super) fn adopt_certificate(&mut self, certificate: &Certificate) {
         let lock = get_view_block(&certificate.vote);
         let phase = certificate.vote.phase;
-        if lock.get_rank() > self.rules.get_lock().get_rank() {
-            self.certificates.highest.lock = Some(certificate.clone());
+        if lock.get_rank() > self.protocol.rules.get_lock().get_rank() {
+            self.protocol.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
-            self.record_lock_progress();
-            if lock.view == self.rules.get_view() && !self.monitor.links.is_spread() {
-                self.monitor.latency.record_lock(lock.block.height, self.clock.get_now_us());
+            self.protocol.record_lock_progress(&self.context);
+            if lock.view == self.protocol.rules.get_view() && !self.monitor.links.is_spread() {
+                self.monitor.latency.record_lock(lock.block.height, self.context.clock.get_now_us());
             }
-            if self.role == Role::Verifier && phase == Phase::Attest && lock.view == self.rules.get_view() {
+            if self.context.role == Role::Verifier
+                && phase == Phase::Attest
+                && lock.view == self.protocol.rules.get_view()
+            {
                 self.verifier.queue_commit(lock);
             }
         }
         if phase == Phase::Commit {
             // Retired keys can certify anything, so a block of an ended epoch needs a hash link to its boundary.
-            let is_epoch_ended = self.membership.epochs.get_proof(certificate.vote.get_epoch()).is_some();
-            if is_epoch_ended && !self.tree.is_certified(lock.block) {
+            let is_epoch_ended =
+                self.context.membership.epochs.get_proof(certificate.vote.get_epoch()).is_some();
+            if is_epoch_ended && !self.protocol.tree.is_certified(lock.block) {
                 return;
             }
             // By A2, no later view certifies a height below a final one. Hashes are kept only for recent heights.
-            if let Some(known) = self.get_highest_finality().map(|known| known.vote)
+            if let Some(known) = self.protocol.get_highest_finality().map(|known| known.vote)
                 && known.view != lock.view
                 && known.height != lock.block.height
                 && (known.view < lock.view) != (known.height < lock.block.height)
             {
-                self.tree.record_fork(known.height.min(lock.block.height));
+                self.protocol.tree.record_fork(known.height.min(lock.block.height));
             }
-            self.tree.insert_certificate(certificate);
-            if lock.block.height > self.get_certified_height() {
-                self.certificates.highest.finality = Some(certificate.clone());
-                self.record_finality_progress(lock.view);
-                self.overdue.record_finality(lock.block.height, self.clock.get_now_us());
+            self.protocol.tree.insert_certificate(certificate);
+            if lock.block.height > self.protocol.get_certified_height() {
+                self.protocol.certificates.highest.finality = Some(certificate.clone());
+                self.protocol.record_finality_progress(&self.context, lock.view);
+                self.overdue.record_finality(lock.block.height, self.context.clock.get_now_us());
             }
         }
     }
 
     pub(super) fn accept_handover(&mut self, from: NodeIndex, mut handover: HandoverCertificate) {
         self.detect_amnesia_in_handover(&handover);
-        let view = self.rules.get_view();
+        let view = self.protocol.rules.get_view();
         // Sequencers may gather different quorums with different bases. The view's own sequencer builds on
         // the base of its certificate, so that one replaces any other.
         let changes_base = handover.get_next_view() == view
-            && from == self.get_view_sequencer()
-            && self.rules.get_lock().view < view
-            && handover.get_base(&self.committee).block != self.rules.get_base();
-        if !(handover.get_next_view() > view || changes_base) || !handover.has_valid_timeouts(&self.committee)
+            && from == self.protocol.get_view_sequencer(&self.context)
+            && self.protocol.rules.get_lock().view < view
+            && handover.get_base(&self.context.committee).block != self.protocol.rules.get_base();
+        if !(handover.get_next_view() > view || changes_base)
+            || !handover.has_valid_timeouts(&self.context.committee)
         {
             return;
         }
         if let Some(lock) = &handover.lock {
-            let Some(verified) = self.verify_certificate(lock) else { return };
+            let Some(verified) = self.protocol.verify_certificate(&mut self.context, lock) else { return };
             handover.lock = Some(verified);
         }
         self.adopt_handover(handover);
@@ -200,9 +208,9 @@ impl Core {
         if let Some(lock) = &handover.lock {
             self.adopt_certificate(lock);
         }
-        if handover.get_next_view() >= self.rules.get_view() {
-            let (ended_view, base) = (handover.timeouts.view, handover.get_base(&self.committee));
-            self.certificates.highest.handover = Some(handover);
+        if handover.get_next_view() >= self.protocol.rules.get_view() {
+            let (ended_view, base) = (handover.timeouts.view, handover.get_base(&self.context.committee));
+            self.protocol.certificates.highest.handover = Some(handover);
             self.change_rules(|rules| rules.observe_handover(ended_view, base));
         }
     }

@@ -34,7 +34,7 @@ impl Core {
     pub(super) fn get_vote_recipients(&self) -> Recipients {
         match self.monitor.links.is_spread() {
             true => Recipients::Sequencers,
-            false => Recipients::Node(self.get_view_sequencer()),
+            false => Recipients::Node(self.protocol.get_view_sequencer(&self.context)),
         }
     }
 
@@ -43,14 +43,14 @@ impl Core {
             true => self.site_verifiers.insert(from),
             false => self.site_verifiers.remove(&from),
         };
-        self.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
+        self.context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
     }
 
     /// `proposal` is new, and of the current view.
     pub(super) fn collect_as_standby(&mut self, proposal: Proposal) {
-        let certified_height = self.get_certified_height();
-        if self.role != Role::Sequencer
-            || self.get_view_sequencer() == self.node
+        let certified_height = self.protocol.get_certified_height();
+        if self.context.role != Role::Sequencer
+            || self.protocol.get_view_sequencer(&self.context) == self.context.node
             || !(certified_height + 1..=certified_height + MAX_ATTESTED_DEPTH).contains(&proposal.height)
             || self.votes.close_final_tallies(certified_height) >= MAX_STANDBY_TALLIES
         {
@@ -66,31 +66,33 @@ impl Core {
 
     pub(super) fn send_lock_to_site(&mut self, lock: &Certificate) {
         for &verifier in &self.site_verifiers {
-            self.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
+            self.context.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
         }
     }
 
     /// The latency is the leader's own, so it counts the leader's locks although a collector's came first.
     pub(super) fn record_leader_lock(&mut self, announced: Vote) {
-        let lock = self.rules.get_lock();
-        if announced.view == self.rules.get_view() && announced.view == lock.view {
+        let lock = self.protocol.rules.get_lock();
+        if announced.view == self.protocol.rules.get_view() && announced.view == lock.view {
             self.monitor
                 .latency
-                .record_lock(announced.height.min(lock.block.height), self.clock.get_now_us());
+                .record_lock(announced.height.min(lock.block.height), self.context.clock.get_now_us());
         }
     }
 
     /// A verifier casts no vote for what is certified already, so a faulty collector could otherwise leave the leader
     /// short of a quorum. The arguments are from before a message of another node than the leader.
     pub(super) fn return_certificates(&mut self, lock_rank: Rank, certified_height: u64) {
-        let highest = &self.certificates.highest;
+        let highest = &self.protocol.certificates.highest;
         let lock = (highest.lock.iter())
             .filter(|it| it.vote.phase == Phase::Attest && get_view_block(&it.vote).get_rank() > lock_rank);
         let finality = highest.finality.iter().filter(|it| it.vote.height > certified_height);
         for certificate in lock.chain(finality) {
-            if certificate.vote.view == self.rules.get_view() && !self.verifier.has_voted(&certificate.vote) {
-                let leader = self.committee.get_view_sequencer(certificate.vote.view);
-                self.outbox.send(Recipients::Node(leader), Message::Certificate(certificate.clone()));
+            if certificate.vote.view == self.protocol.rules.get_view()
+                && !self.verifier.has_voted(&certificate.vote)
+            {
+                let leader = self.context.committee.get_view_sequencer(certificate.vote.view);
+                self.context.outbox.send(Recipients::Node(leader), Message::Certificate(certificate.clone()));
             }
         }
     }

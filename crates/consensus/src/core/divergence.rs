@@ -116,108 +116,116 @@ impl Core {
         plain: &ExecutionTrace,
     ) {
         self.divergence.has_tuned_path_fault = true;
-        let results = [(self.node, tuned.roots)];
+        let results = [(self.context.node, tuned.roots)];
         let report = self.create_report(
             DivergenceCause::TunedPath,
             block,
             plain.find_first_difference(tuned),
             results,
         );
-        self.emit_report(Report::Divergence(report));
+        self.context.emit_report(Report::Divergence(report));
     }
 
     pub(super) fn handle_mismatch(&mut self, block: &Block, is_final: bool, trace: ExecutionTrace) {
         let id = get_block_id(block);
         let cause =
             if is_final { DivergenceCause::FinalBlockMismatch } else { DivergenceCause::LocalMismatch };
-        self.emit_report(Report::Divergence(self.create_report(
+        self.context.emit_report(Report::Divergence(self.create_report(
             cause,
             block,
             None,
-            [(self.node, trace.roots)],
+            [(self.context.node, trace.roots)],
         )));
-        self.divergence.last_mismatch_us = Some(self.clock.get_now_us());
+        self.divergence.last_mismatch_us = Some(self.context.clock.get_now_us());
         let is_repeated = self.divergence.last_mismatch.replace(id) == Some(id);
-        if self.role == Role::Verifier && !is_repeated {
-            let dissent = Box::new(Dissent::sign(&self.committee, &self.key, id.height, id.hash, trace));
-            self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
-            self.divergence.own_dissent = Some((dissent, self.rules.get_view()));
+        if self.context.role == Role::Verifier && !is_repeated {
+            let dissent = Box::new(Dissent::sign(
+                &self.context.committee,
+                &self.context.key,
+                id.height,
+                id.hash,
+                trace,
+            ));
+            self.context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+            self.divergence.own_dissent = Some((dissent, self.protocol.rules.get_view()));
         }
     }
 
     /// Whether this node's dissent can be the cause of a quarantine that still lasts.
     pub(super) fn has_recent_mismatch(&self) -> bool {
-        let age_us = self.divergence.last_mismatch_us.map(|time_us| self.clock.get_now_us() - time_us);
-        age_us.is_some_and(|age_us| age_us < self.config.quarantine_us)
+        let age_us =
+            self.divergence.last_mismatch_us.map(|time_us| self.context.clock.get_now_us() - time_us);
+        age_us.is_some_and(|age_us| age_us < self.context.config.quarantine_us)
     }
 
     /// A sequencer that proposes the block again has missed the dissent.
     pub(super) fn repeat_dissent_for_view(&mut self) {
-        let view = self.rules.get_view();
+        let view = self.protocol.rules.get_view();
         if let Some((dissent, sent_view)) = &mut self.divergence.own_dissent
             && *sent_view < view
             && self
+                .protocol
                 .proposals
                 .find_proposal(view, dissent.height)
                 .is_some_and(|it| it.block_hash == dissent.block_hash)
         {
             *sent_view = view;
-            self.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+            self.context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
         }
     }
 
     pub(super) fn resend_dissent(&mut self, sequencer: NodeIndex) {
         if let Some((dissent, _)) = &self.divergence.own_dissent
-            && dissent.height > self.tree.get_final_height()
+            && dissent.height > self.protocol.tree.get_final_height()
         {
-            self.outbox.send(Recipients::Node(sequencer), Message::Dissent(dissent.clone()));
+            self.context.outbox.send(Recipients::Node(sequencer), Message::Dissent(dissent.clone()));
         }
     }
 
     fn sum_dissenting_stake(&self, id: BlockId) -> u64 {
-        self.sum_stake(self.divergence.iter_traces(id).map(|(verifier, _)| verifier))
+        self.context.sum_stake(self.divergence.iter_traces(id).map(|(verifier, _)| verifier))
     }
 
     /// Returns the height and the known dissenting stake of a divergence that no final block has passed.
     pub(super) fn find_open_divergence(&self) -> Option<(u64, u64)> {
         let investigated = self.divergence.investigation.as_ref().map(|current| get_block_id(&current.block));
         let mut ids = investigated.into_iter().chain(self.divergence.last_mismatch);
-        let id = ids.find(|id| id.height > self.tree.get_final_height())?;
-        Some((id.height, self.sum_dissenting_stake(id) + self.committee.get_stake(self.node)))
+        let id = ids.find(|id| id.height > self.protocol.tree.get_final_height())?;
+        Some((id.height, self.sum_dissenting_stake(id) + self.context.committee.get_stake(self.context.node)))
     }
 
     /// If every envelope diverges, each is quarantined and empty blocks keep the height rising. Returns the
     /// height and the dissenting stake once that has lasted `min_duration_us`.
     pub(super) fn find_lasting_quarantine(&self, min_duration_us: u64) -> Option<(u64, u64)> {
         let streak = self.divergence.quarantine_streak?;
-        let times_us = streak.first_us + min_duration_us..streak.last_us + self.config.quarantine_us;
-        times_us.contains(&self.clock.get_now_us()).then_some(streak.divergence)
+        let times_us = streak.first_us + min_duration_us..streak.last_us + self.context.config.quarantine_us;
+        times_us.contains(&self.context.clock.get_now_us()).then_some(streak.divergence)
     }
 
     pub(super) fn handle_dissent(&mut self, from: NodeIndex, dissent: Dissent) {
         let id = get_dissented_block(&dissent);
         let is_known =
             self.divergence.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
-        if !is_known && dissent.verify(&self.committee, from).is_err() {
+        if !is_known && dissent.verify(&self.context.committee, from).is_err() {
             return;
         }
         if !is_known {
             self.divergence.insert_dissent(from, dissent);
         }
-        let is_blocking = self.committee.is_blocking(self.sum_dissenting_stake(id));
+        let is_blocking = self.context.committee.is_blocking(self.sum_dissenting_stake(id));
         if is_blocking {
-            self.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
+            self.protocol.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
         }
-        let now_us = self.clock.get_now_us();
+        let now_us = self.context.clock.get_now_us();
         let can_start = self.divergence.investigation.as_ref().is_none_or(|current| {
             get_block_id(&current.block) != id
                 && (is_blocking || now_us >= current.started_us + MINORITY_INVESTIGATION_INTERVAL_US)
         });
-        if can_start && let Some(block) = self.tree.find_block(id) {
+        if can_start && let Some(block) = self.protocol.tree.find_block(id) {
             self.divergence.replaced_dissents.clear();
             self.divergence.investigation = Some(Investigation {
                 block: block.clone(),
-                is_built_locally: self.tree.get_node(id).is_some_and(|node| node.is_built_locally),
+                is_built_locally: self.protocol.tree.get_node(id).is_some_and(|node| node.is_built_locally),
                 started_us: now_us,
                 trace: TraceState::AwaitingParent,
                 reported_stake: 0,
@@ -231,12 +239,14 @@ impl Core {
         let Some(mut investigation) = self.divergence.investigation.take() else { return };
         let (id, parent) = (get_block_id(&investigation.block), get_parent_id(&investigation.block));
         match investigation.trace {
-            TraceState::AwaitingParent if self.is_applied(parent) || self.tree.is_final(parent) => {
-                if self.state_sync.is_none() {
+            TraceState::AwaitingParent
+                if self.protocol.is_applied(parent) || self.protocol.tree.is_final(parent) =>
+            {
+                if self.protocol.state_sync.is_none() {
                     investigation.trace = TraceState::Requested;
-                    self.executor.push_trace(id);
+                    self.protocol.executor.push_trace(id);
                     let request = ExecutionRequest::Trace { block: investigation.block.clone() };
-                    self.outbox.actions.push(Action::Execute(request));
+                    self.context.outbox.actions.push(Action::Execute(request));
                 }
             }
             TraceState::AwaitingParent | TraceState::Requested => {}
@@ -250,10 +260,10 @@ impl Core {
         let TraceState::Finished(own_trace) = &investigation.trace else { return };
         let (block, id) = (&investigation.block, get_block_id(&investigation.block));
         let stake = self.sum_dissenting_stake(id);
-        let is_blocking = self.committee.is_blocking(stake);
+        let is_blocking = self.context.committee.is_blocking(stake);
         let is_urgent = is_blocking && investigation.quarantined_envelope.is_none();
         if stake <= investigation.reported_stake
-            || !(is_urgent || self.clock.poll_deadline(investigation.report_us))
+            || !(is_urgent || self.context.clock.poll_deadline(investigation.report_us))
         {
             return;
         }
@@ -272,12 +282,12 @@ impl Core {
             if is_blocking { DivergenceCause::BlockingDissent } else { DivergenceCause::MinorityDissent };
         let first_index = blocking_index.or(differences.first().map(|(index, _)| *index));
         let dissents = self.divergence.iter_traces(id).map(|(verifier, trace)| (verifier, trace.roots));
-        let results = dissents.chain(own_roots.map(|roots| (self.node, roots)));
+        let results = dissents.chain(own_roots.map(|roots| (self.context.node, roots)));
         let mut report = self.create_report(cause, block, first_index, results);
         report.quarantined_envelope = investigation.quarantined_envelope;
-        self.emit_report(Report::Divergence(report));
+        self.context.emit_report(Report::Divergence(report));
         investigation.reported_stake = stake;
-        investigation.report_us = self.clock.get_now_us() + REPORT_DELAY_US;
+        investigation.report_us = self.context.clock.get_now_us() + REPORT_DELAY_US;
     }
 
     /// Returns, in ascending order, the index at which each dissenter first differs from `own_trace`.
@@ -293,20 +303,21 @@ impl Core {
     fn find_blocking_difference(&self, differences: &[(usize, NodeIndex)]) -> Option<usize> {
         let mut stake = 0;
         differences.iter().find_map(|(index, verifier)| {
-            stake += self.committee.get_stake(*verifier);
-            self.committee.is_blocking(stake).then_some(*index)
+            stake += self.context.committee.get_stake(*verifier);
+            self.context.committee.is_blocking(stake).then_some(*index)
         })
     }
 
     fn quarantine_envelope(&mut self, envelope_hash: Hash, divergence: (u64, u64)) {
-        let last_us = self.clock.get_now_us();
+        let last_us = self.context.clock.get_now_us();
         let first_us = self.divergence.quarantine_streak.map_or(last_us, |streak| streak.first_us);
         self.divergence.quarantine_streak = Some(QuarantineStreak { first_us, last_us, divergence });
         let quarantine = &mut self.divergence.quarantine;
         if quarantine.len() == MAX_QUARANTINED_ENVELOPES {
             quarantine.pop_front();
         }
-        quarantine.push_back((envelope_hash, self.clock.get_now_us() + self.config.quarantine_us));
+        quarantine
+            .push_back((envelope_hash, self.context.clock.get_now_us() + self.context.config.quarantine_us));
     }
 
     /// Groups `node_results` by result. Signers of a certificate for `block` support the header's result.
@@ -326,7 +337,7 @@ impl Core {
                 results.len() - 1
             });
             results[index].nodes.push(node);
-            results[index].stake += self.committee.get_stake(node);
+            results[index].stake += self.context.committee.get_stake(node);
         }
         Box::new(DivergenceReport {
             cause,
@@ -334,7 +345,7 @@ impl Core {
             block_hash: id.hash,
             first_difference: first_index.and_then(|index| DifferingEntry::new(block, index)),
             results,
-            total_stake: self.committee.get_total_stake(),
+            total_stake: self.context.committee.get_total_stake(),
             quarantined_envelope: None,
         })
     }
@@ -342,8 +353,9 @@ impl Core {
     /// Returns the verifiers known to have reproduced `id`: the signers of the highest lock if it covers
     /// `id`, and on the view's sequencer those whose attestation has arrived.
     fn list_attesters(&self, id: BlockId) -> Vec<NodeIndex> {
-        let is_locked = self.tree.is_final(id) || self.tree.is_descendant(self.rules.get_lock().block, id);
-        match &self.certificates.highest.lock {
+        let is_locked = self.protocol.tree.is_final(id)
+            || self.protocol.tree.is_descendant(self.protocol.rules.get_lock().block, id);
+        match &self.protocol.certificates.highest.lock {
             Some(lock) if is_locked => lock.iter_signers().collect(),
             _ => self.equivocation.list_recent_voters(id.hash),
         }

@@ -11,9 +11,10 @@ impl Core {
     /// Marks the next known boundary as certified, since garbage collection may have dropped its hash. Returns
     /// false if it lies beyond the replay window, so that the next block cannot be linked to it.
     pub(super) fn anchor_replay(&mut self) -> bool {
-        let (epochs, next_height) = (&self.membership.epochs, self.tree.get_final_height() + 1);
+        let (epochs, next_height) =
+            (&self.context.membership.epochs, self.protocol.tree.get_final_height() + 1);
         let Some(proof) = epochs.get_proof(epochs.find_epoch(next_height)) else { return true };
-        self.tree.insert_certificate(&proof.certificate);
+        self.protocol.tree.insert_certificate(&proof.certificate);
         proof.boundary.height < next_height + REPLAY_WINDOW_BLOCKS
     }
 
@@ -24,14 +25,16 @@ impl Core {
         gap: Range<u64>,
         range_length: u64,
     ) -> Option<Range<u64>> {
-        if gap.start > self.membership.epochs.get_latest().get_base_header().height {
+        if gap.start > self.context.membership.epochs.get_latest().get_base_header().height {
             return Some(gap);
         }
         // Garbage collection drops the hashes beyond the window, which can include that of a retained block's parent.
-        if let Some(parent) = self.tree.get_certified_node(gap.end).map(|node| get_parent_id(&node.block)) {
-            self.tree.mark_certified(parent);
+        if let Some(parent) =
+            self.protocol.tree.get_certified_node(gap.end).map(|node| get_parent_id(&node.block))
+        {
+            self.protocol.tree.mark_certified(parent);
         }
-        let mut heights = self.tree.iter_certified_heights(gap.clone());
+        let mut heights = self.protocol.tree.iter_certified_heights(gap.clone());
         let lowest_height = heights.next()?;
         let end =
             heights.take_while(|height| *height < gap.start + range_length).last().unwrap_or(lowest_height)

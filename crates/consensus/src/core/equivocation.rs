@@ -59,25 +59,25 @@ impl Core {
     }
 
     pub(super) fn handle_evidence(&mut self, evidence: Evidence) {
-        let (offender, view) = (evidence.get_offender(&self.committee), evidence.get_view());
+        let (offender, view) = (evidence.get_offender(&self.context.committee), evidence.get_view());
         let is_news = self.equivocation.reported_views.get(&offender).is_none_or(|reported| view > *reported);
         if !is_news
-            || view > self.rules.get_view().saturating_add(1)
-            || evidence.verify(&self.committee).is_err()
+            || view > self.protocol.rules.get_view().saturating_add(1)
+            || evidence.verify(&self.context.committee).is_err()
         {
             return;
         }
         self.equivocation.reported_views.insert(offender, view);
         // Evidence about an old view proves nothing about a sequencer that has been repaired since.
-        if self.committee.is_sequencer(offender)
-            && view.saturating_add(self.get_cycle_length()) > self.rules.get_view()
+        if self.context.committee.is_sequencer(offender)
+            && view.saturating_add(self.context.get_cycle_length()) > self.protocol.rules.get_view()
         {
             self.record_offence(offender, ComplaintReason::Lying);
         }
         let evidence = Box::new(evidence);
         // Only sequencers have a link to every node.
-        let to = if self.role == Role::Sequencer { Recipients::All } else { Recipients::Sequencers };
-        self.outbox.send(to, Message::Evidence(evidence.clone()));
-        self.emit_report(Report::Equivocation { offender, view, evidence });
+        let to = if self.context.role == Role::Sequencer { Recipients::All } else { Recipients::Sequencers };
+        self.context.outbox.send(to, Message::Evidence(evidence.clone()));
+        self.context.emit_report(Report::Equivocation { offender, view, evidence });
     }
 }

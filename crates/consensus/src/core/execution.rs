@@ -23,65 +23,71 @@ const MAX_UNCERTIFIED_REQUESTS: usize = 3;
 impl Core {
     pub(super) fn schedule_execution(&mut self) {
         // Planning walks the whole unfinalized chain, which is long during replay, so the queue refills in batches.
-        let is_queue_long = self.executor.get_request_count() > MAX_EXECUTION_REQUESTS / 2;
-        if self.state_sync.is_some() || self.executor.is_building() || is_queue_long {
+        let is_queue_long = self.protocol.executor.get_request_count() > MAX_EXECUTION_REQUESTS / 2;
+        if self.protocol.state_sync.is_some() || self.protocol.executor.is_building() || is_queue_long {
             return;
         }
         for id in self.plan_chain() {
-            let Some(node) = self.tree.get_node(id) else { return };
-            let is_certified = self.tree.is_certified(id);
+            let Some(node) = self.protocol.tree.get_node(id) else { return };
+            let is_certified = self.protocol.tree.is_certified(id);
             let check_signatures = !is_certified && self.must_check_signatures(id);
-            if self.executor.find_link(id).is_some_and(|link| link.checks_signatures || !check_signatures) {
+            if self
+                .protocol
+                .executor
+                .find_link(id)
+                .is_some_and(|link| link.checks_signatures || !check_signatures)
+            {
                 continue;
             }
             if node.verdict == Verdict::Failed
-                || self.executor.get_request_count() >= MAX_EXECUTION_REQUESTS
-                || (!is_certified && self.executor.count_uncertified_requests() >= MAX_UNCERTIFIED_REQUESTS)
+                || self.protocol.executor.get_request_count() >= MAX_EXECUTION_REQUESTS
+                || (!is_certified
+                    && self.protocol.executor.count_uncertified_requests() >= MAX_UNCERTIFIED_REQUESTS)
             {
                 return;
             }
-            let check_admission = !is_certified && id.height > self.rules.get_base().height;
+            let check_admission = !is_certified && id.height > self.protocol.rules.get_base().height;
             let request =
                 ExecutionRequest::Execute { block: node.block.clone(), check_signatures, check_admission };
-            self.executor.push_execute(id, is_certified, check_signatures);
-            self.outbox.actions.push(Action::Execute(request));
+            self.protocol.executor.push_execute(id, is_certified, check_signatures);
+            self.context.outbox.actions.push(Action::Execute(request));
         }
     }
 
     /// Other roles publish a block only under a certificate, whose signers checked its signatures.
     fn must_check_signatures(&self, id: BlockId) -> bool {
-        self.role == Role::Verifier
-            || (self.get_carry_over_target().is_some() && id.height > self.rules.get_base().height)
+        self.context.role == Role::Verifier
+            || (self.get_carry_over_target().is_some() && id.height > self.protocol.rules.get_base().height)
     }
 
     /// Returns the blocks that the executor should hold: the certified ones, then the speculative ones.
     fn plan_chain(&self) -> Vec<BlockId> {
-        let final_block = self.tree.get_final_block();
-        let max_length = self.executor.get_chain_length() + MAX_EXECUTION_REQUESTS;
+        let final_block = self.protocol.tree.get_final_block();
+        let max_length = self.protocol.executor.get_chain_length() + MAX_EXECUTION_REQUESTS;
         let mut chain: Vec<_> = (final_block.height + 1..)
             .take(max_length)
-            .map_while(|height| self.tree.get_certified_node(height))
+            .map_while(|height| self.protocol.tree.get_certified_node(height))
             .map(|node| get_block_id(&node.block))
             .collect();
         let certified_tip = chain.last().copied().unwrap_or(final_block);
         // Below a gap that replay has yet to fill, the search for a path from each tip is long and futile.
-        if chain.len() < max_length && self.get_certified_height() <= certified_tip.height + RETAINED_DEPTH {
-            let base = self.rules.get_base();
-            let proposed_tips = (self.iter_current_proposals().rev().map(Proposal::get_block))
-                .filter(|id| self.tree.is_descendant(*id, base) || !self.rules.is_enforced(Rule::A2));
+        if chain.len() < max_length
+            && self.protocol.get_certified_height() <= certified_tip.height + RETAINED_DEPTH
+        {
+            let base = self.protocol.rules.get_base();
+            let proposed_tips = (self.protocol.iter_current_proposals().rev().map(Proposal::get_block))
+                .filter(|id| {
+                    self.protocol.tree.is_descendant(*id, base) || !self.protocol.rules.is_enforced(Rule::A2)
+                });
             let mut tips = self.get_carry_over_target().into_iter().chain(proposed_tips).chain([base]);
-            let path = tips.find_map(|tip| self.tree.get_path(certified_tip, tip));
+            let path = tips.find_map(|tip| self.protocol.tree.get_path(certified_tip, tip));
             chain.extend(path.into_iter().flatten().map(|node| get_block_id(&node.block)));
         }
         chain
     }
 
-    pub(super) fn is_applied(&self, id: BlockId) -> bool {
-        self.state_sync.is_none() && (id == self.tree.get_final_block() || self.executor.is_applied(id))
-    }
-
     pub(super) fn handle_execution_result(&mut self, result: ExecutionResult) {
-        match (self.executor.pop_request(), result) {
+        match (self.protocol.executor.pop_request(), result) {
             (Some(Request::Abandoned), _) => {}
             (Some(Request::Execute { id, was_certified }), ExecutionResult::Executed(outcome)) => {
                 self.handle_outcome(id, was_certified, outcome);
@@ -106,14 +112,14 @@ impl Core {
     }
 
     fn handle_outcome(&mut self, id: BlockId, was_certified: bool, outcome: ExecutionOutcome) {
-        self.view.activity_us = self.clock.get_now_us();
+        self.protocol.view.activity_us = self.context.clock.get_now_us();
         let has_matched =
             matches!(outcome, ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. });
-        if !has_matched && !self.executor.remove_failed_block(id) {
+        if !has_matched && !self.protocol.executor.remove_failed_block(id) {
             return;
         }
-        let is_certified = self.tree.is_certified(id);
-        let Some(node) = self.tree.get_node_mut(id) else { return };
+        let is_certified = self.protocol.tree.is_certified(id);
+        let Some(node) = self.protocol.tree.get_node_mut(id) else { return };
         node.verdict = match has_matched {
             true => Verdict::Matched,
             false if is_certified && !was_certified => Verdict::Unexecuted,
@@ -128,7 +134,11 @@ impl Core {
             }
             ExecutionOutcome::Mismatched(trace) => self.handle_mismatch(&block, was_certified, trace),
             ExecutionOutcome::Invalid { reason } => {
-                self.emit_report(Report::InvalidBlock { height: id.height, block_hash: id.hash, reason });
+                self.context.emit_report(Report::InvalidBlock {
+                    height: id.height,
+                    block_hash: id.hash,
+                    reason,
+                });
             }
         }
         if !has_matched && was_certified {
@@ -137,15 +147,16 @@ impl Core {
     }
 
     fn evaluate_block(&mut self, block: &Block, outcome: &ExecutionOutcome) {
-        let proposal = self.proposals.find_proposal(self.rules.get_view(), block.get_height());
+        let proposal =
+            self.protocol.proposals.find_proposal(self.protocol.rules.get_view(), block.get_height());
         let is_proposed = proposal.is_some_and(|proposal| proposal.block_hash == block.get_hash())
-            && block.get_height() > self.rules.get_base().height;
+            && block.get_height() > self.protocol.rules.get_base().height;
         match outcome {
             ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. } => {
                 self.record_block_size(block)
             }
             ExecutionOutcome::Invalid { .. } if is_proposed => {
-                self.record_offence(self.get_view_sequencer(), ComplaintReason::Lying)
+                self.record_offence(self.protocol.get_view_sequencer(&self.context), ComplaintReason::Lying)
             }
             // An honest sequencer's execution, or this node's, can be faulty too.
             ExecutionOutcome::Mismatched(_) if is_proposed => {
@@ -157,11 +168,15 @@ impl Core {
     }
 
     pub(super) fn finalize_blocks(&mut self) {
-        let final_block = self.tree.get_final_block();
-        let max_height = final_block.height + self.executor.get_chain_length() as u64;
-        let finalizable = self.tree.iter_certificates(max_height).find_map(|certificate| {
+        let final_block = self.protocol.tree.get_final_block();
+        let max_height = final_block.height + self.protocol.executor.get_chain_length() as u64;
+        let finalizable = self.protocol.tree.iter_certificates(max_height).find_map(|certificate| {
             let id = get_view_block(&certificate.vote).block;
-            let path = self.executor.is_applied(id).then(|| self.tree.get_path(final_block, id))??;
+            let path = self
+                .protocol
+                .executor
+                .is_applied(id)
+                .then(|| self.protocol.tree.get_path(final_block, id))??;
             let blocks: Vec<Arc<Block>> = path.into_iter().map(|node| node.block.clone()).collect();
             Some((id, blocks, certificate.clone()))
         });
@@ -169,39 +184,39 @@ impl Core {
 
         // A quorum has synced the blocks, and the restart handshake finds them again, so no sync is needed.
         let mut records = Vec::new();
-        self.tree.persist_chain(id, &mut records);
+        self.protocol.tree.persist_chain(id, &mut records);
         records.push(Record::Finality(certificate.clone()));
-        self.outbox.append_records(records);
+        self.context.outbox.append_records(records);
 
-        self.tree.finalize_blocks(&blocks);
+        self.protocol.tree.finalize_blocks(&blocks);
         blocks.iter().for_each(|block| self.divergence.record_final_block(block));
-        self.executor.remove_final_links(id.height);
-        self.failed_blocks.remove_final_heights(id.height);
-        self.last_finalized_us = self.clock.get_now_us();
-        self.outbox.actions.push(Action::Finalize { blocks, certificate });
+        self.protocol.executor.remove_final_links(id.height);
+        self.protocol.failed_blocks.remove_final_heights(id.height);
+        self.protocol.last_finalized_us = self.context.clock.get_now_us();
+        self.context.outbox.actions.push(Action::Finalize { blocks, certificate });
     }
 
     pub(super) fn start_state_sync(&mut self, reason: StateSyncReason, min_height: u64) {
-        if self.state_sync.is_none() {
-            self.state_sync = Some(reason);
-            self.executor.abandon_requests();
+        if self.protocol.state_sync.is_none() {
+            self.protocol.state_sync = Some(reason);
+            self.protocol.executor.abandon_requests();
             self.divergence = Default::default();
-            self.outbox.actions.push(Action::StartStateSync { reason, min_height });
+            self.context.outbox.actions.push(Action::StartStateSync { reason, min_height });
         }
     }
 
     pub(super) fn handle_state_installed(&mut self, header: Header, certificate: Certificate) {
-        let final_height = self.tree.get_final_height();
-        let reason = self.state_sync.take().unwrap_or(StateSyncReason::Behind);
+        let final_height = self.protocol.tree.get_final_height();
+        let reason = self.protocol.state_sync.take().unwrap_or(StateSyncReason::Behind);
         if header.height < final_height {
             // Continuing from here would make reads go backwards.
             return self.start_state_sync(reason, final_height);
         }
-        self.executor.abandon_requests();
-        self.tree.install_checkpoint(header);
+        self.protocol.executor.abandon_requests();
+        self.protocol.tree.install_checkpoint(header);
         self.replay.reset_progress();
         self.record_backlog_end();
-        self.last_finalized_us = self.clock.get_now_us();
+        self.protocol.last_finalized_us = self.context.clock.get_now_us();
         self.accept_certificate(&certificate);
     }
 }

@@ -37,23 +37,29 @@ pub(super) struct Heartbeats {
 
 impl Core {
     pub(super) fn send_heartbeat(&mut self) {
-        if self.clock.poll_periodic(&mut self.heartbeats.send_us, self.config.heartbeat_interval_us) {
+        if self
+            .context
+            .clock
+            .poll_periodic(&mut self.heartbeats.send_us, self.context.config.heartbeat_interval_us)
+        {
             let heartbeat = Message::Heartbeat {
-                view: self.rules.get_view(),
-                certified_height: self.get_certified_height(),
+                view: self.protocol.rules.get_view(),
+                certified_height: self.protocol.get_certified_height(),
             };
-            self.outbox.send(Recipients::All, heartbeat);
+            self.context.outbox.send(Recipients::All, heartbeat);
         }
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
-        if self.committee.is_sequencer(from) {
-            let heartbeat = LeadingHeartbeat { view, certified_height, arrival_us: self.clock.get_now_us() };
+        if self.context.committee.is_sequencer(from) {
+            let heartbeat =
+                LeadingHeartbeat { view, certified_height, arrival_us: self.context.clock.get_now_us() };
             self.heartbeats.leading.entry(from).or_insert(heartbeat);
-            let (is_leading, now_us) = (from == self.get_view_sequencer(), self.clock.get_now_us());
+            let (is_leading, now_us) =
+                (from == self.protocol.get_view_sequencer(&self.context), self.context.clock.get_now_us());
             // A leader's heartbeats queue behind its blocks, and under overload anybody's wait for the processor.
             let is_delay_expected = is_leading || self.is_overloaded();
-            if self.role == Role::Verifier
+            if self.context.role == Role::Verifier
                 && self.monitor.links.record_heartbeat(from, is_delay_expected, now_us)
                 && is_leading
             {
@@ -65,12 +71,14 @@ impl Core {
 
     /// A leader could otherwise keep the standbys too far behind to take over. Verifiers share the work by stake.
     fn inform_lagging_sequencer(&mut self, sequencer: NodeIndex, view: u64, certified_height: u64) {
-        let (own_view, own_height) = (self.rules.get_view(), self.get_certified_height());
-        let (stake, total_stake) = (self.committee.get_stake(self.node), self.committee.get_total_stake());
+        let (own_view, own_height) = (self.protocol.rules.get_view(), self.protocol.get_certified_height());
+        let (stake, total_stake) =
+            (self.context.committee.get_stake(self.context.node), self.context.committee.get_total_stake());
         let follower = self.heartbeats.followers.entry(sequencer).or_insert_with(|| Follower {
             view: 0,
             certified_height: 0,
-            credit: u128::from(total_stake) * u128::from(self.node) / self.committee.get_id_limit() as u128,
+            credit: u128::from(total_stake) * u128::from(self.context.node)
+                / self.context.committee.get_id_limit() as u128,
         });
         let is_lagging = view < follower.view || certified_height < follower.certified_height;
         (follower.view, follower.certified_height) = (own_view, own_height);
@@ -79,21 +87,22 @@ impl Core {
         }
         if follower.credit >= total_stake.into() {
             follower.credit %= u128::from(total_stake);
-            self.send_certificates(Recipients::Node(sequencer));
+            self.protocol.send_certificates(&mut self.context, Recipients::Node(sequencer));
         }
     }
 
     /// A heartbeat that is ahead has usually only overtaken the next certificate. If every node asked at once,
     /// the answers would cost a sequencer more than its blocks do. See `journal/large-clusters.md`.
     pub(super) fn request_missed_certificates(&mut self) {
-        let (view, certified_height) = (self.rules.get_view(), self.get_certified_height());
-        let (progress_us, delay_us) = (self.view.progress_us, self.config.resend_interval_us / 2);
+        let (view, certified_height) = (self.protocol.rules.get_view(), self.protocol.get_certified_height());
+        let (progress_us, delay_us) =
+            (self.protocol.view.progress_us, self.context.config.resend_interval_us / 2);
         self.heartbeats.leading.retain(|sequencer, heartbeat| {
             let is_ahead = heartbeat.view > view || heartbeat.certified_height > certified_height;
-            let is_due =
-                is_ahead && self.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
+            let is_due = is_ahead
+                && self.context.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
             if is_due {
-                self.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
+                self.context.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
             }
             is_ahead && !is_due
         });

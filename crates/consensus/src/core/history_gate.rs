@@ -49,7 +49,7 @@ impl Core {
     }
 
     pub(super) fn restore_history_gate(&mut self, recovered: &RecoveredState) {
-        if !self.config.has_history_gate {
+        if !self.context.config.has_history_gate {
             return;
         }
         self.history_gate = match Self::is_stored_gate_closed(recovered) {
@@ -71,26 +71,29 @@ impl Core {
     /// amnesia has to be in the journal before the gate's record.
     pub(super) fn advance_history_gate(&mut self) {
         let was_opened = matches!(self.history_gate, HistoryGate::Persisting { .. } | HistoryGate::Open);
-        let has_lost_data = self.config.has_history_gate && self.rules.get_record().is_amnesiac;
+        let has_lost_data =
+            self.context.config.has_history_gate && self.protocol.rules.get_record().is_amnesiac;
         if self.history_gate == HistoryGate::Revoking || (was_opened && has_lost_data) {
-            self.outbox.sync_records(vec![Self::create_closed_gate_record()]);
+            self.context.outbox.sync_records(vec![Self::create_closed_gate_record()]);
             self.history_gate = HistoryGate::AwaitingHandshake;
         }
         if self.history_gate == HistoryGate::AwaitingHandshake
-            && self.handshake.is_complete()
+            && self.protocol.is_handshake_complete()
             && !has_lost_data
         {
             // Not the height of the lock, whose finality may need this node's vote.
-            self.history_gate = HistoryGate::AwaitingBlocks { min_height: self.get_certified_height() };
+            self.history_gate =
+                HistoryGate::AwaitingBlocks { min_height: self.protocol.get_certified_height() };
         }
         match self.history_gate {
             HistoryGate::AwaitingBlocks { min_height }
-                if self.state_sync.is_none() && self.tree.get_final_height() >= min_height =>
+                if self.protocol.state_sync.is_none()
+                    && self.protocol.tree.get_final_height() >= min_height =>
             {
-                self.outbox.actions.push(Action::CheckHistory);
+                self.context.outbox.actions.push(Action::CheckHistory);
                 self.history_gate = HistoryGate::Checking;
             }
-            HistoryGate::Persisting { sequence } if self.outbox.is_persisted(sequence) => {
+            HistoryGate::Persisting { sequence } if self.context.outbox.is_persisted(sequence) => {
                 self.history_gate = HistoryGate::Open;
             }
             _ => {}
@@ -100,7 +103,7 @@ impl Core {
     /// The sync also covers the replayed blocks, which the check counted as held.
     pub(super) fn handle_history_checked(&mut self) {
         if self.is_checking_history() {
-            let sequence = self.outbox.sync_records(vec![create_record(OPEN_VALUE)]);
+            let sequence = self.context.outbox.sync_records(vec![create_record(OPEN_VALUE)]);
             self.history_gate = HistoryGate::Persisting { sequence };
         }
     }

@@ -132,21 +132,24 @@ impl Replay {
 
 impl Core {
     pub(super) fn advance_replay(&mut self) {
-        if self.state_sync.is_some() || self.get_certified_height() <= self.tree.get_final_height() {
+        if self.protocol.state_sync.is_some()
+            || self.protocol.get_certified_height() <= self.protocol.tree.get_final_height()
+        {
             return self.replay.reset_progress();
         }
         // On the good path the only certified blocks above the final one are those being executed.
-        let next_height = self.tree.get_final_height() + 1;
-        let is_executing_only = self.get_certified_height() < next_height + MAX_TRANSIT_BLOCKS
-            && (next_height..=self.get_certified_height())
-                .all(|height| self.tree.get_certified_node(height).is_some());
-        if is_executing_only || !self.clock.poll_periodic(&mut self.replay.scan_us, SCAN_INTERVAL_US) {
+        let next_height = self.protocol.tree.get_final_height() + 1;
+        let is_executing_only = self.protocol.get_certified_height() < next_height + MAX_TRANSIT_BLOCKS
+            && (next_height..=self.protocol.get_certified_height())
+                .all(|height| self.protocol.tree.get_certified_node(height).is_some());
+        if is_executing_only || !self.context.clock.poll_periodic(&mut self.replay.scan_us, SCAN_INTERVAL_US)
+        {
             return;
         }
         if !self.anchor_replay() || self.is_state_sync_cheaper() {
             return self.start_state_sync(StateSyncReason::Behind, next_height);
         }
-        self.replay.expire_requests(self.clock.get_now_us());
+        self.replay.expire_requests(self.context.clock.get_now_us());
         self.request_certified_header();
         let (gaps, range_length) = (self.list_gaps().into_iter(), self.replay.range_length);
         let gaps: Vec<_> = gaps.filter_map(|gap| self.select_verifiable_range(gap, range_length)).collect();
@@ -156,64 +159,69 @@ impl Core {
         }
     }
 
-    pub(super) fn has_long_backlog(&self) -> bool {
-        self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
-    }
-
     pub(super) fn record_backlog_end(&mut self) {
         self.replay.backlog_end = Some(*self.get_highest_certified_header());
-        self.replay.backlog_end_height = self.get_certified_height();
+        self.replay.backlog_end_height = self.protocol.get_certified_height();
     }
 
     fn get_highest_certified_header(&self) -> &Header {
-        let buffered = self.tree.iter_certified_nodes().next_back().map(|node| node.block.get_header());
-        let header = buffered.unwrap_or(self.tree.get_final_header());
+        let buffered =
+            self.protocol.tree.iter_certified_nodes().next_back().map(|node| node.block.get_header());
+        let header = buffered.unwrap_or(self.protocol.tree.get_final_header());
         self.replay.fetched_header.as_ref().filter(|fetched| fetched.height > header.height).unwrap_or(header)
     }
 
     /// A certificate has no entry count, and a stalled log sends no proposal that has one. The cost of the
     /// replay is then unknown until a block near the certified height has been fetched.
     fn request_certified_header(&mut self) {
-        let min_height = self.get_certified_height().saturating_sub(RETAINED_DEPTH);
-        let is_needed = self.config.state_sync_threshold.is_some()
-            && self.tree.get_final_height() >= self.replay.backlog_end_height
+        let min_height = self.protocol.get_certified_height().saturating_sub(RETAINED_DEPTH);
+        let is_needed = self.context.config.state_sync_threshold.is_some()
+            && self.protocol.tree.get_final_height() >= self.replay.backlog_end_height
             && self.get_highest_certified_header().height < min_height
             && self.replay.requests.values().all(|request| request.heights.end <= min_height);
         let Some(peer) = self.iter_idle_peers().find(|peer| is_needed && self.is_preferred_peer(*peer))
         else {
             return;
         };
-        if self.clock.poll_periodic(&mut self.replay.header_request_us, self.config.resend_interval_us) {
+        if self
+            .context
+            .clock
+            .poll_periodic(&mut self.replay.header_request_us, self.context.config.resend_interval_us)
+        {
             // Peers may still be executing the newest certified blocks.
-            let height = self.get_certified_height() - MAX_TRANSIT_BLOCKS;
+            let height = self.protocol.get_certified_height() - MAX_TRANSIT_BLOCKS;
             self.request_range(peer, height..height + 1);
         }
     }
 
     fn is_state_sync_cheaper(&self) -> bool {
-        let Some(threshold) = self.config.state_sync_threshold else { return false };
-        let final_header = self.tree.get_final_header();
+        let Some(threshold) = self.context.config.state_sync_threshold else { return false };
+        let final_header = self.protocol.tree.get_final_header();
         let base = self.replay.backlog_end.as_ref().filter(|header| header.height > final_header.height);
         let head = self.get_highest_certified_header();
         // A node that gets no proposals always trails by its fetch delay, and another download would not change that.
         let is_trailing = self.replay.backlog_end.is_some()
-            && head.timestamp_us < final_header.timestamp_us.saturating_add(self.config.replay_timeout_us);
-        !is_trailing && threshold.is_exceeded(base.unwrap_or(final_header), head, self.genesis.account_count)
+            && head.timestamp_us
+                < final_header.timestamp_us.saturating_add(self.context.config.replay_timeout_us);
+        !is_trailing
+            && threshold.is_exceeded(base.unwrap_or(final_header), head, self.context.genesis.account_count)
     }
 
     /// Returns the missing certified heights, up to where the buffer of unexecuted blocks is full.
     fn list_gaps(&self) -> Vec<Range<u64>> {
-        let mut next_height = self.tree.get_final_height() + 1;
-        let end_height = (self.get_certified_height() + 1).min(next_height + REPLAY_WINDOW_BLOCKS);
+        let mut next_height = self.protocol.tree.get_final_height() + 1;
+        let end_height = (self.protocol.get_certified_height() + 1).min(next_height + REPLAY_WINDOW_BLOCKS);
         let (mut gaps, mut entry_count) = (Vec::new(), 0);
-        for node in self.tree.iter_certified_nodes().take_while(|node| node.block.get_height() < end_height) {
+        for node in
+            self.protocol.tree.iter_certified_nodes().take_while(|node| node.block.get_height() < end_height)
+        {
             let header = node.block.get_header();
             gaps.extend((next_height < header.height).then_some(next_height..header.height));
             next_height = header.height + 1;
             if node.verdict != Verdict::Matched {
                 entry_count += u64::from(header.entry_count);
             }
-            if entry_count > self.config.max_replay_buffer_entries {
+            if entry_count > self.context.config.max_replay_buffer_entries {
                 return gaps;
             }
         }
@@ -223,15 +231,15 @@ impl Core {
 
     /// Returns whether the gap at `height` has lasted too long for the block to be in transit.
     fn poll_first_gap(&mut self, height: u64) -> bool {
-        let is_urgent = !self.is_ready()
+        let is_urgent = !self.protocol.is_ready(&self.context)
             || self.poll_urgency(height)
-            || self.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
+            || self.protocol.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
         let delay_us = if is_urgent { 0 } else { self.get_transit_delay_us(height) };
         self.replay.first_gap.take_if(|gap| gap.height != height);
-        let since_us = self.clock.get_now_us();
+        let since_us = self.context.clock.get_now_us();
         let new_gap =
             FirstGap { height, since_us, failed_peers: BTreeSet::new(), pruned_peers: BTreeSet::new() };
-        self.clock.poll_deadline(self.replay.first_gap.get_or_insert(new_gap).since_us + delay_us)
+        self.context.clock.poll_deadline(self.replay.first_gap.get_or_insert(new_gap).since_us + delay_us)
     }
 
     fn request_gaps(&mut self, gaps: Vec<Range<u64>>) {
@@ -241,7 +249,7 @@ impl Core {
                 let peer = if heights.start == first_height {
                     self.choose_peer_for_first_gap()
                 } else {
-                    let has_capacity = self.replay.requests.len() < self.config.max_replay_requests;
+                    let has_capacity = self.replay.requests.len() < self.context.config.max_replay_requests;
                     self.iter_idle_peers().find(|peer| has_capacity && self.is_preferred_peer(*peer))
                 };
                 let Some(peer) = peer else { return };
@@ -252,18 +260,22 @@ impl Core {
 
     /// Iterates round-robin over the peers that have no request.
     fn iter_idle_peers(&self) -> impl Iterator<Item = NodeIndex> {
-        let (nodes, last_peer) = (self.committee.get_nodes(), self.replay.last_peer);
+        let (nodes, last_peer) = (self.context.committee.get_nodes(), self.replay.last_peer);
         let later_peers = nodes.clone().filter(move |peer| *peer > last_peer);
         let peers = later_peers.chain(nodes.filter(move |peer| *peer <= last_peer));
-        peers.filter(|peer| *peer != self.node && !self.replay.requests.contains_key(peer))
+        peers.filter(|peer| *peer != self.context.node && !self.replay.requests.contains_key(peer))
     }
 
     /// Spares the view's sequencer, whose bandwidth the live blocks need, and observers, which serve reads.
     fn is_preferred_peer(&self, peer: NodeIndex) -> bool {
-        self.peers.is_connected(peer)
-            && peer != self.get_view_sequencer()
-            && !self.committee.get_observers().contains(&peer)
-            && self.replay.retry_times_us.get(&peer).is_none_or(|time| *time <= self.clock.get_now_us())
+        self.context.peers.is_connected(peer)
+            && peer != self.protocol.get_view_sequencer(&self.context)
+            && !self.context.committee.get_observers().contains(&peer)
+            && self
+                .replay
+                .retry_times_us
+                .get(&peer)
+                .is_none_or(|time| *time <= self.context.clock.get_now_us())
     }
 
     /// Tries every connected peer in turn. If all fail, starts a state sync or begins again.
@@ -271,7 +283,7 @@ impl Core {
         let gap = self.replay.first_gap.as_ref()?;
         let untried_peers = || self.iter_idle_peers().filter(|peer| !gap.failed_peers.contains(peer));
         let peer = (untried_peers().find(|peer| self.is_preferred_peer(*peer)))
-            .or_else(|| untried_peers().find(|peer| self.peers.is_connected(*peer)));
+            .or_else(|| untried_peers().find(|peer| self.context.peers.is_connected(*peer)));
         if peer.is_some() || !self.replay.requests.is_empty() {
             return peer;
         }
@@ -282,17 +294,20 @@ impl Core {
         // Links between verifiers are dialled on demand, so an unconnected peer may be reachable.
         let unconnected_peer = untried_peers().next();
         self.replay.first_gap.as_mut()?.failed_peers.clear();
-        self.replay.scan_us = self.clock.get_now_us() + LACKING_PEER_DELAY_US;
+        self.replay.scan_us = self.context.clock.get_now_us() + LACKING_PEER_DELAY_US;
         unconnected_peer
     }
 
     /// A sequencer in state sync cannot lead, so faulty peers alone must not be able to start one. A verifier
     /// can hold so much stake that its peers are no blocking set.
     fn is_pruning_proven(&self, pruned_peers: &BTreeSet<NodeIndex>) -> bool {
-        let stake = self.sum_stake(pruned_peers.iter().copied());
-        self.committee.is_blocking(stake)
+        let stake = self.context.sum_stake(pruned_peers.iter().copied());
+        self.context.committee.is_blocking(stake)
             || (!pruned_peers.is_empty()
-                && self.committee.is_quorum(stake + self.committee.get_stake(self.node)))
+                && self
+                    .context
+                    .committee
+                    .is_quorum(stake + self.context.committee.get_stake(self.context.node)))
     }
 
     /// A standby that waited for faulty peers to time out would be too far behind for its term.
@@ -300,42 +315,51 @@ impl Core {
         let is_urgent = self.poll_urgency(height);
         let covering = self.replay.requests.values().filter(|request| request.heights.contains(&height));
         let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
-        let delay_us = self.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
+        let delay_us = self.context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
         let (heights, is_late) =
-            (height..latest.heights.end, self.clock.get_now_us() >= latest.sent_us + delay_us);
-        if is_late && (is_urgent || self.role == Role::Sequencer) && self.is_ready() {
-            let leader = Some(self.get_view_sequencer()).filter(|leader| {
-                is_urgent && *leader != self.node && !self.replay.requests.contains_key(leader)
+            (height..latest.heights.end, self.context.clock.get_now_us() >= latest.sent_us + delay_us);
+        if is_late
+            && (is_urgent || self.context.role == Role::Sequencer)
+            && self.protocol.is_ready(&self.context)
+        {
+            let leader = Some(self.protocol.get_view_sequencer(&self.context)).filter(|leader| {
+                is_urgent && *leader != self.context.node && !self.replay.requests.contains_key(leader)
             });
-            let peer = leader.unwrap_or_else(|| self.sampler.draw_verifier(&self.committee));
-            if peer != self.node && !self.replay.requests.contains_key(&peer) {
+            let peer = leader.unwrap_or_else(|| self.context.sampler.draw_verifier(&self.context.committee));
+            if peer != self.context.node && !self.replay.requests.contains_key(&peer) {
                 self.request_range(peer, heights);
             }
         }
     }
 
     fn request_range(&mut self, peer: NodeIndex, heights: Range<u64>) {
-        let is_near_tip = self.get_certified_height() < heights.start + MAX_TRANSIT_BLOCKS;
-        let timeout_us = if is_near_tip { self.config.fetch_delay_us } else { self.config.replay_timeout_us };
+        let is_near_tip = self.protocol.get_certified_height() < heights.start + MAX_TRANSIT_BLOCKS;
+        let timeout_us = if is_near_tip {
+            self.context.config.fetch_delay_us
+        } else {
+            self.context.config.replay_timeout_us
+        };
         let request = Message::FinalBlocksRequest {
             from_height: heights.start,
             max_blocks: (heights.end - heights.start) as u32,
         };
-        self.outbox.send(Recipients::Node(peer), request);
+        self.context.outbox.send(Recipients::Node(peer), request);
         self.replay.last_peer = peer;
-        let sent_us = self.clock.get_now_us();
+        let sent_us = self.context.clock.get_now_us();
         self.replay
             .requests
             .insert(peer, RangeRequest { heights, sent_us, deadline_us: sent_us + timeout_us });
     }
 
     pub(super) fn handle_final_blocks_request(&mut self, to: NodeIndex, from_height: u64, max_blocks: u32) {
-        let final_height = self.tree.get_final_height();
+        let final_height = self.protocol.tree.get_final_height();
         if (1..=final_height).contains(&from_height) {
             let max_blocks = max_blocks.clamp(1, MAX_FINAL_BLOCKS);
-            self.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
+            self.context.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
         } else {
-            self.outbox.send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
+            self.context
+                .outbox
+                .send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
         }
     }
 
@@ -348,22 +372,22 @@ impl Core {
     ) {
         let (Some(first_block), Some(last_block)) = (blocks.first(), blocks.last()) else { return };
         let (first_height, last_id) = (first_block.get_height(), get_block_id(last_block));
-        let final_height = self.tree.get_final_height();
-        let is_useful = self.state_sync.is_none()
+        let final_height = self.protocol.tree.get_final_height();
+        let is_useful = self.protocol.state_sync.is_none()
             && last_id.height > final_height
             && first_height <= final_height + REPLAY_WINDOW_BLOCKS;
         let has_higher_header =
-            self.state_sync.is_none() && last_id.height > self.get_highest_certified_header().height;
-        let is_anchored = self.membership.epochs.check_anchor(proof.get_certified_header()).is_ok();
-        if (is_useful || has_higher_header) && !is_anchored && !self.tree.is_certified(last_id) {
+            self.protocol.state_sync.is_none() && last_id.height > self.get_highest_certified_header().height;
+        let is_anchored = self.context.membership.epochs.check_anchor(proof.get_certified_header()).is_ok();
+        if (is_useful || has_higher_header) && !is_anchored && !self.protocol.tree.is_certified(last_id) {
             return self.replay.reject_unlinked_reply(
                 from,
                 first_height..last_id.height.saturating_add(1),
-                self.clock.get_now_us(),
+                self.context.clock.get_now_us(),
             );
         }
         if (is_useful || has_higher_header) && !self.verify_final_blocks(&blocks, proof) {
-            return self.replay.fail_request(from, self.clock.get_now_us() + FAULTY_PEER_DELAY_US);
+            return self.replay.fail_request(from, self.context.clock.get_now_us() + FAULTY_PEER_DELAY_US);
         }
         if has_higher_header {
             self.replay.fetched_header = Some(proof.header);
@@ -376,9 +400,9 @@ impl Core {
             let byte_count: usize = blocks.iter().map(|block| block.as_bytes().len()).sum();
             let range_length = MAX_FINAL_BLOCKS_BYTES * blocks.len() / byte_count;
             self.replay.range_length = (range_length as u64).clamp(1, MAX_FINAL_BLOCKS.into());
-            self.tree.mark_certified(last_id);
+            self.protocol.tree.mark_certified(last_id);
             for block in blocks.into_iter().rev() {
-                self.tree.insert_block(block);
+                self.protocol.tree.insert_block(block);
             }
         }
     }
@@ -389,10 +413,13 @@ impl Core {
         let is_linked = (proof.descendants.len() as u64) < REPLAY_WINDOW_BLOCKS / 2
             && blocks.last().is_some_and(|block| *block.get_header() == proof.header)
             && blocks.windows(2).all(|pair| get_parent_id(&pair[1]) == get_block_id(&pair[0]))
-            && (self.membership.epochs.select_committee(proof.get_certified_header()))
+            && (self.context.membership.epochs.select_committee(proof.get_certified_header()))
                 .is_ok_and(|committee| proof.check_links(committee).is_ok());
         let Some(certificate) = proof.certificate.as_ref().filter(|_| is_linked) else { return false };
         self.detect_amnesia_in_certificate(certificate);
-        self.verify_certificate(certificate).inspect(|verified| self.adopt_certificate(verified)).is_some()
+        self.protocol
+            .verify_certificate(&mut self.context, certificate)
+            .inspect(|verified| self.adopt_certificate(verified))
+            .is_some()
     }
 }

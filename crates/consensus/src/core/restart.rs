@@ -19,23 +19,11 @@ pub(super) struct Handshake {
     replied_verifiers: BTreeSet<NodeIndex>,
     request_us: u64,
     observer_request_us: u64,
-    /// The height of the lock adopted by the completed handshake. Reads are served from this height on.
-    ready_height: Option<u64>,
 }
 
 impl Handshake {
     pub fn new(nonce: [u8; 32]) -> Self {
-        Self {
-            nonce,
-            replied_verifiers: BTreeSet::new(),
-            request_us: 0,
-            observer_request_us: 0,
-            ready_height: None,
-        }
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.ready_height.is_some()
+        Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0, observer_request_us: 0 }
     }
 }
 
@@ -48,7 +36,7 @@ impl Core {
             (DiskCondition::Restored, _) => Some("the data directory was restored from a backup".to_owned()),
             (DiskCondition::Intact, Err(error)) => Some(format!("the vote record does not decode: {error}")),
             (DiskCondition::Intact, Ok(stored))
-                if get_view_epoch(stored.get_last_view()) > self.committee.epoch =>
+                if get_view_epoch(stored.get_last_view()) > self.context.committee.epoch =>
             {
                 Some("the proof of the vote record's epoch is missing".to_owned())
             }
@@ -57,17 +45,18 @@ impl Core {
         let stored = decoded.unwrap_or_default();
         self.verifier.writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
         self.verifier.tips = stored.votes.tips;
-        self.rules = SigningRules::new(self.genesis.get_header().compute_hash(), stored.votes.record);
+        self.protocol.rules =
+            SigningRules::new(self.context.genesis.get_header().compute_hash(), stored.votes.record);
         #[cfg(feature = "fault-injection")]
-        self.rules.disable_rule(self.config.faults.disabled_rule);
+        self.protocol.rules.disable_rule(self.context.config.faults.disabled_rule);
 
         for block in recovered.unfinalized_blocks {
-            if let Some(node) = self.tree.insert_block(block) {
+            if let Some(node) = self.protocol.tree.insert_block(block) {
                 node.is_persisted = true;
             }
         }
-        let (membership, epoch) = (self.membership.clone(), self.committee.epoch);
-        membership.epochs.get_proofs(0).iter().for_each(|proof| self.adopt_boundary(proof));
+        let (membership, epoch) = (self.context.membership.clone(), self.context.committee.epoch);
+        membership.epochs.get_proofs(0).iter().for_each(|proof| self.protocol.adopt_boundary(proof));
         let certificates = recovered.final_certificate.iter().chain(&stored.lock);
         for certificate in certificates.filter(|certificate| certificate.vote.get_epoch() <= epoch) {
             self.adopt_certificate(certificate);
@@ -78,89 +67,86 @@ impl Core {
         // A verifier that is no member of this epoch may have voted in a later one.
         match amnesia_reason {
             Some(reason) if membership.own.role == Role::Verifier => self.declare_amnesia(reason),
-            _ if self.role == Role::Sequencer => self.replace_term(),
+            _ if self.context.role == Role::Sequencer => self.replace_term(),
             _ => {}
         }
     }
 
-    pub(super) fn is_ready(&self) -> bool {
-        self.state_sync.is_none()
-            && self.tree.get_fork_height().is_none()
-            && !self.may_have_missed_epoch()
-            && self.find_retirement().is_none()
-            && self.handshake.ready_height.is_some_and(|height| self.tree.get_final_height() >= height)
-    }
-
-    /// The next epoch may have final blocks, and an earlier process may have answered reads from them.
-    fn may_have_missed_epoch(&self) -> bool {
-        self.find_unproven_boundary().is_some() && self.rules.is_handshake_at(self.tree.get_final_block())
-    }
-
     fn can_answer_handshake(&self) -> bool {
-        self.role == Role::Verifier && !self.rules.get_record().is_amnesiac
+        self.context.role == Role::Verifier && !self.protocol.rules.get_record().is_amnesiac
     }
 
     pub(super) fn get_handshake_stake(&self) -> u64 {
-        let own_reply = self.can_answer_handshake().then_some(self.node);
-        self.sum_stake(self.handshake.replied_verifiers.iter().copied().chain(own_reply))
+        let own_reply = self.can_answer_handshake().then_some(self.context.node);
+        self.context.sum_stake(self.handshake.replied_verifiers.iter().copied().chain(own_reply))
     }
 
     /// A verifier that operators recovered has forgotten its locks, and an observer can hold the only copy.
     /// Unlike the other roles, observers send no certificate unless they are asked.
     fn request_observer_certificates(&mut self) {
-        let record = self.rules.get_record();
+        let record = self.protocol.rules.get_record();
         let is_recovering = !record.is_amnesiac
             && record.forgotten_view > 0
-            && self.rules.get_lock().view <= record.forgotten_view;
+            && self.protocol.rules.get_lock().view <= record.forgotten_view;
         if is_recovering
-            && self
-                .clock
-                .poll_periodic(&mut self.handshake.observer_request_us, self.config.resend_interval_us)
+            && self.context.clock.poll_periodic(
+                &mut self.handshake.observer_request_us,
+                self.context.config.resend_interval_us,
+            )
         {
-            for observer in self.committee.get_observers() {
-                self.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
+            for observer in self.context.committee.get_observers() {
+                self.context.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
             }
         }
     }
 
     pub(super) fn advance_handshake(&mut self) {
         self.request_observer_certificates();
-        if self.handshake.is_complete() {
+        if self.protocol.is_handshake_complete() {
             return;
         }
-        if self.committee.is_quorum(self.get_handshake_stake()) {
-            self.rules.complete_handshake(self.committee.is_verifier(self.node));
-            self.handshake.ready_height = Some(self.rules.get_lock().block.height);
-            self.view.failed_view_count = 0;
-        } else if self.clock.poll_periodic(&mut self.handshake.request_us, self.config.resend_interval_us) {
-            self.committee.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
+        if self.context.committee.is_quorum(self.get_handshake_stake()) {
+            self.protocol.rules.complete_handshake(self.context.committee.is_verifier(self.context.node));
+            self.protocol.ready_height = Some(self.protocol.rules.get_lock().block.height);
+            self.protocol.view.failed_view_count = 0;
+        } else if self
+            .context
+            .clock
+            .poll_periodic(&mut self.handshake.request_us, self.context.config.resend_interval_us)
+        {
+            self.context.committee.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
         }
     }
 
     pub(super) fn request_handshake(&mut self, peer: NodeIndex) {
-        let is_awaited = !self.handshake.is_complete()
-            && peer != self.node
-            && self.committee.is_verifier(peer)
+        let is_awaited = !self.protocol.is_handshake_complete()
+            && peer != self.context.node
+            && self.context.committee.is_verifier(peer)
             && !self.handshake.replied_verifiers.contains(&peer);
         if is_awaited {
-            self.outbox
+            self.context
+                .outbox
                 .send(Recipients::Node(peer), Message::HandshakeRequest { nonce: self.handshake.nonce });
         }
     }
 
     pub(super) fn handle_handshake_request(&mut self, from: NodeIndex, nonce: [u8; 32]) {
         if self.can_answer_handshake() {
-            let reply =
-                HandshakeReply::sign(&self.committee, &self.key, nonce, self.get_highest_certificates());
-            self.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
+            let reply = HandshakeReply::sign(
+                &self.context.committee,
+                &self.context.key,
+                nonce,
+                self.protocol.get_highest_certificates(),
+            );
+            self.context.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
         }
     }
 
     pub(super) fn handle_handshake_reply(&mut self, from: NodeIndex, reply: HandshakeReply) {
-        let is_counted = !self.handshake.is_complete()
+        let is_counted = !self.protocol.is_handshake_complete()
             && reply.nonce == self.handshake.nonce
-            && self.committee.is_verifier(from)
-            && reply.verify(&self.committee, from).is_ok();
+            && self.context.committee.is_verifier(from)
+            && reply.verify(&self.context.committee, from).is_ok();
         if is_counted {
             self.handshake.replied_verifiers.insert(from);
         }
@@ -174,9 +160,9 @@ impl Core {
             Phase::Attest => OwnSignature::Attest(rank),
             Phase::Commit => OwnSignature::Commit(rank),
         };
-        if self.rules.is_unrecorded(signature)
-            && certificate.iter_signers().any(|signer| signer == self.node)
-            && self.membership.epochs.verify_certificate(certificate).is_ok()
+        if self.protocol.rules.is_unrecorded(signature)
+            && certificate.iter_signers().any(|signer| signer == self.context.node)
+            && self.context.membership.epochs.verify_certificate(certificate).is_ok()
         {
             self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
         }
@@ -185,9 +171,9 @@ impl Core {
     pub(super) fn detect_amnesia_in_handover(&mut self, handover: &HandoverCertificate) {
         let timeouts = &handover.timeouts;
         let signature = OwnSignature::Timeout { view: timeouts.view };
-        if self.rules.is_unrecorded(signature)
-            && timeouts.signatures.iter().any(|signature| signature.verifier == self.node)
-            && timeouts.verify(&self.committee).is_ok()
+        if self.protocol.rules.is_unrecorded(signature)
+            && timeouts.signatures.iter().any(|signature| signature.verifier == self.context.node)
+            && timeouts.verify(&self.context.committee).is_ok()
         {
             self.declare_amnesia(format!("a certificate holds {signature:?}, which the vote record lacks"));
         }
@@ -197,17 +183,18 @@ impl Core {
     }
 
     fn declare_amnesia(&mut self, reason: String) {
-        self.rules.declare_amnesia();
-        self.outbox.discard_held_messages();
+        self.protocol.rules.declare_amnesia();
+        self.context.outbox.discard_held_messages();
         self.verifier.reset_view();
         self.restart_handshake();
         // A joining verifier starts with an empty disk by design.
-        if self.membership.is_member() {
-            self.emit_report(Report::Amnesia { reason });
+        if self.context.membership.is_member() {
+            self.context.emit_report(Report::Amnesia { reason });
         }
     }
 
     pub(super) fn restart_handshake(&mut self) {
         self.handshake = Handshake::new(NONCE_DOMAIN.hash_bytes(&self.handshake.nonce).0);
+        self.protocol.ready_height = None;
     }
 }

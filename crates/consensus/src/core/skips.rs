@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::NodeIndex;
 
-use super::Core;
+use super::{Context, Core, ProtocolState};
 use crate::tally::Tally;
 use crate::{Complaint, ComplaintReason, Message, Recipients, SkipCertificate};
 
@@ -26,25 +26,16 @@ impl SkippedViews {
     }
 }
 
-impl Core {
-    /// Returns the sequencers whose last or next turn is skipped on the complaints of a quorum.
-    pub fn list_skipped_sequencers(&self) -> BTreeMap<NodeIndex, ComplaintReason> {
-        let first_view = self.rules.get_view().saturating_sub(self.get_cycle_length() - 1);
-        let certificates = self.skips.certificates.range(first_view..);
-        certificates
-            .map(|(view, certificate)| (self.committee.get_view_sequencer(*view), certificate.reason))
-            .collect()
+impl ProtocolState {
+    fn can_skip(&self, context: &Context, view: u64) -> bool {
+        view >= self.rules.get_view() && !self.is_view_distant(context, view) && !self.skips.contains(view)
     }
 
-    fn can_skip(&self, view: u64) -> bool {
-        view >= self.rules.get_view() && !self.is_view_distant(view) && !self.skips.contains(view)
-    }
-
-    pub(super) fn handle_complaint(&mut self, from: NodeIndex, complaint: Complaint) {
-        if !self.can_skip(complaint.view) {
+    pub fn handle_complaint(&mut self, context: &mut Context, from: NodeIndex, complaint: Complaint) {
+        if !self.can_skip(context, complaint.view) {
             return;
         }
-        let (committee, view) = (&self.committee, complaint.view);
+        let (committee, view) = (&context.committee, complaint.view);
         let tally = self.skips.tallies.entry(view).or_default();
         tally.add_signature(committee, from, complaint);
         if committee.is_quorum(tally.get_stake()) {
@@ -63,25 +54,36 @@ impl Core {
             stakes.into_iter().max_by_key(|(_, stake)| *stake).map_or(complaint.reason, |(reason, _)| reason);
         let signatures = tally.iter_signatures().map(|(verifier, it)| (verifier, it.signature)).collect();
         let certificate = SkipCertificate { view, reason, signatures };
-        self.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
+        context.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
         self.skips.certificates.insert(view, certificate);
     }
 
-    pub(super) fn handle_skip_certificate(&mut self, certificate: SkipCertificate) {
-        if self.can_skip(certificate.view) && certificate.verify(&self.committee).is_ok() {
+    pub fn handle_skip_certificate(&mut self, context: &Context, certificate: SkipCertificate) {
+        if self.can_skip(context, certificate.view) && certificate.verify(&context.committee).is_ok() {
             self.skips.certificates.insert(certificate.view, certificate);
         }
     }
 
-    pub(super) fn resend_skip_certificate(&mut self) {
+    pub fn resend_skip_certificate(&self, context: &mut Context) {
         if let Some(certificate) = self.skips.certificates.get(&self.rules.get_view()) {
-            self.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
+            context.outbox.send(Recipients::All, Message::Skip(certificate.clone()));
         }
     }
 
     /// Returns the last view before `view` that was not skipped before it had a lock.
-    pub(super) fn find_previous_led_view(&self, view: u64) -> u64 {
+    pub fn find_previous_led_view(&self, view: u64) -> u64 {
         let is_led = |view: &u64| *view <= self.rules.get_lock().view || !self.skips.contains(*view);
         (0..view).rev().find(is_led).unwrap_or(0)
+    }
+}
+
+impl Core {
+    /// Returns the sequencers whose last or next turn is skipped on the complaints of a quorum.
+    pub fn list_skipped_sequencers(&self) -> BTreeMap<NodeIndex, ComplaintReason> {
+        let first_view = self.protocol.rules.get_view().saturating_sub(self.context.get_cycle_length() - 1);
+        let certificates = self.protocol.skips.certificates.range(first_view..);
+        certificates
+            .map(|(view, certificate)| (self.context.committee.get_view_sequencer(*view), certificate.reason))
+            .collect()
     }
 }

@@ -1,34 +1,52 @@
 //! What the driver shows to clients and operators.
 
-use attestlog_types::Role;
+use attestlog_types::{Certificate, Header, Role};
 
 use super::Core;
 use super::term::Stage;
 use crate::{CoreStatus, StallReason};
 
 impl Core {
+    /// Returns the highest finality certificate seen, which may be above the final height.
+    pub fn get_highest_finality(&self) -> Option<&Certificate> {
+        self.protocol.get_highest_finality()
+    }
+
+    /// Returns the final block's header if it is a boundary whose proof the core has not been given.
+    pub fn find_unproven_boundary(&self) -> Option<&Header> {
+        self.protocol.find_unproven_boundary(&self.context)
+    }
+
     /// Returns the status as of the last input.
     pub fn get_status(&self) -> CoreStatus {
-        let (final_height, certified_height) = (self.tree.get_final_height(), self.get_certified_height());
-        let (ready, amnesiac) =
-            (self.is_ready() && self.is_history_gate_open(), self.rules.get_record().is_amnesiac);
-        let is_caught_up = ready && !self.has_long_backlog();
+        let (final_height, certified_height) =
+            (self.protocol.tree.get_final_height(), self.protocol.get_certified_height());
+        let (ready, amnesiac) = (
+            self.protocol.is_ready(&self.context) && self.is_history_gate_open(),
+            self.protocol.rules.get_record().is_amnesiac,
+        );
+        let is_caught_up = ready && !self.protocol.has_long_backlog();
         // A leaving sequencer sends its stream to the new committee.
         let open_view =
-            if self.membership.own.role == Role::Sequencer { self.find_open_view() } else { None };
+            if self.context.membership.own.role == Role::Sequencer { self.find_open_view() } else { None };
         CoreStatus {
-            view: self.rules.get_view(),
-            sequencer: self.get_view_sequencer(),
+            view: self.protocol.rules.get_view(),
+            sequencer: self.protocol.get_view_sequencer(&self.context),
             ready,
-            follows_log: self.is_ready(),
-            voting: self.role == Role::Verifier && is_caught_up && !amnesiac && !self.rules.is_fenced(),
-            builder: open_view.map(|view| self.committee.get_view_sequencer(view)),
+            follows_log: self.protocol.is_ready(&self.context),
+            voting: self.context.role == Role::Verifier
+                && is_caught_up
+                && !amnesiac
+                && !self.protocol.rules.is_fenced(),
+            builder: open_view.map(|view| self.context.committee.get_view_sequencer(view)),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,
             certified_height,
             stall_reason: self.find_stall_reason(),
-            quarantined_envelope_count: self.divergence.count_quarantined_envelopes(self.clock.get_now_us()),
+            quarantined_envelope_count: self
+                .divergence
+                .count_quarantined_envelopes(self.context.clock.get_now_us()),
         }
     }
 
@@ -37,64 +55,71 @@ impl Core {
     /// restart handshake, and as an amnesiac. The driver publishes it before it performs those actions.
     pub fn get_commit_height(&self) -> Option<u64> {
         // A former verifier answers too: its height leads a reader of an ended epoch to the boundary.
-        let can_know = self.membership.own.role == Role::Verifier && !self.rules.get_record().is_amnesiac;
+        let can_know = self.context.membership.own.role == Role::Verifier
+            && !self.protocol.rules.get_record().is_amnesiac;
         let (fence, sent_commit) =
-            (self.rules.get_fence().filter(|_| can_know)?, self.outbox.get_sent_commit());
+            (self.protocol.rules.get_fence().filter(|_| can_know)?, self.context.outbox.get_sent_commit());
         // A lock that outranks a final block descends from it, so the highest rank gives a sufficient height.
         // The lock covers the votes of earlier processes, and leads `sent_commit` by a sync that reads would wait for.
-        Some(if sent_commit.view > fence { sent_commit.height } else { self.rules.get_lock().block.height })
+        Some(if sent_commit.view > fence {
+            sent_commit.height
+        } else {
+            self.protocol.rules.get_lock().block.height
+        })
     }
 
     /// Returns how many blocks in memory have no finality certificate.
     #[cfg(feature = "fault-injection")]
     pub fn count_uncertified_blocks(&self) -> usize {
-        self.tree.get_block_count() - self.tree.iter_certified_nodes().count()
+        self.protocol.tree.get_block_count() - self.protocol.tree.iter_certified_nodes().count()
     }
 
     /// Returns the first view that can still cut blocks.
     fn find_open_view(&self) -> Option<u64> {
         let is_open = |view: &u64| {
-            self.is_view_usable(*view)
-                && !self.is_ending_on_schedule(*view)
-                && !self.has_sequencer_ended(*view)
+            self.protocol.is_view_usable(&self.context, *view)
+                && !self.protocol.is_ending_on_schedule(&self.context, *view)
+                && !self.protocol.has_sequencer_ended(&self.context, *view)
         };
-        (self.rules.get_view()..).take(self.committee.get_sequencers().len() + 1).find(is_open)
+        (self.protocol.rules.get_view()..)
+            .take(self.context.committee.get_sequencers().len() + 1)
+            .find(is_open)
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {
-        let total_stake = self.committee.get_total_stake();
-        if let Some(height) = self.tree.get_fork_height() {
+        let total_stake = self.context.committee.get_total_stake();
+        if let Some(height) = self.protocol.tree.get_fork_height() {
             return Some(StallReason::Fork { height });
         }
-        if let Some(epoch) = self.find_retirement() {
+        if let Some(epoch) = self.context.find_retirement() {
             return Some(StallReason::Retired { epoch });
         }
-        if !self.handshake.is_complete() {
+        if !self.protocol.is_handshake_complete() {
             return Some(StallReason::AwaitingHandshake {
                 replied_stake: self.get_handshake_stake(),
                 total_stake,
             });
         }
-        if let Some(reason) = self.state_sync {
+        if let Some(reason) = self.protocol.state_sync {
             return Some(StallReason::StateSync(reason));
         }
         if self.is_checking_history() {
             return Some(StallReason::AwaitingHistory);
         }
-        let min_stall_us = 2 * self.config.progress_timeout_us;
+        let min_stall_us = 2 * self.context.config.progress_timeout_us;
         if let Some((height, dissenting_stake)) = self.find_lasting_quarantine(min_stall_us) {
             return Some(StallReason::Divergence { height, dissenting_stake, total_stake });
         }
-        if self.clock.get_now_us() < self.last_finalized_us + min_stall_us {
+        if self.context.clock.get_now_us() < self.protocol.last_finalized_us + min_stall_us {
             return None;
         }
-        let certified_height = self.get_certified_height();
-        Some(if certified_height > self.tree.get_final_height() {
+        let certified_height = self.protocol.get_certified_height();
+        Some(if certified_height > self.protocol.tree.get_final_height() {
             StallReason::AwaitingBlocks { certified_height }
         } else if let Some((height, dissenting_stake)) = self.find_open_divergence() {
             StallReason::Divergence { height, dissenting_stake, total_stake }
-        } else if self.has_live_sequencer() {
-            StallReason::NoQuorum { view: self.rules.get_view() }
+        } else if self.context.has_live_sequencer() {
+            StallReason::NoQuorum { view: self.protocol.rules.get_view() }
         } else {
             StallReason::NoSequencer
         })

@@ -45,34 +45,39 @@ impl Core {
         if let Some(lock) = lock {
             self.accept_certificate(&lock);
         }
-        if view > self.rules.get_view() {
+        if view > self.protocol.rules.get_view() {
             return;
         }
         self.record_report(from, view.saturating_add(1), report);
-        if view < self.rules.get_view() {
+        if view < self.protocol.rules.get_view() {
             // Right after a handover, the timeouts beyond the quorum are late and not stale.
-            if self.clock.get_now_us() >= self.view.entered_us + self.config.resend_interval_us {
-                self.send_certificates(Recipients::Node(from));
+            if self.context.clock.get_now_us()
+                >= self.protocol.view.entered_us + self.context.config.resend_interval_us
+            {
+                self.protocol.send_certificates(&mut self.context, Recipients::Node(from));
             }
-        } else if signature.lock_rank <= self.rules.get_lock().get_rank() {
+        } else if signature.lock_rank <= self.protocol.rules.get_lock().get_rank() {
             // The handover certificate carries this node's lock, so a lower claim needs no proof of its own.
-            self.timeouts.tally.add_signature(&self.committee, from, signature);
+            self.timeouts.tally.add_signature(&self.context.committee, from, signature);
             self.assemble_handover();
         } else if self.timeouts.unproven.insert(from, signature).is_none()
-            && self.committee.is_blocking(self.sum_stake(self.timeouts.unproven.keys().copied()))
+            && self
+                .context
+                .committee
+                .is_blocking(self.context.sum_stake(self.timeouts.unproven.keys().copied()))
         {
             // The leader announced its last lock to the verifiers alone, so their timeouts omit it.
-            self.outbox.send(Recipients::Node(from), Message::CertificatesRequest);
+            self.context.outbox.send(Recipients::Node(from), Message::CertificatesRequest);
         }
     }
 
     /// Counts the timeouts whose locks have arrived since.
     pub(super) fn admit_unproven_timeouts(&mut self) {
-        let lock_rank = self.rules.get_lock().get_rank();
+        let lock_rank = self.protocol.rules.get_lock().get_rank();
         let count = self.timeouts.unproven.len();
         for (verifier, signature) in self.timeouts.unproven.extract_if(.., |_, it| it.lock_rank <= lock_rank)
         {
-            self.timeouts.tally.add_signature(&self.committee, verifier, signature);
+            self.timeouts.tally.add_signature(&self.context.committee, verifier, signature);
         }
         if self.timeouts.unproven.len() < count {
             self.assemble_handover();
@@ -80,34 +85,38 @@ impl Core {
     }
 
     fn assemble_handover(&mut self) {
-        let committee = self.committee.clone();
+        let committee = self.context.committee.clone();
         let Some(timeouts) = self.collect_timeouts(|stake| committee.is_quorum(stake)) else { return };
-        let handover = HandoverCertificate { timeouts, lock: self.certificates.highest.lock.clone() };
+        let handover =
+            HandoverCertificate { timeouts, lock: self.protocol.certificates.highest.lock.clone() };
         // The next view's sequencer broadcasts the certificate when its term starts, and copies would only
         // delay that one. If it withholds the certificate, this node's heartbeats make the others ask for it, which
         // would add 100 ms to each liar's term.
         let successor = committee.get_view_sequencer(handover.get_next_view());
-        if successor != self.node {
-            let to = if self.is_view_usable(handover.get_next_view()) && !self.suspects_leaders() {
+        if successor != self.context.node {
+            let to = if self.protocol.is_view_usable(&self.context, handover.get_next_view())
+                && !self.suspects_leaders()
+            {
                 Recipients::Sequencers
             } else {
                 Recipients::All
             };
-            self.outbox.send(to, Message::Handover(handover.clone()));
+            self.context.outbox.send(to, Message::Handover(handover.clone()));
         }
         self.adopt_handover(handover);
     }
 
     pub(super) fn relay_blocking_timeouts(&mut self) {
-        let committee = self.committee.clone();
+        let committee = self.context.committee.clone();
         if let Some(timeouts) = self.collect_timeouts(|stake| committee.is_blocking(stake)) {
-            self.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(timeouts));
+            self.context.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(timeouts));
         }
     }
 
     /// Returns the valid timeouts of the current view, if their stake satisfies `is_enough`.
     fn collect_timeouts(&mut self, is_enough: impl Fn(u64) -> bool) -> Option<TimeoutSet> {
-        let (committee, view, tally) = (&self.committee, self.rules.get_view(), &mut self.timeouts.tally);
+        let (committee, view, tally) =
+            (&self.context.committee, self.protocol.rules.get_view(), &mut self.timeouts.tally);
         if is_enough(tally.get_stake()) {
             tally.remove_invalid_signatures(committee, |_, signature, batch| {
                 signature.add_to_batch(committee, view, batch)
@@ -122,11 +131,11 @@ impl Core {
     /// `report` is complete for the views below `view`.
     pub(super) fn record_report(&mut self, from: NodeIndex, view: u64, report: TipReport) {
         let is_newer = self.timeouts.reports.get(&from).is_none_or(|(known_view, _)| view > *known_view);
-        if !is_newer || view > self.rules.get_view().saturating_add(1) {
+        if !is_newer || view > self.protocol.rules.get_view().saturating_add(1) {
             return;
         }
         for tip in &report.tips {
-            if let Some(known) = self.proposals.find_proposal(tip.view, tip.height)
+            if let Some(known) = self.protocol.proposals.find_proposal(tip.view, tip.height)
                 && known.block_hash != tip.block_hash
             {
                 self.handle_evidence(Evidence::Proposals([*known, *tip]));

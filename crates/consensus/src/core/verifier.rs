@@ -129,14 +129,14 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
 
 impl Core {
     pub(super) fn advance_verifier(&mut self) {
-        self.rules.end_amnesia(&LocalChain::new(&self.tree, &self.rules));
+        self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
         self.send_requested_report();
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
-        if self.state_sync.is_none()
+        if self.protocol.state_sync.is_none()
             && self.is_history_gate_open()
-            && !self.rules.is_fenced()
-            && !self.has_long_backlog()
+            && !self.protocol.rules.is_fenced()
+            && !self.protocol.has_long_backlog()
         {
             self.attest_proposals(&mut batch);
             self.commit_locks(&mut batch);
@@ -145,34 +145,37 @@ impl Core {
         if self.verifier.sent_timeout.is_none() && self.is_timeout_due() {
             self.sign_timeout(&mut batch);
         }
-        if !batch.messages.is_empty() || !self.verifier.writer.is_record_written(self.rules.get_record()) {
+        if !batch.messages.is_empty()
+            || !self.verifier.writer.is_record_written(self.protocol.rules.get_record())
+        {
             self.sync_and_send(batch);
         }
     }
 
     /// A verifier outside the committee signs nothing, but its disk must say whether it is amnesiac.
     pub(super) fn advance_guest_verifier(&mut self) {
-        self.rules.end_amnesia(&LocalChain::new(&self.tree, &self.rules));
-        if !self.verifier.writer.is_record_written(self.rules.get_record()) {
+        self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
+        if !self.verifier.writer.is_record_written(self.protocol.rules.get_record()) {
             self.sync_and_send(SignedBatch::default());
         }
     }
 
     fn attest_proposals(&mut self, batch: &mut SignedBatch) {
-        let lock_rank = self.rules.get_lock().get_rank();
+        let lock_rank = self.protocol.rules.get_lock().get_rank();
         let is_needed = |proposal: &&Proposal| {
             let target = proposal.get_view_block();
             target.get_rank() > lock_rank
                 && !self.verifier.sent_votes.contains_key(&create_vote(Phase::Attest, target))
         };
-        let proposals: Vec<Proposal> = self.iter_current_proposals().filter(is_needed).copied().collect();
+        let proposals: Vec<Proposal> =
+            self.protocol.iter_current_proposals().filter(is_needed).copied().collect();
         for proposal in proposals {
             let target = proposal.get_view_block();
             if !self.poll_timestamp(target.block) {
                 continue;
             }
-            let chain = LocalChain::new(&self.tree, &self.rules);
-            if self.rules.record_attest(target, &chain).is_ok() {
+            let chain = LocalChain::new(&self.protocol.tree, &self.protocol.rules);
+            if self.protocol.rules.record_attest(target, &chain).is_ok() {
                 self.record_tip(proposal);
                 self.sign_vote(Phase::Attest, target, batch);
             }
@@ -182,28 +185,34 @@ impl Core {
     fn record_tip(&mut self, proposal: Proposal) {
         let tips = &mut self.verifier.tips;
         tips.retain(|tip| {
-            !self.tree.is_obsolete(tip.get_block())
-                && !self.tree.is_descendant(proposal.get_block(), tip.get_block())
+            !self.protocol.tree.is_obsolete(tip.get_block())
+                && !self.protocol.tree.is_descendant(proposal.get_block(), tip.get_block())
         });
         tips.push(proposal);
         tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
     }
 
     fn create_tip_report(&self) -> TipReport {
-        let tips = self.verifier.tips.iter().filter(|tip| !self.tree.is_obsolete(tip.get_block()));
+        let tips = self.verifier.tips.iter().filter(|tip| !self.protocol.tree.is_obsolete(tip.get_block()));
         TipReport {
             tips: tips.copied().collect(),
-            failed_hashes: self.tree.iter_failed_blocks().take(MAX_REPORTED_TIPS).map(|id| id.hash).collect(),
-            time_us: self.clock.now.wall_us,
+            failed_hashes: self
+                .protocol
+                .tree
+                .iter_failed_blocks()
+                .take(MAX_REPORTED_TIPS)
+                .map(|id| id.hash)
+                .collect(),
+            time_us: self.context.clock.now.wall_us,
         }
     }
 
     fn commit_locks(&mut self, batch: &mut SignedBatch) {
         for lock in std::mem::take(&mut self.verifier.pending_commits) {
-            let chain = LocalChain::new(&self.tree, &self.rules);
-            match self.rules.record_commit(lock, &chain) {
+            let chain = LocalChain::new(&self.protocol.tree, &self.protocol.rules);
+            match self.protocol.rules.record_commit(lock, &chain) {
                 Ok(()) => self.sign_vote(Phase::Commit, lock, batch),
-                Err(Refusal::NotReproduced) if lock.block.height > self.tree.get_final_height() => {
+                Err(Refusal::NotReproduced) if lock.block.height > self.protocol.tree.get_final_height() => {
                     self.verifier.pending_commits.insert(lock);
                 }
                 Err(_) => {}
@@ -213,39 +222,46 @@ impl Core {
 
     fn sign_vote(&mut self, phase: Phase, target: ViewBlock<Hash>, batch: &mut SignedBatch) {
         let vote = create_vote(phase, target);
-        let signature = vote.sign(&self.committee, &self.key);
-        let final_height = self.tree.get_final_height();
+        let signature = vote.sign(&self.context.committee, &self.context.key);
+        let final_height = self.protocol.tree.get_final_height();
         self.verifier.sent_votes.retain(|vote, _| vote.height >= final_height);
         self.verifier.sent_votes.insert(vote, signature);
-        self.tree.persist_chain(target.block, &mut batch.records);
+        self.protocol.tree.persist_chain(target.block, &mut batch.records);
         batch.messages.push((self.get_vote_recipients(), Message::Vote { vote, signature }));
     }
 
     fn is_timeout_due(&mut self) -> bool {
-        let (view, sequencer) = (self.rules.get_view(), self.get_view_sequencer());
-        let is_view_hopeless = self.rules.is_fenced()
-            || self.rules.has_timed_out()
+        let (view, sequencer) =
+            (self.protocol.rules.get_view(), self.protocol.get_view_sequencer(&self.context));
+        let is_view_hopeless = self.protocol.rules.is_fenced()
+            || self.protocol.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
-            || self.has_sequencer_ended(view)
-            || self.skips.contains(view)
+            || self.protocol.has_sequencer_ended(&self.context, view)
+            || self.protocol.skips.contains(view)
             || self.equivocation.has_equivocated(sequencer, view)
-            || (!self.is_sequencer_live(sequencer) && self.has_live_sequencer());
+            || (!self.context.is_sequencer_live(sequencer) && self.context.has_live_sequencer());
         if is_view_hopeless {
             // Views must not spin at the speed of the disk while every sequencer declines.
-            let delay_us =
-                if self.count_failed_cycles() >= 3 { self.config.resend_interval_us / 2 } else { 0 };
-            return self.clock.poll_deadline(self.view.entered_us + delay_us);
+            let delay_us = if self.protocol.count_failed_cycles(&self.context) >= 3 {
+                self.context.config.resend_interval_us / 2
+            } else {
+                0
+            };
+            return self.context.clock.poll_deadline(self.protocol.view.entered_us + delay_us);
         }
-        let timeout_us = self.apply_backoff(self.config.progress_timeout_us);
-        if self.clock.poll_deadline(self.get_progress_deadline_us(timeout_us)) {
+        let timeout_us = self.protocol.apply_backoff(&self.context, self.context.config.progress_timeout_us);
+        if self.context.clock.poll_deadline(self.get_progress_deadline_us(timeout_us)) {
             self.record_suspicion(ComplaintReason::Stalled);
             return true;
         }
         // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
-        let drain_us = (3 * self.monitor.latency.get_last_local_us()).min(self.config.resend_interval_us);
-        let grace_us = 2 * self.config.resend_interval_us + drain_us.max(self.get_disk_allowance_us());
+        let drain_us =
+            (3 * self.monitor.latency.get_last_local_us()).min(self.context.config.resend_interval_us);
+        let grace_us =
+            2 * self.context.config.resend_interval_us + drain_us.max(self.get_disk_allowance_us());
         let short_limit_us = self.find_short_term_end_us().map(|end_us| end_us + grace_us);
         let has_overrun = self
+            .context
             .clock
             .poll_deadline(self.get_term_deadline_us(timeout_us).min(short_limit_us.unwrap_or(u64::MAX)));
         if has_overrun {
@@ -262,108 +278,139 @@ impl Core {
 
     /// No message extends this. It leaves a view as long for its first finality as the progress timer can.
     fn get_term_deadline_us(&self, progress_timeout_us: u64) -> u64 {
-        let term_limit_us = self.config.term_us.saturating_add(self.config.term_grace_us);
-        let first_finality_limit_us = 2 * self.config.progress_timeout_us + progress_timeout_us;
-        self.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
+        let term_limit_us = self.context.config.term_us.saturating_add(self.context.config.term_grace_us);
+        let first_finality_limit_us = 2 * self.context.config.progress_timeout_us + progress_timeout_us;
+        self.protocol.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
     }
 
     /// Activity without finality extends the deadline, so that overload slows the log down instead of
     /// ending views. The extension is bounded, because a faulty sequencer can cause activity. After two failed
     /// views, only this verifier's own work earns all of it.
     fn get_progress_deadline_us(&self, timeout_us: u64) -> u64 {
-        let latest_start_us = self.view.progress_us + 2 * self.config.progress_timeout_us;
-        let is_executing = self.executor.get_request_count() > 0;
+        let latest_start_us = self.protocol.view.progress_us + 2 * self.context.config.progress_timeout_us;
+        let is_executing = self.protocol.executor.get_request_count() > 0;
         if is_executing {
             return latest_start_us + timeout_us;
         }
-        let deadline_us = self.view.activity_us.min(latest_start_us) + timeout_us;
-        if self.view.failed_view_count < 2 {
+        let deadline_us = self.protocol.view.activity_us.min(latest_start_us) + timeout_us;
+        if self.protocol.view.failed_view_count < 2 {
             return deadline_us;
         }
         let work_us = self.get_disk_allowance_us().max(3 * self.monitor.latency.get_last_local_us());
-        deadline_us
-            .min(self.view.progress_us + timeout_us.max(self.config.progress_timeout_us * 3 / 2) + work_us)
+        deadline_us.min(
+            self.protocol.view.progress_us
+                + timeout_us.max(self.context.config.progress_timeout_us * 3 / 2)
+                + work_us,
+        )
     }
 
     fn sign_timeout(&mut self, batch: &mut SignedBatch) {
-        let Ok(lock_rank) = self.rules.record_timeout() else { return };
-        let view = self.rules.get_view();
+        let Ok(lock_rank) = self.protocol.rules.record_timeout() else { return };
+        let view = self.protocol.rules.get_view();
         let mut timeout = Box::new(Timeout {
             view,
-            signature: TimeoutSignature::sign(&self.committee, self.node, &self.key, view, lock_rank),
-            lock: self.certificates.highest.lock.clone().filter(|_| self.rules.is_enforced(Rule::C3)),
-            handover: self.get_opening_handover().cloned(),
+            signature: TimeoutSignature::sign(
+                &self.context.committee,
+                self.context.node,
+                &self.context.key,
+                view,
+                lock_rank,
+            ),
+            lock: self
+                .protocol
+                .certificates
+                .highest
+                .lock
+                .clone()
+                .filter(|_| self.protocol.rules.is_enforced(Rule::C3)),
+            handover: self.protocol.get_opening_handover().cloned(),
             report: self.create_tip_report(),
         });
         self.verifier.sent_timeout = Some(timeout.clone());
         // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
-        timeout.lock.take_if(|_| lock_rank == self.view.announced_lock_rank);
+        timeout.lock.take_if(|_| lock_rank == self.protocol.view.announced_lock_rank);
         batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
     }
 
     /// A5 and C3: the blocks, the certificates and the vote record are durable before a signature leaves.
     fn sync_and_send(&mut self, mut batch: SignedBatch) {
-        let votes = StoredVotes { record: self.rules.get_record().clone(), tips: self.verifier.tips.clone() };
-        let highest = &self.certificates.highest;
+        let votes = StoredVotes {
+            record: self.protocol.rules.get_record().clone(),
+            tips: self.verifier.tips.clone(),
+        };
+        let highest = &self.protocol.certificates.highest;
         self.verifier.writer.append_changes(
             votes,
             highest.lock.as_ref(),
             highest.handover.as_ref(),
             &mut batch.records,
         );
-        if !self.rules.is_enforced(Rule::SyncBeforeVote) {
-            self.outbox.append_records(batch.records);
+        if !self.protocol.rules.is_enforced(Rule::SyncBeforeVote) {
+            self.context.outbox.append_records(batch.records);
         } else if !batch.records.is_empty() {
-            let sequence = self.outbox.sync_records(batch.records);
-            self.verifier.timed_sync.get_or_insert((sequence, self.clock.get_now_us()));
-            if let Some(attested) =
-                self.rules.get_record().last_attested.filter(|it| it.view == self.rules.get_view())
+            let sequence = self.context.outbox.sync_records(batch.records);
+            self.verifier.timed_sync.get_or_insert((sequence, self.context.clock.get_now_us()));
+            if let Some(attested) = self
+                .protocol
+                .rules
+                .get_record()
+                .last_attested
+                .filter(|it| it.view == self.protocol.rules.get_view())
             {
                 self.monitor.latency.record_attestations(attested.block.height, sequence);
             }
         }
         for (to, message) in batch.messages {
-            self.outbox.send_after_sync(to, message);
+            self.context.outbox.send_after_sync(to, message);
         }
     }
 
     /// `to` names one sequencer or all of them.
     pub(super) fn resend_signatures(&mut self, to: Recipients) {
-        let (sequencer, certified_height) = (self.get_view_sequencer(), self.get_certified_height());
-        if to.get_nodes(&self.committee).contains(&sequencer) {
+        let (sequencer, certified_height) =
+            (self.protocol.get_view_sequencer(&self.context), self.protocol.get_certified_height());
+        if to.get_nodes(&self.context.committee).contains(&sequencer) {
             for (&vote, &signature) in &self.verifier.sent_votes {
                 // An attestation at the certified height answers a sequencer that missed that finality.
-                if vote.height > certified_height || !self.view.has_finality {
-                    self.outbox
+                if vote.height > certified_height || !self.protocol.view.has_finality {
+                    self.context
+                        .outbox
                         .send_after_sync(Recipients::Node(sequencer), Message::Vote { vote, signature });
                 }
             }
         }
         if let Some(timeout) = &self.verifier.sent_timeout {
-            self.outbox.send_after_sync(to, Message::Timeout(timeout.clone()));
+            self.context.outbox.send_after_sync(to, Message::Timeout(timeout.clone()));
         }
     }
 
     pub(super) fn handle_blocking_timeouts(&mut self, timeouts: &TimeoutSet) {
-        self.verifier.has_blocking_timeouts |= self.role == Role::Verifier
-            && timeouts.view == self.rules.get_view()
-            && !self.rules.has_timed_out()
-            && timeouts.verify(&self.committee).is_ok_and(|stake| self.committee.is_blocking(stake));
+        self.verifier.has_blocking_timeouts |= self.context.role == Role::Verifier
+            && timeouts.view == self.protocol.rules.get_view()
+            && !self.protocol.rules.has_timed_out()
+            && timeouts
+                .verify(&self.context.committee)
+                .is_ok_and(|stake| self.context.committee.is_blocking(stake));
     }
 
     pub(super) fn handle_tips_request(&mut self, from: NodeIndex, view: u64) {
-        let is_relevant = view >= self.rules.get_view() && !self.is_view_distant(view);
-        if self.role == Role::Verifier && is_relevant && from == self.committee.get_view_sequencer(view) {
+        let is_relevant =
+            view >= self.protocol.rules.get_view() && !self.protocol.is_view_distant(&self.context, view);
+        if self.context.role == Role::Verifier
+            && is_relevant
+            && from == self.context.committee.get_view_sequencer(view)
+        {
             self.verifier.requested_report_view = Some(view);
         }
     }
 
     fn send_requested_report(&mut self) {
         // In an earlier view the verifier could still attest a block that the report would lack.
-        if let Some(view) = self.verifier.requested_report_view.take_if(|view| *view <= self.rules.get_view())
+        if let Some(view) =
+            self.verifier.requested_report_view.take_if(|view| *view <= self.protocol.rules.get_view())
         {
-            let to = Recipients::Node(self.committee.get_view_sequencer(view));
-            self.outbox.send(to, Message::Tips { view, report: self.create_tip_report() });
+            let to = Recipients::Node(self.context.committee.get_view_sequencer(view));
+            self.context.outbox.send(to, Message::Tips { view, report: self.create_tip_report() });
         }
     }
 }

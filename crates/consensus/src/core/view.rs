@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{Certificate, Hash, NodeIndex, Role};
 
-use super::Core;
+use super::{Context, Core, ProtocolState};
 use crate::handover::get_lock_rank;
 use crate::rules::{Rank, SigningRules};
 use crate::{Message, Recipients};
@@ -48,121 +48,116 @@ impl ViewState {
     }
 }
 
-impl Core {
-    /// Applies an observation, which may open a later view.
-    pub(super) fn change_rules(&mut self, observe: impl FnOnce(&mut SigningRules<Hash>)) {
-        let previous_view = self.rules.get_view();
-        observe(&mut self.rules);
-        if self.rules.get_view() > previous_view {
-            self.enter_view(previous_view);
-        }
+impl ProtocolState {
+    pub fn record_lock_progress(&mut self, context: &Context) {
+        self.view.activity_us = context.clock.get_now_us();
+        self.view.resend_us = self.view.activity_us + context.config.resend_interval_us;
     }
 
-    fn enter_view(&mut self, previous_view: u64) {
-        self.evaluate_ended_view(previous_view);
-        let has_failed = !std::mem::take(&mut self.view.has_finality);
-        self.view.failed_view_count = if has_failed { self.view.failed_view_count + 1 } else { 0 };
-        self.view.entered_us = self.clock.get_now_us();
-        self.view.progress_us = self.view.entered_us;
-        self.view.opening_height = self.rules.get_base().height;
-        self.record_lock_progress();
-        self.verifier.reset_view();
-        self.reset_overdue_view();
-        self.skips.remove_old_views(self.rules.get_view(), self.get_cycle_length());
-        self.start_monitoring_view();
-        if self.role == Role::Sequencer {
-            self.timeouts.reset_view();
-            self.count_failed_proposals(previous_view);
-            self.replace_term();
-        }
-    }
-
-    pub(super) fn record_lock_progress(&mut self) {
-        self.view.activity_us = self.clock.get_now_us();
-        self.view.resend_us = self.view.activity_us + self.config.resend_interval_us;
-    }
-
-    pub(super) fn record_finality_progress(&mut self, certificate_view: u64) {
+    pub fn record_finality_progress(&mut self, context: &Context, certificate_view: u64) {
         // Faulty sequencers can hoard the certificates of earlier views, and release them one at a time.
         if certificate_view == self.rules.get_view() {
-            self.record_lock_progress();
-            self.view.progress_us = self.clock.get_now_us();
+            self.record_lock_progress(context);
+            self.view.progress_us = context.clock.get_now_us();
             self.view.failed_view_count = 0;
             self.view.has_finality = true;
         }
     }
 
     /// Returns how often every sequencer has had a view without finality, since the last view with it.
-    pub(super) fn count_failed_cycles(&self) -> u64 {
-        self.view.failed_view_count / self.get_cycle_length()
+    pub fn count_failed_cycles(&self, context: &Context) -> u64 {
+        self.view.failed_view_count / context.get_cycle_length()
     }
 
     /// Doubles `base_timeout_us` for each failed cycle but the first, which liars and one skip can cause. It does so only
     /// in one view of `cycle length + 1`, which visits every sequencer. So a slow cluster still moves, and faulty
     /// sequencers cannot each stall it for the longest timeout.
-    pub(super) fn apply_backoff(&self, base_timeout_us: u64) -> u64 {
-        let is_long_view = self.rules.get_view().is_multiple_of(self.get_cycle_length() + 1);
+    pub fn apply_backoff(&self, context: &Context, base_timeout_us: u64) -> u64 {
+        let is_long_view = self.rules.get_view().is_multiple_of(context.get_cycle_length() + 1);
         let doubling_count =
-            if is_long_view { self.count_failed_cycles().saturating_sub(1).min(16) } else { 0 };
+            if is_long_view { self.count_failed_cycles(context).saturating_sub(1).min(16) } else { 0 };
         (base_timeout_us.saturating_mul(1 << doubling_count))
-            .min(self.config.max_progress_timeout_us.max(base_timeout_us))
+            .min(context.config.max_progress_timeout_us.max(base_timeout_us))
     }
 
     /// Only the highest view of each sequencer's statements is kept. One about a distant view would displace
     /// all later ones, even after the sequencer is repaired. A node that lags this far gets them resent.
-    pub(super) fn is_view_distant(&self, view: u64) -> bool {
-        view.saturating_sub(self.rules.get_view()) > self.get_cycle_length()
+    pub fn is_view_distant(&self, context: &Context, view: u64) -> bool {
+        view.saturating_sub(self.rules.get_view()) > context.get_cycle_length()
     }
 
-    pub(super) fn handle_term_ending(&mut self, from: NodeIndex, view: u64) {
-        if from == self.committee.get_view_sequencer(view) && !self.is_view_distant(view) {
+    pub fn handle_term_ending(&mut self, context: &Context, from: NodeIndex, view: u64) {
+        if from == context.committee.get_view_sequencer(view) && !self.is_view_distant(context, view) {
             let ending_view = self.view.ending_views.entry(from).or_default();
             *ending_view = view.max(*ending_view);
         }
     }
 
+    pub fn is_ending_on_schedule(&self, context: &Context, view: u64) -> bool {
+        self.view.ending_views.get(&context.committee.get_view_sequencer(view)) == Some(&view)
+    }
+
+    pub fn has_sequencer_ended(&self, context: &Context, view: u64) -> bool {
+        self.view.ended_views.get(&context.committee.get_view_sequencer(view)) == Some(&view)
+    }
+
+    /// Whether the sequencer of `view` can be expected to lead it.
+    pub fn is_view_usable(&self, context: &Context, view: u64) -> bool {
+        context.is_sequencer_live(context.committee.get_view_sequencer(view)) && !self.skips.contains(view)
+    }
+}
+
+impl Core {
+    /// Applies an observation, which may open a later view.
+    pub(super) fn change_rules(&mut self, observe: impl FnOnce(&mut SigningRules<Hash>)) {
+        let previous_view = self.protocol.rules.get_view();
+        observe(&mut self.protocol.rules);
+        if self.protocol.rules.get_view() > previous_view {
+            self.enter_view(previous_view);
+        }
+    }
+
+    fn enter_view(&mut self, previous_view: u64) {
+        self.evaluate_ended_view(previous_view);
+        let has_failed = !std::mem::take(&mut self.protocol.view.has_finality);
+        self.protocol.view.failed_view_count =
+            if has_failed { self.protocol.view.failed_view_count + 1 } else { 0 };
+        self.protocol.view.entered_us = self.context.clock.get_now_us();
+        self.protocol.view.progress_us = self.protocol.view.entered_us;
+        self.protocol.view.opening_height = self.protocol.rules.get_base().height;
+        self.protocol.record_lock_progress(&self.context);
+        self.verifier.reset_view();
+        self.reset_overdue_view();
+        self.protocol.skips.remove_old_views(self.protocol.rules.get_view(), self.context.get_cycle_length());
+        self.start_monitoring_view();
+        if self.context.role == Role::Sequencer {
+            self.timeouts.reset_view();
+            self.count_failed_proposals(previous_view);
+            self.replace_term();
+        }
+    }
+
     pub(super) fn handle_end_term(&mut self, from: NodeIndex, view: u64, lock: Option<Certificate>) {
-        if from != self.committee.get_view_sequencer(view) {
+        if from != self.context.committee.get_view_sequencer(view) {
             return;
         }
         if let Some(lock) = lock {
             self.accept_certificate(&lock);
-            self.view.announced_lock_rank = get_lock_rank(Some(&lock));
+            self.protocol.view.announced_lock_rank = get_lock_rank(Some(&lock));
         }
-        if !self.is_view_distant(view) {
-            let ended_view = self.view.ended_views.entry(from).or_default();
+        if !self.protocol.is_view_distant(&self.context, view) {
+            let ended_view = self.protocol.view.ended_views.entry(from).or_default();
             *ended_view = view.max(*ended_view);
         }
     }
 
-    pub(super) fn is_ending_on_schedule(&self, view: u64) -> bool {
-        self.view.ending_views.get(&self.committee.get_view_sequencer(view)) == Some(&view)
-    }
-
-    pub(super) fn has_sequencer_ended(&self, view: u64) -> bool {
-        self.view.ended_views.get(&self.committee.get_view_sequencer(view)) == Some(&view)
-    }
-
-    /// Whether the sequencer of `view` can be expected to lead it.
-    pub(super) fn is_view_usable(&self, view: u64) -> bool {
-        self.is_sequencer_live(self.committee.get_view_sequencer(view)) && !self.skips.contains(view)
-    }
-
-    pub(super) fn is_sequencer_live(&self, sequencer: NodeIndex) -> bool {
-        sequencer == self.node || self.peers.is_live(sequencer, self.clock.get_now_us())
-    }
-
-    pub(super) fn has_live_sequencer(&self) -> bool {
-        self.committee.get_sequencers().any(|sequencer| self.is_sequencer_live(sequencer))
-    }
-
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
-        self.peers.record_connection(peer, self.clock.get_now_us());
+        self.context.peers.record_connection(peer, self.context.clock.get_now_us());
         self.request_handshake(peer);
-        if self.role == Role::Sequencer {
-            self.send_certificates(Recipients::Node(peer));
+        if self.context.role == Role::Sequencer {
+            self.protocol.send_certificates(&mut self.context, Recipients::Node(peer));
             self.resend_term(Recipients::Node(peer));
-        } else if self.role == Role::Verifier && self.committee.is_sequencer(peer) {
+        } else if self.context.role == Role::Verifier && self.context.committee.is_sequencer(peer) {
             self.resend_signatures(Recipients::Node(peer));
             self.resend_dissent(peer);
         }
@@ -170,13 +165,13 @@ impl Core {
 
     /// Every lock and finality certificate postpones this, so it never runs on the good path.
     pub(super) fn resend_when_stalled(&mut self) {
-        let min_interval_us = self.config.resend_interval_us;
-        let stall_us = self.clock.get_now_us() - self.view.progress_us;
+        let min_interval_us = self.context.config.resend_interval_us;
+        let stall_us = self.context.clock.get_now_us() - self.protocol.view.progress_us;
         let interval_us = (stall_us / 8).clamp(min_interval_us, 4 * min_interval_us);
-        if !self.clock.poll_periodic(&mut self.view.resend_us, interval_us) {
+        if !self.context.clock.poll_periodic(&mut self.protocol.view.resend_us, interval_us) {
             return;
         }
-        match self.role {
+        match self.context.role {
             Role::Verifier => {
                 self.resend_signatures(Recipients::Sequencers);
                 self.resend_complaints();
@@ -184,11 +179,11 @@ impl Core {
             Role::Sequencer => {
                 self.resend_term(Recipients::Verifiers);
                 self.relay_blocking_timeouts();
-                self.resend_skip_certificate();
+                self.protocol.resend_skip_certificate(&mut self.context);
                 // Timeouts carry only locks. With no other sequencer alive, only verifiers can tell a
                 // sequencer that was cut off which blocks are final, and replay needs that.
-                if self.rules.get_lock().block.height > self.get_certified_height() {
-                    self.outbox.send(Recipients::Verifiers, Message::CertificatesRequest);
+                if self.protocol.rules.get_lock().block.height > self.protocol.get_certified_height() {
+                    self.context.outbox.send(Recipients::Verifiers, Message::CertificatesRequest);
                 }
             }
             Role::Observer => {}

@@ -95,7 +95,7 @@ impl Core {
     }
 
     pub(super) fn count_vote(&mut self, from: NodeIndex, vote: Vote, signature: Signature) {
-        if let Some(certificate) = self.votes.add_vote(&self.committee, from, vote, signature) {
+        if let Some(certificate) = self.votes.add_vote(&self.context.committee, from, vote, signature) {
             self.complete_tally(certificate);
         }
     }
@@ -105,11 +105,13 @@ impl Core {
         let vote = certificate.vote;
         // A certificate covers the ancestors of its block.
         self.votes.tallies.retain(|open, _| open.phase != vote.phase || open.height > vote.height);
-        let is_own_view = self.committee.get_view_sequencer(vote.view) == self.node;
+        let is_own_view = self.context.committee.get_view_sequencer(vote.view) == self.context.node;
         self.adopt_own_certificate(&certificate);
         match (vote.phase, is_own_view) {
             (Phase::Attest, true) => self.record_own_lock(certificate),
-            (Phase::Commit, true) => self.outbox.send(Recipients::All, Message::Certificate(certificate)),
+            (Phase::Commit, true) => {
+                self.context.outbox.send(Recipients::All, Message::Certificate(certificate))
+            }
             (Phase::Attest, false) => self.send_lock_to_site(&certificate),
             (Phase::Commit, false) => {}
         }

@@ -43,7 +43,7 @@ impl Core {
     /// An origin can give each verifier a different envelope, so even one that a single verifier relays is required.
     pub(super) fn handle_relay(&mut self, verifier: NodeIndex, view: u64, envelope: Envelope) {
         // One shortens the term, and one is timed for each other sequencer.
-        let (max_count, relays) = (self.get_cycle_length(), &mut self.overdue.relays);
+        let (max_count, relays) = (self.context.get_cycle_length(), &mut self.overdue.relays);
         if relays.view != view {
             *relays = Relays { view, ..Relays::default() };
         }
@@ -58,10 +58,10 @@ impl Core {
 
     pub(super) fn shorten_own_term(&mut self) {
         let relays = &self.overdue.relays;
-        if relays.view == self.rules.get_view()
-            && self.committee.is_blocking(self.sum_stake(relays.counts.keys().copied()))
+        if relays.view == self.protocol.rules.get_view()
+            && self.context.committee.is_blocking(self.context.sum_stake(relays.counts.keys().copied()))
         {
-            self.overdue.overdue_us.get_or_insert(self.clock.get_now_us());
+            self.overdue.overdue_us.get_or_insert(self.context.clock.get_now_us());
         }
     }
 }

@@ -80,15 +80,15 @@ impl Reports {
 
 impl Core {
     pub(super) fn handle_report(&mut self, origin: NodeIndex, reported_view: u64, envelope: Envelope) {
-        let (now_us, view) = (self.clock.get_now_us(), self.rules.get_view());
+        let (now_us, view) = (self.context.clock.get_now_us(), self.protocol.rules.get_view());
         let next_us =
-            now_us + self.config.min_overdue_timeout_us / 4 + self.get_report_pause_us(&envelope) / 2;
+            now_us + self.context.config.min_overdue_timeout_us / 4 + self.get_report_pause_us(&envelope) / 2;
         let report_us = self.overdue.reports.report_times_us.entry(origin).or_default();
         if now_us < *report_us {
             return;
         }
         *report_us = next_us;
-        let is_from_leader = origin == self.get_view_sequencer();
+        let is_from_leader = origin == self.protocol.get_view_sequencer(&self.context);
         if !is_from_leader && !self.has_overdue_envelope() {
             self.overdue.overdue_us = Some(now_us);
             self.send_to_leader(envelope.clone());
@@ -103,13 +103,14 @@ impl Core {
     }
 
     fn send_to_leader(&mut self, envelope: Envelope) {
-        let message = Message::Overdue { view: self.rules.get_view(), envelope };
-        self.outbox.send(Recipients::Node(self.get_view_sequencer()), message);
+        let message = Message::Overdue { view: self.protocol.rules.get_view(), envelope };
+        self.context.outbox.send(Recipients::Node(self.protocol.get_view_sequencer(&self.context)), message);
     }
 
     /// An origin cannot hold back a client's envelope for this long, because the client copies it to the others.
     fn is_starved(&self, envelope: &Envelope) -> bool {
-        let max_time_ms = self.clock.now.wall_us.saturating_sub(self.config.starvation_us) / 1000;
+        let max_time_ms =
+            self.context.clock.now.wall_us.saturating_sub(self.context.config.starvation_us) / 1000;
         envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms)
     }
 
@@ -118,16 +119,20 @@ impl Core {
             .reports
             .starvation_ends_us
             .get(&origin)
-            .is_some_and(|end_us| self.clock.get_now_us() < *end_us)
+            .is_some_and(|end_us| self.context.clock.get_now_us() < *end_us)
     }
 
     /// Such a check names this verifier as its sender.
     pub(in crate::core) fn recheck_relayed_envelopes(&mut self) {
-        let is_due = |relayed: &&mut RelayedEnvelope| matches!(relayed.stage, Stage::Proposed(id) if self.executor.is_applied(id) || self.tree.is_final(id));
+        let is_due = |relayed: &&mut RelayedEnvelope| matches!(relayed.stage, Stage::Proposed(id) if self.protocol.executor.is_applied(id) || self.protocol.tree.is_final(id));
         if let Some(relayed) = self.overdue.reports.view.relayed.values_mut().find(is_due) {
             relayed.stage = Stage::Rechecking;
             let envelope = relayed.envelope.clone();
-            let check = EnvelopeCheck { view: self.rules.get_view(), sender: self.node, blames_leader: true };
+            let check = EnvelopeCheck {
+                view: self.protocol.rules.get_view(),
+                sender: self.context.node,
+                blames_leader: true,
+            };
             self.check_envelope(check, envelope);
         }
     }
@@ -140,14 +145,17 @@ impl Core {
     ) {
         let is_admissible = state == EnvelopeState::Admissible;
         // A leader can include each reported envelope at once, so that it is not missing when it is checked.
-        if check.sender != self.node && state != EnvelopeState::Inadmissible && self.is_starved(&envelope) {
-            let end_us = self.clock.get_now_us() + self.get_starvation_memory_us();
+        if check.sender != self.context.node
+            && state != EnvelopeState::Inadmissible
+            && self.is_starved(&envelope)
+        {
+            let end_us = self.context.clock.get_now_us() + self.get_starvation_memory_us();
             self.overdue.reports.starvation_ends_us.insert(check.sender, end_us);
         }
-        if check.view != self.rules.get_view() || !check.blames_leader {
+        if check.view != self.protocol.rules.get_view() || !check.blames_leader {
             return;
         }
-        if check.sender == self.node {
+        if check.sender == self.context.node {
             self.evaluate_omission(&envelope, is_admissible);
         } else if is_admissible && self.overdue.reports.view.relayed.contains_key(&check.sender) {
             self.record_repeated_report(check.sender);
@@ -157,7 +165,7 @@ impl Core {
     }
 
     fn relay_envelope(&mut self, origin: NodeIndex, envelope: Envelope) {
-        let since_us = self.clock.get_now_us();
+        let since_us = self.context.clock.get_now_us();
         self.send_to_leader(envelope.clone());
         let unlocked_us = self.monitor.latency.find_oldest_unlocked_us().unwrap_or(since_us);
         let could_cut = since_us < unlocked_us + self.get_relay_timeout_us() / 2;
@@ -189,7 +197,7 @@ impl Core {
                 relayed.stage = Stage::Waiting;
                 self.record_suspicion(reason);
             }
-            Some(reason) => self.record_offence(self.get_view_sequencer(), reason),
+            Some(reason) => self.record_offence(self.protocol.get_view_sequencer(&self.context), reason),
             None => {}
         }
     }
@@ -201,7 +209,7 @@ impl Core {
         reports.repeating_origins.extend((reports.proposal_count >= CONCLUSIVE_PROPOSALS).then_some(origin));
         let origin_count = reports.repeating_origins.len();
         if let Some(reason) = self.explain_omission().filter(|_| self.is_sequencer_majority(origin_count)) {
-            self.list_sequencer(self.get_view_sequencer(), reason);
+            self.list_sequencer(self.protocol.get_view_sequencer(&self.context), reason);
         }
     }
 
@@ -217,6 +225,6 @@ impl Core {
     }
 
     fn is_sequencer_majority(&self, count: usize) -> bool {
-        2 * count as u64 > self.get_cycle_length()
+        2 * count as u64 > self.context.get_cycle_length()
     }
 }
