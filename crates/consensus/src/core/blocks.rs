@@ -20,7 +20,8 @@ impl Core {
             return;
         }
         let is_stored = self.store_proposal(proposal);
-        if let Some(block) = block.filter(|_| is_stored || self.is_block_expected(id)) {
+        if let Some(block) = block.filter(|_| is_stored || self.fetcher.is_block_expected(&self.protocol, id))
+        {
             self.protocol.tree.insert_block(block);
         }
     }
@@ -42,7 +43,7 @@ impl Core {
         }
         if proposal.view == self.protocol.rules.get_view() {
             self.protocol.view.activity_us = self.context.clock.get_now_us();
-            self.time_proposal(proposal.get_block());
+            self.overdue.time_proposal(&self.context, &self.protocol, proposal.get_block());
             self.collect_as_standby(proposal);
             if proposal.get_view_block().get_rank() > self.protocol.rules.get_lock().get_rank() {
                 self.monitor.latency.record_proposal(proposal.get_block(), self.protocol.view.activity_us);
@@ -62,8 +63,8 @@ impl Core {
         let chain_tips = [self.protocol.rules.get_base(), self.protocol.rules.get_lock().block]
             .into_iter()
             .chain(self.protocol.iter_current_proposals().next_back().map(Proposal::get_block))
-            .chain(self.verifier.tips.iter().map(Proposal::get_block))
-            .chain(self.iter_carry_over_tips().map(|(id, _)| id));
+            .chain(self.verifier.get_tips().iter().map(Proposal::get_block))
+            .chain(self.sequencer.iter_carry_over_tips().map(|(id, _)| id));
         let retained_ids: BTreeSet<BlockId> = chain_tips
             .flat_map(|tip| self.protocol.tree.iter_ancestors(tip).take(RETAINED_DEPTH as usize))
             .map(|node| get_block_id(&node.block))

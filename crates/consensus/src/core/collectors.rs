@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use attestlog_types::{Certificate, NodeIndex, Phase, Role, Vote};
+use attestlog_types::{Certificate, Committee, NodeIndex, Phase, Role, Vote};
 
-use super::Core;
+use super::{Context, Core};
 use crate::block_tree::MAX_ATTESTED_DEPTH;
 use crate::handover::get_view_block;
 use crate::rules::Rank;
@@ -17,7 +17,28 @@ use crate::{Message, Proposal, Recipients};
 const MAX_STANDBY_TALLIES: usize = 4 * MAX_ATTESTED_DEPTH as usize;
 
 /// The verifiers whose last ping named this sequencer as their nearest.
-pub(super) type SiteVerifiers = BTreeSet<NodeIndex>;
+#[derive(Debug, Default)]
+pub(super) struct SiteVerifiers(BTreeSet<NodeIndex>);
+
+impl SiteVerifiers {
+    pub fn remove_former_verifiers(&mut self, committee: &Committee) {
+        self.0.retain(|verifier| committee.is_verifier(*verifier));
+    }
+
+    pub fn handle_ping(&mut self, context: &mut Context, from: NodeIndex, sent_us: u64, is_nearest: bool) {
+        match is_nearest {
+            true => self.0.insert(from),
+            false => self.0.remove(&from),
+        };
+        context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
+    }
+
+    pub fn send_lock(&self, context: &mut Context, lock: &Certificate) {
+        for &verifier in &self.0 {
+            context.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
+        }
+    }
+}
 
 /// Returns the highest vote that `message` claims to certify for its view.
 pub(super) fn find_announced_vote(message: &Message) -> Option<Vote> {
@@ -31,21 +52,6 @@ pub(super) fn find_announced_vote(message: &Message) -> Option<Vote> {
 }
 
 impl Core {
-    pub(super) fn get_vote_recipients(&self) -> Recipients {
-        match self.monitor.links.is_spread() {
-            true => Recipients::Sequencers,
-            false => Recipients::Node(self.protocol.get_view_sequencer(&self.context)),
-        }
-    }
-
-    pub(super) fn handle_ping(&mut self, from: NodeIndex, sent_us: u64, is_nearest: bool) {
-        match is_nearest {
-            true => self.site_verifiers.insert(from),
-            false => self.site_verifiers.remove(&from),
-        };
-        self.context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
-    }
-
     /// `proposal` is new, and of the current view.
     pub(super) fn collect_as_standby(&mut self, proposal: Proposal) {
         let certified_height = self.protocol.get_certified_height();
@@ -61,22 +67,6 @@ impl Core {
             for (verifier, signature) in self.equivocation.list_signatures(vote) {
                 self.count_vote(verifier, vote, signature);
             }
-        }
-    }
-
-    pub(super) fn send_lock_to_site(&mut self, lock: &Certificate) {
-        for &verifier in &self.site_verifiers {
-            self.context.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
-        }
-    }
-
-    /// The latency is the leader's own, so it counts the leader's locks although a collector's came first.
-    pub(super) fn record_leader_lock(&mut self, announced: Vote) {
-        let lock = self.protocol.rules.get_lock();
-        if announced.view == self.protocol.rules.get_view() && announced.view == lock.view {
-            self.monitor
-                .latency
-                .record_lock(announced.height.min(lock.block.height), self.context.clock.get_now_us());
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attestlog_types::{Block, Hash, NodeIndex, Role};
 
-use super::Core;
+use super::{Context, EquivocationDetector, ProtocolState};
 use crate::block_tree::{BlockId, get_block_id, get_parent_id};
 use crate::{
     Action, DifferingEntry, Dissent, DivergenceCause, DivergenceReport, ExecutionRequest, ExecutionRoots,
@@ -61,7 +61,7 @@ pub(super) struct DivergenceState {
     /// Envelope hashes with their expiry times, oldest first.
     quarantine: VecDeque<(Hash, u64)>,
     quarantine_streak: Option<QuarantineStreak>,
-    pub has_tuned_path_fault: bool,
+    has_tuned_path_fault: bool,
 }
 
 fn get_dissented_block(dissent: &Dissent) -> BlockId {
@@ -69,6 +69,10 @@ fn get_dissented_block(dissent: &Dissent) -> BlockId {
 }
 
 impl DivergenceState {
+    pub fn has_tuned_path_fault(&self) -> bool {
+        self.has_tuned_path_fault
+    }
+
     pub fn list_quarantined_envelopes(&mut self, now_us: u64) -> Vec<Hash> {
         while self.quarantine.pop_front_if(|(_, expiry_us)| *expiry_us <= now_us).is_some() {}
         self.quarantine.iter().map(|(envelope, _)| *envelope).collect()
@@ -106,126 +110,139 @@ impl DivergenceState {
         let dissents = dissents.filter(move |(_, dissent)| get_dissented_block(dissent) == id);
         dissents.map(|(verifier, dissent)| (*verifier, &dissent.trace))
     }
-}
 
-impl Core {
-    pub(super) fn report_tuned_path_fault(
+    pub fn report_tuned_path_fault(
         &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        equivocation: &EquivocationDetector,
         block: &Block,
         tuned: &ExecutionTrace,
         plain: &ExecutionTrace,
     ) {
-        self.divergence.has_tuned_path_fault = true;
-        let results = [(self.context.node, tuned.roots)];
-        let report = self.create_report(
+        self.has_tuned_path_fault = true;
+        let results = [(context.node, tuned.roots)];
+        let report = create_report(
+            context,
+            protocol,
+            equivocation,
             DivergenceCause::TunedPath,
             block,
             plain.find_first_difference(tuned),
             results,
         );
-        self.context.emit_report(Report::Divergence(report));
+        context.emit_report(Report::Divergence(report));
     }
 
-    pub(super) fn handle_mismatch(&mut self, block: &Block, is_final: bool, trace: ExecutionTrace) {
+    pub fn handle_mismatch(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        equivocation: &EquivocationDetector,
+        block: &Block,
+        is_final: bool,
+        trace: ExecutionTrace,
+    ) {
         let id = get_block_id(block);
         let cause =
             if is_final { DivergenceCause::FinalBlockMismatch } else { DivergenceCause::LocalMismatch };
-        self.context.emit_report(Report::Divergence(self.create_report(
+        context.emit_report(Report::Divergence(create_report(
+            context,
+            protocol,
+            equivocation,
             cause,
             block,
             None,
-            [(self.context.node, trace.roots)],
+            [(context.node, trace.roots)],
         )));
-        self.divergence.last_mismatch_us = Some(self.context.clock.get_now_us());
-        let is_repeated = self.divergence.last_mismatch.replace(id) == Some(id);
-        if self.context.role == Role::Verifier && !is_repeated {
-            let dissent = Box::new(Dissent::sign(
-                &self.context.committee,
-                &self.context.key,
-                id.height,
-                id.hash,
-                trace,
-            ));
-            self.context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
-            self.divergence.own_dissent = Some((dissent, self.protocol.rules.get_view()));
+        self.last_mismatch_us = Some(context.clock.get_now_us());
+        let is_repeated = self.last_mismatch.replace(id) == Some(id);
+        if context.role == Role::Verifier && !is_repeated {
+            let dissent =
+                Box::new(Dissent::sign(&context.committee, &context.key, id.height, id.hash, trace));
+            context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+            self.own_dissent = Some((dissent, protocol.rules.get_view()));
         }
     }
 
     /// Whether this node's dissent can be the cause of a quarantine that still lasts.
-    pub(super) fn has_recent_mismatch(&self) -> bool {
-        let age_us =
-            self.divergence.last_mismatch_us.map(|time_us| self.context.clock.get_now_us() - time_us);
-        age_us.is_some_and(|age_us| age_us < self.context.config.quarantine_us)
+    pub fn has_recent_mismatch(&self, context: &Context) -> bool {
+        let age_us = self.last_mismatch_us.map(|time_us| context.clock.get_now_us() - time_us);
+        age_us.is_some_and(|age_us| age_us < context.config.quarantine_us)
     }
 
     /// A sequencer that proposes the block again has missed the dissent.
-    pub(super) fn repeat_dissent_for_view(&mut self) {
-        let view = self.protocol.rules.get_view();
-        if let Some((dissent, sent_view)) = &mut self.divergence.own_dissent
+    pub fn repeat_dissent_for_view(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let view = protocol.rules.get_view();
+        if let Some((dissent, sent_view)) = &mut self.own_dissent
             && *sent_view < view
-            && self
-                .protocol
+            && protocol
                 .proposals
                 .find_proposal(view, dissent.height)
                 .is_some_and(|it| it.block_hash == dissent.block_hash)
         {
             *sent_view = view;
-            self.context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
+            context.outbox.send(Recipients::Sequencers, Message::Dissent(dissent.clone()));
         }
     }
 
-    pub(super) fn resend_dissent(&mut self, sequencer: NodeIndex) {
-        if let Some((dissent, _)) = &self.divergence.own_dissent
-            && dissent.height > self.protocol.tree.get_final_height()
+    pub fn resend_dissent(&self, context: &mut Context, protocol: &ProtocolState, sequencer: NodeIndex) {
+        if let Some((dissent, _)) = &self.own_dissent
+            && dissent.height > protocol.tree.get_final_height()
         {
-            self.context.outbox.send(Recipients::Node(sequencer), Message::Dissent(dissent.clone()));
+            context.outbox.send(Recipients::Node(sequencer), Message::Dissent(dissent.clone()));
         }
     }
 
-    fn sum_dissenting_stake(&self, id: BlockId) -> u64 {
-        self.context.sum_stake(self.divergence.iter_traces(id).map(|(verifier, _)| verifier))
+    fn sum_dissenting_stake(&self, context: &Context, id: BlockId) -> u64 {
+        context.sum_stake(self.iter_traces(id).map(|(verifier, _)| verifier))
     }
 
     /// Returns the height and the known dissenting stake of a divergence that no final block has passed.
-    pub(super) fn find_open_divergence(&self) -> Option<(u64, u64)> {
-        let investigated = self.divergence.investigation.as_ref().map(|current| get_block_id(&current.block));
-        let mut ids = investigated.into_iter().chain(self.divergence.last_mismatch);
-        let id = ids.find(|id| id.height > self.protocol.tree.get_final_height())?;
-        Some((id.height, self.sum_dissenting_stake(id) + self.context.committee.get_stake(self.context.node)))
+    pub fn find_open_divergence(&self, context: &Context, protocol: &ProtocolState) -> Option<(u64, u64)> {
+        let investigated = self.investigation.as_ref().map(|current| get_block_id(&current.block));
+        let mut ids = investigated.into_iter().chain(self.last_mismatch);
+        let id = ids.find(|id| id.height > protocol.tree.get_final_height())?;
+        Some((id.height, self.sum_dissenting_stake(context, id) + context.committee.get_stake(context.node)))
     }
 
     /// If every envelope diverges, each is quarantined and empty blocks keep the height rising. Returns the
     /// height and the dissenting stake once that has lasted `min_duration_us`.
-    pub(super) fn find_lasting_quarantine(&self, min_duration_us: u64) -> Option<(u64, u64)> {
-        let streak = self.divergence.quarantine_streak?;
-        let times_us = streak.first_us + min_duration_us..streak.last_us + self.context.config.quarantine_us;
-        times_us.contains(&self.context.clock.get_now_us()).then_some(streak.divergence)
+    pub fn find_lasting_quarantine(&self, context: &Context, min_duration_us: u64) -> Option<(u64, u64)> {
+        let streak = self.quarantine_streak?;
+        let times_us = streak.first_us + min_duration_us..streak.last_us + context.config.quarantine_us;
+        times_us.contains(&context.clock.get_now_us()).then_some(streak.divergence)
     }
 
-    pub(super) fn handle_dissent(&mut self, from: NodeIndex, dissent: Dissent) {
+    pub fn handle_dissent(
+        &mut self,
+        context: &Context,
+        protocol: &mut ProtocolState,
+        from: NodeIndex,
+        dissent: Dissent,
+    ) {
         let id = get_dissented_block(&dissent);
-        let is_known =
-            self.divergence.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
-        if !is_known && dissent.verify(&self.context.committee, from).is_err() {
+        let is_known = self.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
+        if !is_known && dissent.verify(&context.committee, from).is_err() {
             return;
         }
         if !is_known {
-            self.divergence.insert_dissent(from, dissent);
+            self.insert_dissent(from, dissent);
         }
-        let is_blocking = self.context.committee.is_blocking(self.sum_dissenting_stake(id));
+        let is_blocking = context.committee.is_blocking(self.sum_dissenting_stake(context, id));
         if is_blocking {
-            self.protocol.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
+            protocol.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
         }
-        let now_us = self.context.clock.get_now_us();
-        let can_start = self.divergence.investigation.as_ref().is_none_or(|current| {
+        let now_us = context.clock.get_now_us();
+        let can_start = self.investigation.as_ref().is_none_or(|current| {
             get_block_id(&current.block) != id
                 && (is_blocking || now_us >= current.started_us + MINORITY_INVESTIGATION_INTERVAL_US)
         });
-        if can_start && let Some(block) = self.protocol.tree.find_block(id) {
-            self.divergence.replaced_dissents.clear();
-            self.divergence.investigation = Some(Investigation {
+        if can_start && let Some(block) = protocol.tree.find_block(id) {
+            self.replaced_dissents.clear();
+            self.investigation = Some(Investigation {
                 block: block.clone(),
-                is_built_locally: self.protocol.tree.get_node(id).is_some_and(|node| node.is_built_locally),
+                is_built_locally: protocol.tree.get_node(id).is_some_and(|node| node.is_built_locally),
                 started_us: now_us,
                 trace: TraceState::AwaitingParent,
                 reported_stake: 0,
@@ -235,129 +252,146 @@ impl Core {
         }
     }
 
-    pub(super) fn advance_investigation(&mut self) {
-        let Some(mut investigation) = self.divergence.investigation.take() else { return };
+    pub fn advance_investigation(
+        &mut self,
+        context: &mut Context,
+        protocol: &mut ProtocolState,
+        equivocation: &EquivocationDetector,
+    ) {
+        let Some(mut investigation) = self.investigation.take() else { return };
         let (id, parent) = (get_block_id(&investigation.block), get_parent_id(&investigation.block));
         match investigation.trace {
-            TraceState::AwaitingParent
-                if self.protocol.is_applied(parent) || self.protocol.tree.is_final(parent) =>
-            {
-                if self.protocol.state_sync.is_none() {
+            TraceState::AwaitingParent if protocol.is_applied(parent) || protocol.tree.is_final(parent) => {
+                if protocol.state_sync.is_none() {
                     investigation.trace = TraceState::Requested;
-                    self.protocol.executor.push_trace(id);
+                    protocol.executor.push_trace(id);
                     let request = ExecutionRequest::Trace { block: investigation.block.clone() };
-                    self.context.outbox.actions.push(Action::Execute(request));
+                    context.outbox.actions.push(Action::Execute(request));
                 }
             }
             TraceState::AwaitingParent | TraceState::Requested => {}
-            TraceState::Finished(_) => self.evaluate_dissent(&mut investigation),
+            TraceState::Finished(_) => {
+                self.evaluate_dissent(context, protocol, equivocation, &mut investigation)
+            }
         }
-        self.divergence.investigation = Some(investigation);
+        self.investigation = Some(investigation);
     }
 
     /// Quarantines and reports when dissent becomes blocking, and reports further dissent after a delay.
-    fn evaluate_dissent(&mut self, investigation: &mut Investigation) {
+    fn evaluate_dissent(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        equivocation: &EquivocationDetector,
+        investigation: &mut Investigation,
+    ) {
         let TraceState::Finished(own_trace) = &investigation.trace else { return };
         let (block, id) = (&investigation.block, get_block_id(&investigation.block));
-        let stake = self.sum_dissenting_stake(id);
-        let is_blocking = self.context.committee.is_blocking(stake);
+        let stake = self.sum_dissenting_stake(context, id);
+        let is_blocking = context.committee.is_blocking(stake);
         let is_urgent = is_blocking && investigation.quarantined_envelope.is_none();
         if stake <= investigation.reported_stake
-            || !(is_urgent || self.context.clock.poll_deadline(investigation.report_us))
+            || !(is_urgent || context.clock.poll_deadline(investigation.report_us))
         {
             return;
         }
         let differences =
             own_trace.as_ref().map(|trace| self.list_first_differences(id, trace)).unwrap_or_default();
-        let blocking_index = self.find_blocking_difference(&differences);
+        let blocking_index = find_blocking_difference(context, &differences);
         if is_urgent && let Some(entry) = blocking_index.and_then(|index| DifferingEntry::new(block, index)) {
             investigation.quarantined_envelope = Some(entry.envelope_hash);
-            self.quarantine_envelope(entry.envelope_hash, (id.height, stake));
+            self.quarantine_envelope(context, entry.envelope_hash, (id.height, stake));
         }
         let own_roots = own_trace.as_ref().map(|trace| trace.roots);
-        self.divergence.has_tuned_path_fault |= investigation.is_built_locally
+        self.has_tuned_path_fault |= investigation.is_built_locally
             && own_roots.is_some_and(|roots| roots != block.get_header().into());
 
         let cause =
             if is_blocking { DivergenceCause::BlockingDissent } else { DivergenceCause::MinorityDissent };
         let first_index = blocking_index.or(differences.first().map(|(index, _)| *index));
-        let dissents = self.divergence.iter_traces(id).map(|(verifier, trace)| (verifier, trace.roots));
-        let results = dissents.chain(own_roots.map(|roots| (self.context.node, roots)));
-        let mut report = self.create_report(cause, block, first_index, results);
+        let dissents = self.iter_traces(id).map(|(verifier, trace)| (verifier, trace.roots));
+        let results = dissents.chain(own_roots.map(|roots| (context.node, roots)));
+        let mut report = create_report(context, protocol, equivocation, cause, block, first_index, results);
         report.quarantined_envelope = investigation.quarantined_envelope;
-        self.context.emit_report(Report::Divergence(report));
+        context.emit_report(Report::Divergence(report));
         investigation.reported_stake = stake;
-        investigation.report_us = self.context.clock.get_now_us() + REPORT_DELAY_US;
+        investigation.report_us = context.clock.get_now_us() + REPORT_DELAY_US;
     }
 
     /// Returns, in ascending order, the index at which each dissenter first differs from `own_trace`.
     fn list_first_differences(&self, id: BlockId, own_trace: &ExecutionTrace) -> Vec<(usize, NodeIndex)> {
-        let mut differences: Vec<_> = (self.divergence.iter_traces(id))
+        let mut differences: Vec<_> = (self.iter_traces(id))
             .filter_map(|(verifier, trace)| Some((own_trace.find_first_difference(trace)?, verifier)))
             .collect();
         differences.sort_unstable();
         differences
     }
 
-    /// Returns the first index by which a blocking set differs, so that faulty stake alone names none.
-    fn find_blocking_difference(&self, differences: &[(usize, NodeIndex)]) -> Option<usize> {
-        let mut stake = 0;
-        differences.iter().find_map(|(index, verifier)| {
-            stake += self.context.committee.get_stake(*verifier);
-            self.context.committee.is_blocking(stake).then_some(*index)
-        })
-    }
-
-    fn quarantine_envelope(&mut self, envelope_hash: Hash, divergence: (u64, u64)) {
-        let last_us = self.context.clock.get_now_us();
-        let first_us = self.divergence.quarantine_streak.map_or(last_us, |streak| streak.first_us);
-        self.divergence.quarantine_streak = Some(QuarantineStreak { first_us, last_us, divergence });
-        let quarantine = &mut self.divergence.quarantine;
+    fn quarantine_envelope(&mut self, context: &Context, envelope_hash: Hash, divergence: (u64, u64)) {
+        let last_us = context.clock.get_now_us();
+        let first_us = self.quarantine_streak.map_or(last_us, |streak| streak.first_us);
+        self.quarantine_streak = Some(QuarantineStreak { first_us, last_us, divergence });
+        let quarantine = &mut self.quarantine;
         if quarantine.len() == MAX_QUARANTINED_ENVELOPES {
             quarantine.pop_front();
         }
-        quarantine
-            .push_back((envelope_hash, self.context.clock.get_now_us() + self.context.config.quarantine_us));
+        quarantine.push_back((envelope_hash, context.clock.get_now_us() + context.config.quarantine_us));
     }
+}
 
-    /// Groups `node_results` by result. Signers of a certificate for `block` support the header's result.
-    fn create_report(
-        &self,
-        cause: DivergenceCause,
-        block: &Block,
-        first_index: Option<usize>,
-        node_results: impl IntoIterator<Item = (NodeIndex, ExecutionRoots)>,
-    ) -> Box<DivergenceReport> {
-        let (id, header_roots) = (get_block_id(block), ExecutionRoots::from(block.get_header()));
-        let signers = self.list_attesters(id).into_iter().map(|verifier| (verifier, header_roots));
-        let mut results = vec![ResultSupport { roots: header_roots, nodes: Vec::new(), stake: 0 }];
-        for (node, roots) in BTreeMap::from_iter(signers.chain(node_results)) {
-            let index = results.iter().position(|result| result.roots == roots).unwrap_or_else(|| {
-                results.push(ResultSupport { roots, nodes: Vec::new(), stake: 0 });
-                results.len() - 1
-            });
-            results[index].nodes.push(node);
-            results[index].stake += self.context.committee.get_stake(node);
-        }
-        Box::new(DivergenceReport {
-            cause,
-            height: id.height,
-            block_hash: id.hash,
-            first_difference: first_index.and_then(|index| DifferingEntry::new(block, index)),
-            results,
-            total_stake: self.context.committee.get_total_stake(),
-            quarantined_envelope: None,
-        })
+/// Returns the first index by which a blocking set differs, so that faulty stake alone names none.
+fn find_blocking_difference(context: &Context, differences: &[(usize, NodeIndex)]) -> Option<usize> {
+    let mut stake = 0;
+    differences.iter().find_map(|(index, verifier)| {
+        stake += context.committee.get_stake(*verifier);
+        context.committee.is_blocking(stake).then_some(*index)
+    })
+}
+
+/// Groups `node_results` by result. Signers of a certificate for `block` support the header's result.
+fn create_report(
+    context: &Context,
+    protocol: &ProtocolState,
+    equivocation: &EquivocationDetector,
+    cause: DivergenceCause,
+    block: &Block,
+    first_index: Option<usize>,
+    node_results: impl IntoIterator<Item = (NodeIndex, ExecutionRoots)>,
+) -> Box<DivergenceReport> {
+    let (id, header_roots) = (get_block_id(block), ExecutionRoots::from(block.get_header()));
+    let signers =
+        list_attesters(protocol, equivocation, id).into_iter().map(|verifier| (verifier, header_roots));
+    let mut results = vec![ResultSupport { roots: header_roots, nodes: Vec::new(), stake: 0 }];
+    for (node, roots) in BTreeMap::from_iter(signers.chain(node_results)) {
+        let index = results.iter().position(|result| result.roots == roots).unwrap_or_else(|| {
+            results.push(ResultSupport { roots, nodes: Vec::new(), stake: 0 });
+            results.len() - 1
+        });
+        results[index].nodes.push(node);
+        results[index].stake += context.committee.get_stake(node);
     }
+    Box::new(DivergenceReport {
+        cause,
+        height: id.height,
+        block_hash: id.hash,
+        first_difference: first_index.and_then(|index| DifferingEntry::new(block, index)),
+        results,
+        total_stake: context.committee.get_total_stake(),
+        quarantined_envelope: None,
+    })
+}
 
-    /// Returns the verifiers known to have reproduced `id`: the signers of the highest lock if it covers
-    /// `id`, and on the view's sequencer those whose attestation has arrived.
-    fn list_attesters(&self, id: BlockId) -> Vec<NodeIndex> {
-        let is_locked = self.protocol.tree.is_final(id)
-            || self.protocol.tree.is_descendant(self.protocol.rules.get_lock().block, id);
-        match &self.protocol.certificates.highest.lock {
-            Some(lock) if is_locked => lock.iter_signers().collect(),
-            _ => self.equivocation.list_recent_voters(id.hash),
-        }
+/// Returns the verifiers known to have reproduced `id`: the signers of the highest lock if it covers
+/// `id`, and on the view's sequencer those whose attestation has arrived.
+fn list_attesters(
+    protocol: &ProtocolState,
+    equivocation: &EquivocationDetector,
+    id: BlockId,
+) -> Vec<NodeIndex> {
+    let is_locked =
+        protocol.tree.is_final(id) || protocol.tree.is_descendant(protocol.rules.get_lock().block, id);
+    match &protocol.certificates.highest.lock {
+        Some(lock) if is_locked => lock.iter_signers().collect(),
+        _ => equivocation.list_recent_voters(id.hash),
     }
 }

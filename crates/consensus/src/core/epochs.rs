@@ -49,7 +49,7 @@ impl Core {
         self.context.outbox.sync_records(proofs.iter().cloned().map(Record::Epoch).collect());
         proofs.iter().for_each(|proof| self.protocol.adopt_boundary(proof));
         if self.protocol.rules.get_fence().is_none() {
-            self.restart_handshake();
+            self.handshake.restart(&mut self.protocol);
         }
         self.context
             .config
@@ -61,8 +61,7 @@ impl Core {
     fn reset_epoch_state(&mut self) {
         self.protocol.view = view::ViewState::new(self.context.clock.get_now_us());
         self.protocol.record_lock_progress(&self.context);
-        self.verifier.reset_view();
-        self.verifier.tips.clear();
+        self.verifier.reset_epoch();
         self.protocol.proposals = ProposalStore::default();
         self.heartbeats = Default::default();
         self.timeouts = Default::default();
@@ -71,10 +70,10 @@ impl Core {
         self.equivocation = Default::default();
         self.monitor =
             LeaderMonitor::new(&self.context.config, self.context.committee.get_sequencers().len());
-        self.start_monitoring_view();
-        self.sequencer.term = None;
+        self.monitor.start_view(&self.context, &self.protocol);
+        self.sequencer.discard_term();
         self.votes.reset_view(self.protocol.rules.get_view());
-        self.site_verifiers.retain(|verifier| self.context.committee.is_verifier(*verifier));
+        self.site_verifiers.remove_former_verifiers(&self.context.committee);
         if self.protocol.get_view_sequencer(&self.context) == self.context.node {
             // The old leader sends no certificate if another collector's proof reached it first.
             self.protocol.send_certificates(&mut self.context, Recipients::Verifiers);

@@ -72,7 +72,7 @@ impl Core {
         if self.context.committee.is_sequencer(offender)
             && view.saturating_add(self.context.get_cycle_length()) > self.protocol.rules.get_view()
         {
-            self.record_offence(offender, ComplaintReason::Lying);
+            self.monitor.record_offence(&self.context, &self.protocol, offender, ComplaintReason::Lying);
         }
         let evidence = Box::new(evidence);
         // Only sequencers have a link to every node.

@@ -6,14 +6,12 @@ use attestlog_types::record::Record;
 use attestlog_types::{Block, Certificate, Header, Role};
 
 use super::Core;
+use super::overdue::CheckedEnvelope;
 use crate::block_tree::{BlockId, RETAINED_DEPTH, Verdict, get_block_id};
 use crate::executor_queue::Request;
 use crate::handover::get_view_block;
 use crate::rules::Rule;
-use crate::{
-    Action, ComplaintReason, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposal, Report,
-    StateSyncReason,
-};
+use crate::{Action, ExecutionOutcome, ExecutionRequest, ExecutionResult, Proposal, Report, StateSyncReason};
 
 /// Enough to keep the executor busy during replay, and few enough that a change of fork takes effect soon.
 const MAX_EXECUTION_REQUESTS: usize = 32;
@@ -57,7 +55,8 @@ impl Core {
     /// Other roles publish a block only under a certificate, whose signers checked its signatures.
     fn must_check_signatures(&self, id: BlockId) -> bool {
         self.context.role == Role::Verifier
-            || (self.get_carry_over_target().is_some() && id.height > self.protocol.rules.get_base().height)
+            || (self.sequencer.get_carry_over_target().is_some()
+                && id.height > self.protocol.rules.get_base().height)
     }
 
     /// Returns the blocks that the executor should hold: the certified ones, then the speculative ones.
@@ -79,7 +78,8 @@ impl Core {
                 .filter(|id| {
                     self.protocol.tree.is_descendant(*id, base) || !self.protocol.rules.is_enforced(Rule::A2)
                 });
-            let mut tips = self.get_carry_over_target().into_iter().chain(proposed_tips).chain([base]);
+            let mut tips =
+                self.sequencer.get_carry_over_target().into_iter().chain(proposed_tips).chain([base]);
             let path = tips.find_map(|tip| self.protocol.tree.get_path(certified_tip, tip));
             chain.extend(path.into_iter().flatten().map(|node| get_block_id(&node.block)));
         }
@@ -99,14 +99,20 @@ impl Core {
                 self.divergence.record_trace(id, trace)
             }
             (Some(Request::Load), ExecutionResult::Loaded(block)) => {
-                block.into_iter().for_each(|block| self.handle_fetched_block(None, block))
+                block.into_iter().for_each(|block| self.fetcher.handle_block(&mut self.protocol, None, block))
             }
             (Some(Request::Check(check)), ExecutionResult::Checked(envelope, state)) => {
-                self.handle_envelope_state(check, envelope, state)
+                self.overdue.handle_envelope_state(
+                    &mut self.context,
+                    &self.protocol,
+                    &mut self.monitor,
+                    &self.divergence,
+                    CheckedEnvelope { check, envelope, state },
+                )
             }
-            (Some(Request::Search { view }), ExecutionResult::FoundOverdue(envelope)) => {
-                envelope.into_iter().for_each(|envelope| self.report_overdue_envelope(view, envelope))
-            }
+            (Some(Request::Search { view }), ExecutionResult::FoundOverdue(envelope)) => envelope
+                .into_iter()
+                .for_each(|envelope| self.overdue.report_overdue_envelope(&mut self.context, view, envelope)),
             (request, result) => panic!("the executor answered the request {request:?} with {result:?}"),
         }
     }
@@ -126,13 +132,27 @@ impl Core {
             false => Verdict::Failed,
         };
         let block = node.block.clone();
-        self.evaluate_block(&block, &outcome);
+        self.monitor.evaluate_block(&self.context, &self.protocol, &block, &outcome);
         match outcome {
             ExecutionOutcome::Matched | ExecutionOutcome::ParentUnavailable => {}
             ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace } => {
-                self.report_tuned_path_fault(&block, &tuned_trace, &plain_trace);
+                self.divergence.report_tuned_path_fault(
+                    &mut self.context,
+                    &self.protocol,
+                    &self.equivocation,
+                    &block,
+                    &tuned_trace,
+                    &plain_trace,
+                );
             }
-            ExecutionOutcome::Mismatched(trace) => self.handle_mismatch(&block, was_certified, trace),
+            ExecutionOutcome::Mismatched(trace) => self.divergence.handle_mismatch(
+                &mut self.context,
+                &self.protocol,
+                &self.equivocation,
+                &block,
+                was_certified,
+                trace,
+            ),
             ExecutionOutcome::Invalid { reason } => {
                 self.context.emit_report(Report::InvalidBlock {
                     height: id.height,
@@ -143,27 +163,6 @@ impl Core {
         }
         if !has_matched && was_certified {
             self.start_state_sync(StateSyncReason::Diverged, id.height);
-        }
-    }
-
-    fn evaluate_block(&mut self, block: &Block, outcome: &ExecutionOutcome) {
-        let proposal =
-            self.protocol.proposals.find_proposal(self.protocol.rules.get_view(), block.get_height());
-        let is_proposed = proposal.is_some_and(|proposal| proposal.block_hash == block.get_hash())
-            && block.get_height() > self.protocol.rules.get_base().height;
-        match outcome {
-            ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. } => {
-                self.record_block_size(block)
-            }
-            ExecutionOutcome::Invalid { .. } if is_proposed => {
-                self.record_offence(self.protocol.get_view_sequencer(&self.context), ComplaintReason::Lying)
-            }
-            // An honest sequencer's execution, or this node's, can be faulty too.
-            ExecutionOutcome::Mismatched(_) if is_proposed => {
-                self.record_suspicion(ComplaintReason::Lying);
-                self.object_to_view(ComplaintReason::Lying);
-            }
-            _ => {}
         }
     }
 
@@ -215,7 +214,7 @@ impl Core {
         self.protocol.executor.abandon_requests();
         self.protocol.tree.install_checkpoint(header);
         self.replay.reset_progress();
-        self.record_backlog_end();
+        self.replay.record_backlog_end(&self.protocol);
         self.protocol.last_finalized_us = self.context.clock.get_now_us();
         self.accept_certificate(&certificate);
     }

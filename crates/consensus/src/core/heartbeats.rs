@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{NodeIndex, Role};
 
-use super::Core;
+use super::{Context, Core, ProtocolState};
 use crate::{Message, Recipients};
 
 /// About this many verifiers answer each heartbeat of a lagging sequencer.
@@ -35,50 +35,34 @@ pub(super) struct Heartbeats {
     followers: BTreeMap<NodeIndex, Follower>,
 }
 
-impl Core {
-    pub(super) fn send_heartbeat(&mut self) {
-        if self
-            .context
-            .clock
-            .poll_periodic(&mut self.heartbeats.send_us, self.context.config.heartbeat_interval_us)
-        {
+impl Heartbeats {
+    pub fn send_heartbeat(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        if context.clock.poll_periodic(&mut self.send_us, context.config.heartbeat_interval_us) {
             let heartbeat = Message::Heartbeat {
-                view: self.protocol.rules.get_view(),
-                certified_height: self.protocol.get_certified_height(),
+                view: protocol.rules.get_view(),
+                certified_height: protocol.get_certified_height(),
             };
-            self.context.outbox.send(Recipients::All, heartbeat);
-        }
-    }
-
-    pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
-        if self.context.committee.is_sequencer(from) {
-            let heartbeat =
-                LeadingHeartbeat { view, certified_height, arrival_us: self.context.clock.get_now_us() };
-            self.heartbeats.leading.entry(from).or_insert(heartbeat);
-            let (is_leading, now_us) =
-                (from == self.protocol.get_view_sequencer(&self.context), self.context.clock.get_now_us());
-            // A leader's heartbeats queue behind its blocks, and under overload anybody's wait for the processor.
-            let is_delay_expected = is_leading || self.is_overloaded();
-            if self.context.role == Role::Verifier
-                && self.monitor.links.record_heartbeat(from, is_delay_expected, now_us)
-                && is_leading
-            {
-                self.overdue.reports.restart_timers(now_us);
-            }
-            self.inform_lagging_sequencer(from, view, certified_height);
+            context.outbox.send(Recipients::All, heartbeat);
         }
     }
 
     /// A leader could otherwise keep the standbys too far behind to take over. Verifiers share the work by stake.
-    fn inform_lagging_sequencer(&mut self, sequencer: NodeIndex, view: u64, certified_height: u64) {
-        let (own_view, own_height) = (self.protocol.rules.get_view(), self.protocol.get_certified_height());
+    fn inform_lagging_sequencer(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        sequencer: NodeIndex,
+        view: u64,
+        certified_height: u64,
+    ) {
+        let (own_view, own_height) = (protocol.rules.get_view(), protocol.get_certified_height());
         let (stake, total_stake) =
-            (self.context.committee.get_stake(self.context.node), self.context.committee.get_total_stake());
-        let follower = self.heartbeats.followers.entry(sequencer).or_insert_with(|| Follower {
+            (context.committee.get_stake(context.node), context.committee.get_total_stake());
+        let follower = self.followers.entry(sequencer).or_insert_with(|| Follower {
             view: 0,
             certified_height: 0,
-            credit: u128::from(total_stake) * u128::from(self.context.node)
-                / self.context.committee.get_id_limit() as u128,
+            credit: u128::from(total_stake) * u128::from(context.node)
+                / context.committee.get_id_limit() as u128,
         });
         let is_lagging = view < follower.view || certified_height < follower.certified_height;
         (follower.view, follower.certified_height) = (own_view, own_height);
@@ -87,24 +71,50 @@ impl Core {
         }
         if follower.credit >= total_stake.into() {
             follower.credit %= u128::from(total_stake);
-            self.protocol.send_certificates(&mut self.context, Recipients::Node(sequencer));
+            protocol.send_certificates(context, Recipients::Node(sequencer));
         }
     }
 
     /// A heartbeat that is ahead has usually only overtaken the next certificate. If every node asked at once,
     /// the answers would cost a sequencer more than its blocks do. See `journal/large-clusters.md`.
-    pub(super) fn request_missed_certificates(&mut self) {
-        let (view, certified_height) = (self.protocol.rules.get_view(), self.protocol.get_certified_height());
-        let (progress_us, delay_us) =
-            (self.protocol.view.progress_us, self.context.config.resend_interval_us / 2);
-        self.heartbeats.leading.retain(|sequencer, heartbeat| {
+    pub fn request_missed_certificates(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let (view, certified_height) = (protocol.rules.get_view(), protocol.get_certified_height());
+        let (progress_us, delay_us) = (protocol.view.progress_us, context.config.resend_interval_us / 2);
+        self.leading.retain(|sequencer, heartbeat| {
             let is_ahead = heartbeat.view > view || heartbeat.certified_height > certified_height;
-            let is_due = is_ahead
-                && self.context.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
+            let is_due =
+                is_ahead && context.clock.poll_deadline(heartbeat.arrival_us.max(progress_us) + delay_us);
             if is_due {
-                self.context.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
+                context.outbox.send(Recipients::Node(*sequencer), Message::CertificatesRequest);
             }
             is_ahead && !is_due
         });
+    }
+}
+
+impl Core {
+    pub(super) fn handle_heartbeat(&mut self, from: NodeIndex, view: u64, certified_height: u64) {
+        if self.context.committee.is_sequencer(from) {
+            let heartbeat =
+                LeadingHeartbeat { view, certified_height, arrival_us: self.context.clock.get_now_us() };
+            self.heartbeats.leading.entry(from).or_insert(heartbeat);
+            let (is_leading, now_us) =
+                (from == self.protocol.get_view_sequencer(&self.context), self.context.clock.get_now_us());
+            // A leader's heartbeats queue behind its blocks, and under overload anybody's wait for the processor.
+            let is_delay_expected = is_leading || self.monitor.is_overloaded(&self.context);
+            if self.context.role == Role::Verifier
+                && self.monitor.links.record_heartbeat(from, is_delay_expected, now_us)
+                && is_leading
+            {
+                self.overdue.restart_timers(now_us);
+            }
+            self.heartbeats.inform_lagging_sequencer(
+                &mut self.context,
+                &self.protocol,
+                from,
+                view,
+                certified_height,
+            );
+        }
     }
 }

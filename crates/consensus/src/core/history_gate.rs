@@ -6,8 +6,8 @@
 use attestlog_types::record::{DiskCondition, Record, RecoveredState};
 use bytes::Bytes;
 
-use super::Core;
-use crate::Action;
+use super::{Context, Core, ProtocolState};
+use crate::{Action, CoreConfig};
 
 /// The key of the gate's `Record::Safety`. An intact disk without that record is a first disk, or one of release
 /// 0.1.0, and its gate is open: an upgrade is a restart, which must not stop the log.
@@ -38,6 +38,60 @@ fn create_record(value: &'static [u8]) -> Record {
     Record::Safety { key: GATE_KEY, value: Bytes::from_static(value) }
 }
 
+impl HistoryGate {
+    pub fn new(config: &CoreConfig, recovered: &RecoveredState) -> Self {
+        match Core::is_stored_gate_closed(recovered) {
+            _ if !config.has_history_gate => Self::Open,
+            true => Self::AwaitingHandshake,
+            false if recovered.disk == DiskCondition::Intact => Self::Open,
+            false => Self::Revoking,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        *self == Self::Open
+    }
+
+    pub fn is_checking(&self) -> bool {
+        *self == Self::Checking
+    }
+
+    /// Must follow `advance_verifier`. Any safety record resets the disk's condition, so a verifier's
+    /// amnesia has to be in the journal before the gate's record.
+    pub fn advance(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let was_opened = matches!(*self, Self::Persisting { .. } | Self::Open);
+        let has_lost_data = context.config.has_history_gate && protocol.rules.get_record().is_amnesiac;
+        if *self == Self::Revoking || (was_opened && has_lost_data) {
+            context.outbox.sync_records(vec![create_record(CLOSED_VALUE)]);
+            *self = Self::AwaitingHandshake;
+        }
+        if *self == Self::AwaitingHandshake && protocol.is_handshake_complete() && !has_lost_data {
+            // Not the height of the lock, whose finality may need this node's vote.
+            *self = Self::AwaitingBlocks { min_height: protocol.get_certified_height() };
+        }
+        match *self {
+            Self::AwaitingBlocks { min_height }
+                if protocol.state_sync.is_none() && protocol.tree.get_final_height() >= min_height =>
+            {
+                context.outbox.actions.push(Action::CheckHistory);
+                *self = Self::Checking;
+            }
+            Self::Persisting { sequence } if context.outbox.is_persisted(sequence) => {
+                *self = Self::Open;
+            }
+            _ => {}
+        }
+    }
+
+    /// The sync also covers the replayed blocks, which the check counted as held.
+    pub fn handle_history_checked(&mut self, context: &mut Context) {
+        if self.is_checking() {
+            let sequence = context.outbox.sync_records(vec![create_record(OPEN_VALUE)]);
+            *self = Self::Persisting { sequence };
+        }
+    }
+}
+
 impl Core {
     pub(crate) fn create_closed_gate_record() -> Record {
         create_record(CLOSED_VALUE)
@@ -46,65 +100,5 @@ impl Core {
     /// Returns whether the node of the disk `recovered` has lost data, and has not passed its gate since.
     pub fn is_stored_gate_closed(recovered: &RecoveredState) -> bool {
         recovered.safety.get(&GATE_KEY).is_some_and(|value| value != OPEN_VALUE)
-    }
-
-    pub(super) fn restore_history_gate(&mut self, recovered: &RecoveredState) {
-        if !self.context.config.has_history_gate {
-            return;
-        }
-        self.history_gate = match Self::is_stored_gate_closed(recovered) {
-            true => HistoryGate::AwaitingHandshake,
-            false if recovered.disk == DiskCondition::Intact => HistoryGate::Open,
-            false => HistoryGate::Revoking,
-        };
-    }
-
-    pub(super) fn is_history_gate_open(&self) -> bool {
-        self.history_gate == HistoryGate::Open
-    }
-
-    pub(super) fn is_checking_history(&self) -> bool {
-        self.history_gate == HistoryGate::Checking
-    }
-
-    /// Must follow `advance_verifier`. Any safety record resets the disk's condition, so a verifier's
-    /// amnesia has to be in the journal before the gate's record.
-    pub(super) fn advance_history_gate(&mut self) {
-        let was_opened = matches!(self.history_gate, HistoryGate::Persisting { .. } | HistoryGate::Open);
-        let has_lost_data =
-            self.context.config.has_history_gate && self.protocol.rules.get_record().is_amnesiac;
-        if self.history_gate == HistoryGate::Revoking || (was_opened && has_lost_data) {
-            self.context.outbox.sync_records(vec![Self::create_closed_gate_record()]);
-            self.history_gate = HistoryGate::AwaitingHandshake;
-        }
-        if self.history_gate == HistoryGate::AwaitingHandshake
-            && self.protocol.is_handshake_complete()
-            && !has_lost_data
-        {
-            // Not the height of the lock, whose finality may need this node's vote.
-            self.history_gate =
-                HistoryGate::AwaitingBlocks { min_height: self.protocol.get_certified_height() };
-        }
-        match self.history_gate {
-            HistoryGate::AwaitingBlocks { min_height }
-                if self.protocol.state_sync.is_none()
-                    && self.protocol.tree.get_final_height() >= min_height =>
-            {
-                self.context.outbox.actions.push(Action::CheckHistory);
-                self.history_gate = HistoryGate::Checking;
-            }
-            HistoryGate::Persisting { sequence } if self.context.outbox.is_persisted(sequence) => {
-                self.history_gate = HistoryGate::Open;
-            }
-            _ => {}
-        }
-    }
-
-    /// The sync also covers the replayed blocks, which the check counted as held.
-    pub(super) fn handle_history_checked(&mut self) {
-        if self.is_checking_history() {
-            let sequence = self.context.outbox.sync_records(vec![create_record(OPEN_VALUE)]);
-            self.history_gate = HistoryGate::Persisting { sequence };
-        }
     }
 }

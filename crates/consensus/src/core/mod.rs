@@ -34,17 +34,19 @@ use attestlog_types::record::RecoveredState;
 use attestlog_types::{Membership, NodeIndex, Role};
 
 use crate::block_tree::BlockId;
+use crate::safety_store::SafetyWriter;
 use crate::{Action, CoreConfig, Input, Message, Recipients, StateSyncReason, Time};
+use collectors::SiteVerifiers;
 use complaints::LeaderMonitor;
 use context::Context;
 use divergence::DivergenceState;
 use equivocation::EquivocationDetector;
-use fetch::Fetcher;
+use fetch::{Fetcher, Urgency};
 use heartbeats::Heartbeats;
 use history_gate::HistoryGate;
 use overdue::OverdueState;
 use protocol::ProtocolState;
-use replay::Replay;
+use replay::{Replay, StateSyncNeeded};
 use restart::Handshake;
 use term::SequencerState;
 use timeouts::TimeoutCollector;
@@ -66,7 +68,7 @@ pub struct Core {
 
     sequencer: SequencerState,
     votes: VoteCollector,
-    site_verifiers: collectors::SiteVerifiers,
+    site_verifiers: SiteVerifiers,
     timeouts: TimeoutCollector,
 
     overdue: OverdueState,
@@ -91,15 +93,15 @@ impl Core {
         let mut core = Self {
             protocol: ProtocolState::new(&context, recovered.final_header),
             handshake: Handshake::new(nonce),
-            history_gate: HistoryGate::Open,
+            history_gate: HistoryGate::new(&context.config, &recovered),
             heartbeats: Heartbeats::default(),
             fetcher: Fetcher::default(),
             replay: Replay::new(context.node),
-            verifier: VerifierState::default(),
+            verifier: VerifierState::new(SafetyWriter::new(None), Vec::new()),
             monitor: LeaderMonitor::new(&context.config, context.committee.get_sequencers().len()),
             sequencer: SequencerState::new(&context.config),
             votes: VoteCollector::new(&context.committee),
-            site_verifiers: Default::default(),
+            site_verifiers: SiteVerifiers::default(),
             timeouts: TimeoutCollector::default(),
             overdue: OverdueState::default(),
             divergence: DivergenceState::default(),
@@ -108,7 +110,7 @@ impl Core {
             crash_injector: crate::faults::CrashInjector::new(context.config.faults.crash_point),
             context,
         };
-        core.restore_history_gate(&recovered);
+
         core.restore_state(recovered);
         core
     }
@@ -151,7 +153,9 @@ impl Core {
                 if self.context.role == Role::Verifier
                     && from == self.protocol.get_view_sequencer(&self.context)
                 {
-                    announced.into_iter().for_each(|vote| self.record_leader_lock(vote));
+                    announced.into_iter().for_each(|vote| {
+                        self.monitor.record_leader_lock(&self.context, &self.protocol, vote)
+                    });
                 } else if self.context.role == Role::Verifier {
                     self.return_certificates(lock_rank, certified_height);
                 }
@@ -168,14 +172,14 @@ impl Core {
                 self.monitor.latency.record_sync(sequence, self.context.clock.get_now_us());
             }
             Input::Executed(result) => self.handle_execution_result(result),
-            Input::PendingOperations(count) => self.sequencer.pending_operations = count,
+            Input::PendingOperations(count) => self.sequencer.set_pending_operations(count),
             Input::StateInstalled { header, certificate } => self.handle_state_installed(header, certificate),
             Input::StateDamaged => {
                 self.start_state_sync(StateSyncReason::Diverged, self.protocol.tree.get_final_height())
             }
             Input::MembershipChanged(membership) => self.handle_membership(membership),
-            Input::HistoryChecked => self.handle_history_checked(),
-            Input::EndTerm => self.sequencer.is_shutting_down = true,
+            Input::HistoryChecked => self.history_gate.handle_history_checked(&mut self.context),
+            Input::EndTerm => self.sequencer.start_shutdown(),
         }
     }
 
@@ -187,9 +191,13 @@ impl Core {
             Message::Certificate(certificate) => self.handle_certificate(from, certificate),
             Message::TermEnding { view } => self.protocol.handle_term_ending(&self.context, from, view),
             Message::EndTerm { view, lock } => self.handle_end_term(from, view, lock),
-            Message::BlockingTimeouts(timeouts) => self.handle_blocking_timeouts(&timeouts),
+            Message::BlockingTimeouts(timeouts) => {
+                self.verifier.handle_blocking_timeouts(&self.context, &self.protocol, &timeouts)
+            }
             Message::Handover(handover) => self.accept_handover(from, handover),
-            Message::TipsRequest { view } => self.handle_tips_request(from, view),
+            Message::TipsRequest { view } => {
+                self.verifier.handle_tips_request(&self.context, &self.protocol, from, view)
+            }
             Message::Heartbeat { view, certified_height } => {
                 self.handle_heartbeat(from, view, certified_height)
             }
@@ -197,20 +205,39 @@ impl Core {
                 self.protocol.send_certificates(&mut self.context, Recipients::Node(from))
             }
             Message::Certificates(certificates) => self.accept_certificates(from, *certificates),
-            Message::HandshakeRequest { nonce } => self.handle_handshake_request(from, nonce),
+            Message::HandshakeRequest { nonce } => {
+                restart::handle_handshake_request(&mut self.context, &self.protocol, from, nonce)
+            }
             Message::HandshakeReply(reply) => self.handle_handshake_reply(from, *reply),
             Message::BlockRequest { height, block_hash } => {
-                self.handle_block_request(from, BlockId { height, hash: block_hash });
+                fetch::handle_block_request(
+                    &mut self.context,
+                    &self.protocol,
+                    from,
+                    BlockId { height, hash: block_hash },
+                );
             }
-            Message::Block(block) => self.handle_fetched_block(Some(from), block),
+            Message::Block(block) => self.fetcher.handle_block(&mut self.protocol, Some(from), block),
             Message::ChainRequest { height, block_hash, max_blocks } => {
-                self.handle_chain_request(from, BlockId { height, hash: block_hash }, max_blocks);
+                fetch::handle_chain_request(
+                    &mut self.context,
+                    &self.protocol,
+                    from,
+                    BlockId { height, hash: block_hash },
+                    max_blocks,
+                );
             }
-            Message::Chain(blocks) => {
-                blocks.into_iter().for_each(|block| self.handle_fetched_block(Some(from), block))
-            }
+            Message::Chain(blocks) => blocks
+                .into_iter()
+                .for_each(|block| self.fetcher.handle_block(&mut self.protocol, Some(from), block)),
             Message::FinalBlocksRequest { from_height, max_blocks } => {
-                self.handle_final_blocks_request(from, from_height, max_blocks);
+                replay::handle_final_blocks_request(
+                    &mut self.context,
+                    &self.protocol,
+                    from,
+                    from_height,
+                    max_blocks,
+                );
             }
             Message::FinalBlocks { blocks, proof } => self.handle_final_blocks(from, blocks, &proof),
             Message::BlocksUnavailable { from_height, final_height } => {
@@ -224,19 +251,29 @@ impl Core {
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
-            Message::Ping { sent_us, is_nearest } => self.handle_ping(from, sent_us, is_nearest),
+            Message::Ping { sent_us, is_nearest } => {
+                self.site_verifiers.handle_ping(&mut self.context, from, sent_us, is_nearest)
+            }
             Message::Pong { sent_us } => {
                 self.monitor.links.record_pong(from, sent_us, self.context.clock.get_now_us())
             }
             Message::Skip(certificate) => self.protocol.handle_skip_certificate(&self.context, certificate),
-            Message::Overdue { view, envelope } => self.handle_overdue_envelope(from, view, envelope),
+            Message::Overdue { view, envelope } => self.overdue.handle_overdue_envelope(
+                &mut self.context,
+                &mut self.protocol,
+                from,
+                view,
+                envelope,
+            ),
             Message::Complaint(complaint) if is_to_sequencer => {
                 self.protocol.handle_complaint(&mut self.context, from, complaint)
             }
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
-            Message::Dissent(dissent) if is_to_sequencer => self.handle_dissent(from, *dissent),
+            Message::Dissent(dissent) if is_to_sequencer => {
+                self.divergence.handle_dissent(&self.context, &mut self.protocol, from, *dissent)
+            }
             Message::Vote { .. }
             | Message::Timeout(_)
             | Message::Tips { .. }
@@ -254,30 +291,35 @@ impl Core {
                 .poll_deadline(self.context.clock.get_now_us() + self.context.config.max_progress_timeout_us);
             return;
         }
-        self.advance_handshake();
+        self.handshake.advance(&mut self.context, &mut self.protocol);
         if self.context.role == Role::Sequencer {
             self.admit_unproven_timeouts();
-            self.advance_investigation();
+            self.divergence.advance_investigation(&mut self.context, &mut self.protocol, &self.equivocation);
             self.advance_term();
         }
         // Verifiers would time out of the first view of a joining sequencer that they had not heard.
         if self.context.membership.own.role == Role::Sequencer {
-            self.send_heartbeat();
-            self.search_overdue_envelope();
+            self.heartbeats.send_heartbeat(&mut self.context, &self.protocol);
+            self.overdue.search_overdue_envelope(&mut self.context, &mut self.protocol, &mut self.divergence);
         }
         self.finalize_blocks();
         self.schedule_execution();
         if self.context.role == Role::Verifier {
-            self.recheck_relayed_envelopes();
-            self.advance_monitor();
+            self.overdue.recheck_relayed_envelopes(&mut self.context, &mut self.protocol);
+            self.monitor.advance(&mut self.context, &self.protocol, &self.overdue);
             self.advance_verifier();
         } else if self.context.membership.own.role == Role::Verifier {
-            self.advance_guest_verifier();
+            self.verifier.advance_as_guest(&mut self.context, &mut self.protocol, &mut self.monitor);
         }
-        self.advance_history_gate();
-        self.advance_fetcher();
-        self.advance_replay();
-        self.request_missed_certificates();
+        self.history_gate.advance(&mut self.context, &self.protocol);
+        let urgency = self.get_urgency();
+        self.fetcher.advance(&mut self.context, &mut self.protocol, &self.sequencer, &urgency);
+        if let Err(StateSyncNeeded { min_height }) =
+            self.replay.advance(&mut self.context, &mut self.protocol, &urgency)
+        {
+            self.start_state_sync(StateSyncReason::Behind, min_height);
+        }
+        self.heartbeats.request_missed_certificates(&mut self.context, &self.protocol);
         self.resend_when_stalled();
         self.collect_garbage();
     }

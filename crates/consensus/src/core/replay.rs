@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use attestlog_types::{Block, FinalityProof, Header, NodeIndex, Role};
 
-use super::Core;
+use super::ended_epochs::{anchor_replay, select_verifiable_range};
+use super::{Context, Core, ProtocolState, Urgency};
 use crate::block_tree::{REPLAY_WINDOW_BLOCKS, RETAINED_DEPTH, Verdict, get_block_id, get_parent_id};
-use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients, StateSyncReason};
+use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
 
 /// A gap longer than this is not explained by blocks in transit.
 const MAX_TRANSIT_BLOCKS: u64 = 16;
@@ -17,6 +18,11 @@ const SCAN_INTERVAL_US: u64 = 5_000;
 /// How long a peer gets no request after it lacked a range, and after it timed out or lied.
 const LACKING_PEER_DELAY_US: u64 = 50_000;
 const FAULTY_PEER_DELAY_US: u64 = 5_000_000;
+
+/// The missing blocks cannot be replayed, or a download of a state of at least `min_height` costs less.
+pub(super) struct StateSyncNeeded {
+    pub min_height: u64,
+}
 
 #[derive(Debug)]
 struct RangeRequest {
@@ -128,241 +134,258 @@ impl Replay {
         let end = heights.end.min(next_start.unwrap_or(u64::MAX)).min(heights.start + self.range_length);
         (heights.start < end).then_some(heights.start..end)
     }
-}
 
-impl Core {
-    pub(super) fn advance_replay(&mut self) {
-        if self.protocol.state_sync.is_some()
-            || self.protocol.get_certified_height() <= self.protocol.tree.get_final_height()
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        protocol: &mut ProtocolState,
+        urgency: &Urgency,
+    ) -> Result<(), StateSyncNeeded> {
+        if protocol.state_sync.is_some()
+            || protocol.get_certified_height() <= protocol.tree.get_final_height()
         {
-            return self.replay.reset_progress();
+            self.reset_progress();
+            return Ok(());
         }
         // On the good path the only certified blocks above the final one are those being executed.
-        let next_height = self.protocol.tree.get_final_height() + 1;
-        let is_executing_only = self.protocol.get_certified_height() < next_height + MAX_TRANSIT_BLOCKS
-            && (next_height..=self.protocol.get_certified_height())
-                .all(|height| self.protocol.tree.get_certified_node(height).is_some());
-        if is_executing_only || !self.context.clock.poll_periodic(&mut self.replay.scan_us, SCAN_INTERVAL_US)
-        {
-            return;
+        let next_height = protocol.tree.get_final_height() + 1;
+        let is_executing_only = protocol.get_certified_height() < next_height + MAX_TRANSIT_BLOCKS
+            && (next_height..=protocol.get_certified_height())
+                .all(|height| protocol.tree.get_certified_node(height).is_some());
+        if is_executing_only || !context.clock.poll_periodic(&mut self.scan_us, SCAN_INTERVAL_US) {
+            return Ok(());
         }
-        if !self.anchor_replay() || self.is_state_sync_cheaper() {
-            return self.start_state_sync(StateSyncReason::Behind, next_height);
+        if !anchor_replay(context, protocol) || self.is_state_sync_cheaper(context, protocol) {
+            return Err(StateSyncNeeded { min_height: next_height });
         }
-        self.replay.expire_requests(self.context.clock.get_now_us());
-        self.request_certified_header();
-        let (gaps, range_length) = (self.list_gaps().into_iter(), self.replay.range_length);
-        let gaps: Vec<_> = gaps.filter_map(|gap| self.select_verifiable_range(gap, range_length)).collect();
-        if gaps.first().is_some_and(|gap| self.poll_first_gap(gap.start)) {
-            self.hedge_request(gaps[0].start);
-            self.request_gaps(gaps);
+        self.expire_requests(context.clock.get_now_us());
+        self.request_certified_header(context, protocol);
+        let (gaps, range_length) = (list_gaps(context, protocol).into_iter(), self.range_length);
+        let gaps: Vec<_> =
+            gaps.filter_map(|gap| select_verifiable_range(context, protocol, gap, range_length)).collect();
+        if gaps.first().is_some_and(|gap| self.poll_first_gap(context, protocol, urgency, gap.start)) {
+            self.hedge_request(context, protocol, urgency, gaps[0].start);
+            self.request_gaps(context, protocol, gaps)?;
         }
+        Ok(())
     }
 
-    pub(super) fn record_backlog_end(&mut self) {
-        self.replay.backlog_end = Some(*self.get_highest_certified_header());
-        self.replay.backlog_end_height = self.protocol.get_certified_height();
+    pub fn record_backlog_end(&mut self, protocol: &ProtocolState) {
+        self.backlog_end = Some(*self.get_highest_certified_header(protocol));
+        self.backlog_end_height = protocol.get_certified_height();
     }
 
-    fn get_highest_certified_header(&self) -> &Header {
-        let buffered =
-            self.protocol.tree.iter_certified_nodes().next_back().map(|node| node.block.get_header());
-        let header = buffered.unwrap_or(self.protocol.tree.get_final_header());
-        self.replay.fetched_header.as_ref().filter(|fetched| fetched.height > header.height).unwrap_or(header)
+    fn get_highest_certified_header<'a>(&'a self, protocol: &'a ProtocolState) -> &'a Header {
+        let buffered = protocol.tree.iter_certified_nodes().next_back().map(|node| node.block.get_header());
+        let header = buffered.unwrap_or(protocol.tree.get_final_header());
+        self.fetched_header.as_ref().filter(|fetched| fetched.height > header.height).unwrap_or(header)
     }
 
     /// A certificate has no entry count, and a stalled log sends no proposal that has one. The cost of the
     /// replay is then unknown until a block near the certified height has been fetched.
-    fn request_certified_header(&mut self) {
-        let min_height = self.protocol.get_certified_height().saturating_sub(RETAINED_DEPTH);
-        let is_needed = self.context.config.state_sync_threshold.is_some()
-            && self.protocol.tree.get_final_height() >= self.replay.backlog_end_height
-            && self.get_highest_certified_header().height < min_height
-            && self.replay.requests.values().all(|request| request.heights.end <= min_height);
-        let Some(peer) = self.iter_idle_peers().find(|peer| is_needed && self.is_preferred_peer(*peer))
+    fn request_certified_header(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let min_height = protocol.get_certified_height().saturating_sub(RETAINED_DEPTH);
+        let is_needed = context.config.state_sync_threshold.is_some()
+            && protocol.tree.get_final_height() >= self.backlog_end_height
+            && self.get_highest_certified_header(protocol).height < min_height
+            && self.requests.values().all(|request| request.heights.end <= min_height);
+        let Some(peer) = self
+            .iter_idle_peers(context)
+            .find(|peer| is_needed && self.is_preferred_peer(context, protocol, *peer))
         else {
             return;
         };
-        if self
-            .context
-            .clock
-            .poll_periodic(&mut self.replay.header_request_us, self.context.config.resend_interval_us)
-        {
+        if context.clock.poll_periodic(&mut self.header_request_us, context.config.resend_interval_us) {
             // Peers may still be executing the newest certified blocks.
-            let height = self.protocol.get_certified_height() - MAX_TRANSIT_BLOCKS;
-            self.request_range(peer, height..height + 1);
+            let height = protocol.get_certified_height() - MAX_TRANSIT_BLOCKS;
+            self.request_range(context, protocol, peer, height..height + 1);
         }
     }
 
-    fn is_state_sync_cheaper(&self) -> bool {
-        let Some(threshold) = self.context.config.state_sync_threshold else { return false };
-        let final_header = self.protocol.tree.get_final_header();
-        let base = self.replay.backlog_end.as_ref().filter(|header| header.height > final_header.height);
-        let head = self.get_highest_certified_header();
+    fn is_state_sync_cheaper(&self, context: &Context, protocol: &ProtocolState) -> bool {
+        let Some(threshold) = context.config.state_sync_threshold else { return false };
+        let final_header = protocol.tree.get_final_header();
+        let base = self.backlog_end.as_ref().filter(|header| header.height > final_header.height);
+        let head = self.get_highest_certified_header(protocol);
         // A node that gets no proposals always trails by its fetch delay, and another download would not change that.
-        let is_trailing = self.replay.backlog_end.is_some()
-            && head.timestamp_us
-                < final_header.timestamp_us.saturating_add(self.context.config.replay_timeout_us);
+        let is_trailing = self.backlog_end.is_some()
+            && head.timestamp_us < final_header.timestamp_us.saturating_add(context.config.replay_timeout_us);
         !is_trailing
-            && threshold.is_exceeded(base.unwrap_or(final_header), head, self.context.genesis.account_count)
-    }
-
-    /// Returns the missing certified heights, up to where the buffer of unexecuted blocks is full.
-    fn list_gaps(&self) -> Vec<Range<u64>> {
-        let mut next_height = self.protocol.tree.get_final_height() + 1;
-        let end_height = (self.protocol.get_certified_height() + 1).min(next_height + REPLAY_WINDOW_BLOCKS);
-        let (mut gaps, mut entry_count) = (Vec::new(), 0);
-        for node in
-            self.protocol.tree.iter_certified_nodes().take_while(|node| node.block.get_height() < end_height)
-        {
-            let header = node.block.get_header();
-            gaps.extend((next_height < header.height).then_some(next_height..header.height));
-            next_height = header.height + 1;
-            if node.verdict != Verdict::Matched {
-                entry_count += u64::from(header.entry_count);
-            }
-            if entry_count > self.context.config.max_replay_buffer_entries {
-                return gaps;
-            }
-        }
-        gaps.extend((next_height < end_height).then_some(next_height..end_height));
-        gaps
+            && threshold.is_exceeded(base.unwrap_or(final_header), head, context.genesis.account_count)
     }
 
     /// Returns whether the gap at `height` has lasted too long for the block to be in transit.
-    fn poll_first_gap(&mut self, height: u64) -> bool {
-        let is_urgent = !self.protocol.is_ready(&self.context)
-            || self.poll_urgency(height)
-            || self.protocol.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
-        let delay_us = if is_urgent { 0 } else { self.get_transit_delay_us(height) };
-        self.replay.first_gap.take_if(|gap| gap.height != height);
-        let since_us = self.context.clock.get_now_us();
+    fn poll_first_gap(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        urgency: &Urgency,
+        height: u64,
+    ) -> bool {
+        let is_urgent = !protocol.is_ready(context)
+            || urgency.poll_height(context, protocol, height)
+            || protocol.get_certified_height() >= height + MAX_TRANSIT_BLOCKS;
+        let delay_us = if is_urgent { 0 } else { urgency.get_transit_delay_us(context, protocol, height) };
+        self.first_gap.take_if(|gap| gap.height != height);
+        let since_us = context.clock.get_now_us();
         let new_gap =
             FirstGap { height, since_us, failed_peers: BTreeSet::new(), pruned_peers: BTreeSet::new() };
-        self.context.clock.poll_deadline(self.replay.first_gap.get_or_insert(new_gap).since_us + delay_us)
+        context.clock.poll_deadline(self.first_gap.get_or_insert(new_gap).since_us + delay_us)
     }
 
-    fn request_gaps(&mut self, gaps: Vec<Range<u64>>) {
+    fn request_gaps(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        gaps: Vec<Range<u64>>,
+    ) -> Result<(), StateSyncNeeded> {
         let first_height = gaps[0].start;
         for gap in gaps {
-            while let Some(heights) = self.replay.find_unrequested(gap.clone()) {
+            while let Some(heights) = self.find_unrequested(gap.clone()) {
                 let peer = if heights.start == first_height {
-                    self.choose_peer_for_first_gap()
+                    self.choose_peer_for_first_gap(context, protocol)?
                 } else {
-                    let has_capacity = self.replay.requests.len() < self.context.config.max_replay_requests;
-                    self.iter_idle_peers().find(|peer| has_capacity && self.is_preferred_peer(*peer))
+                    let has_capacity = self.requests.len() < context.config.max_replay_requests;
+                    self.iter_idle_peers(context)
+                        .find(|peer| has_capacity && self.is_preferred_peer(context, protocol, *peer))
                 };
-                let Some(peer) = peer else { return };
-                self.request_range(peer, heights);
+                let Some(peer) = peer else { return Ok(()) };
+                self.request_range(context, protocol, peer, heights);
             }
         }
+        Ok(())
     }
 
     /// Iterates round-robin over the peers that have no request.
-    fn iter_idle_peers(&self) -> impl Iterator<Item = NodeIndex> {
-        let (nodes, last_peer) = (self.context.committee.get_nodes(), self.replay.last_peer);
+    fn iter_idle_peers(&self, context: &Context) -> impl Iterator<Item = NodeIndex> {
+        let (nodes, last_peer) = (context.committee.get_nodes(), self.last_peer);
         let later_peers = nodes.clone().filter(move |peer| *peer > last_peer);
         let peers = later_peers.chain(nodes.filter(move |peer| *peer <= last_peer));
-        peers.filter(|peer| *peer != self.context.node && !self.replay.requests.contains_key(peer))
+        peers.filter(|peer| *peer != context.node && !self.requests.contains_key(peer))
     }
 
     /// Spares the view's sequencer, whose bandwidth the live blocks need, and observers, which serve reads.
-    fn is_preferred_peer(&self, peer: NodeIndex) -> bool {
-        self.context.peers.is_connected(peer)
-            && peer != self.protocol.get_view_sequencer(&self.context)
-            && !self.context.committee.get_observers().contains(&peer)
-            && self
-                .replay
-                .retry_times_us
-                .get(&peer)
-                .is_none_or(|time| *time <= self.context.clock.get_now_us())
+    fn is_preferred_peer(&self, context: &Context, protocol: &ProtocolState, peer: NodeIndex) -> bool {
+        context.peers.is_connected(peer)
+            && peer != protocol.get_view_sequencer(context)
+            && !context.committee.get_observers().contains(&peer)
+            && self.retry_times_us.get(&peer).is_none_or(|time| *time <= context.clock.get_now_us())
     }
 
-    /// Tries every connected peer in turn. If all fail, starts a state sync or begins again.
-    fn choose_peer_for_first_gap(&mut self) -> Option<NodeIndex> {
-        let gap = self.replay.first_gap.as_ref()?;
-        let untried_peers = || self.iter_idle_peers().filter(|peer| !gap.failed_peers.contains(peer));
-        let peer = (untried_peers().find(|peer| self.is_preferred_peer(*peer)))
-            .or_else(|| untried_peers().find(|peer| self.context.peers.is_connected(*peer)));
-        if peer.is_some() || !self.replay.requests.is_empty() {
-            return peer;
+    /// Tries every connected peer in turn. If all fail, asks for a state sync or begins again.
+    fn choose_peer_for_first_gap(
+        &mut self,
+        context: &Context,
+        protocol: &ProtocolState,
+    ) -> Result<Option<NodeIndex>, StateSyncNeeded> {
+        let Some(gap) = &self.first_gap else { return Ok(None) };
+        let untried_peers = || self.iter_idle_peers(context).filter(|peer| !gap.failed_peers.contains(peer));
+        let peer = (untried_peers().find(|peer| self.is_preferred_peer(context, protocol, *peer)))
+            .or_else(|| untried_peers().find(|peer| context.peers.is_connected(*peer)));
+        if peer.is_some() || !self.requests.is_empty() {
+            return Ok(peer);
         }
-        if self.is_pruning_proven(&gap.pruned_peers) {
-            self.start_state_sync(StateSyncReason::Behind, gap.height);
-            return None;
+        if is_pruning_proven(context, &gap.pruned_peers) {
+            return Err(StateSyncNeeded { min_height: gap.height });
         }
         // Links between verifiers are dialled on demand, so an unconnected peer may be reachable.
         let unconnected_peer = untried_peers().next();
-        self.replay.first_gap.as_mut()?.failed_peers.clear();
-        self.replay.scan_us = self.context.clock.get_now_us() + LACKING_PEER_DELAY_US;
-        unconnected_peer
-    }
-
-    /// A sequencer in state sync cannot lead, so faulty peers alone must not be able to start one. A verifier
-    /// can hold so much stake that its peers are no blocking set.
-    fn is_pruning_proven(&self, pruned_peers: &BTreeSet<NodeIndex>) -> bool {
-        let stake = self.context.sum_stake(pruned_peers.iter().copied());
-        self.context.committee.is_blocking(stake)
-            || (!pruned_peers.is_empty()
-                && self
-                    .context
-                    .committee
-                    .is_quorum(stake + self.context.committee.get_stake(self.context.node)))
+        self.first_gap.iter_mut().for_each(|gap| gap.failed_peers.clear());
+        self.scan_us = context.clock.get_now_us() + LACKING_PEER_DELAY_US;
+        Ok(unconnected_peer)
     }
 
     /// A standby that waited for faulty peers to time out would be too far behind for its term.
-    fn hedge_request(&mut self, height: u64) {
-        let is_urgent = self.poll_urgency(height);
-        let covering = self.replay.requests.values().filter(|request| request.heights.contains(&height));
+    fn hedge_request(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        urgency: &Urgency,
+        height: u64,
+    ) {
+        let is_urgent = urgency.poll_height(context, protocol, height);
+        let covering = self.requests.values().filter(|request| request.heights.contains(&height));
         let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
-        let delay_us = self.context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
+        let delay_us = context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
         let (heights, is_late) =
-            (height..latest.heights.end, self.context.clock.get_now_us() >= latest.sent_us + delay_us);
-        if is_late
-            && (is_urgent || self.context.role == Role::Sequencer)
-            && self.protocol.is_ready(&self.context)
-        {
-            let leader = Some(self.protocol.get_view_sequencer(&self.context)).filter(|leader| {
-                is_urgent && *leader != self.context.node && !self.replay.requests.contains_key(leader)
-            });
-            let peer = leader.unwrap_or_else(|| self.context.sampler.draw_verifier(&self.context.committee));
-            if peer != self.context.node && !self.replay.requests.contains_key(&peer) {
-                self.request_range(peer, heights);
+            (height..latest.heights.end, context.clock.get_now_us() >= latest.sent_us + delay_us);
+        if is_late && (is_urgent || context.role == Role::Sequencer) && protocol.is_ready(context) {
+            let leader = Some(protocol.get_view_sequencer(context))
+                .filter(|leader| is_urgent && *leader != context.node && !self.requests.contains_key(leader));
+            let peer = leader.unwrap_or_else(|| context.sampler.draw_verifier(&context.committee));
+            if peer != context.node && !self.requests.contains_key(&peer) {
+                self.request_range(context, protocol, peer, heights);
             }
         }
     }
 
-    fn request_range(&mut self, peer: NodeIndex, heights: Range<u64>) {
-        let is_near_tip = self.protocol.get_certified_height() < heights.start + MAX_TRANSIT_BLOCKS;
-        let timeout_us = if is_near_tip {
-            self.context.config.fetch_delay_us
-        } else {
-            self.context.config.replay_timeout_us
-        };
+    fn request_range(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        peer: NodeIndex,
+        heights: Range<u64>,
+    ) {
+        let is_near_tip = protocol.get_certified_height() < heights.start + MAX_TRANSIT_BLOCKS;
+        let timeout_us =
+            if is_near_tip { context.config.fetch_delay_us } else { context.config.replay_timeout_us };
         let request = Message::FinalBlocksRequest {
             from_height: heights.start,
             max_blocks: (heights.end - heights.start) as u32,
         };
-        self.context.outbox.send(Recipients::Node(peer), request);
-        self.replay.last_peer = peer;
-        let sent_us = self.context.clock.get_now_us();
-        self.replay
-            .requests
-            .insert(peer, RangeRequest { heights, sent_us, deadline_us: sent_us + timeout_us });
+        context.outbox.send(Recipients::Node(peer), request);
+        self.last_peer = peer;
+        let sent_us = context.clock.get_now_us();
+        self.requests.insert(peer, RangeRequest { heights, sent_us, deadline_us: sent_us + timeout_us });
     }
+}
 
-    pub(super) fn handle_final_blocks_request(&mut self, to: NodeIndex, from_height: u64, max_blocks: u32) {
-        let final_height = self.protocol.tree.get_final_height();
-        if (1..=final_height).contains(&from_height) {
-            let max_blocks = max_blocks.clamp(1, MAX_FINAL_BLOCKS);
-            self.context.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
-        } else {
-            self.context
-                .outbox
-                .send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
+/// Returns the missing certified heights, up to where the buffer of unexecuted blocks is full.
+fn list_gaps(context: &Context, protocol: &ProtocolState) -> Vec<Range<u64>> {
+    let mut next_height = protocol.tree.get_final_height() + 1;
+    let end_height = (protocol.get_certified_height() + 1).min(next_height + REPLAY_WINDOW_BLOCKS);
+    let (mut gaps, mut entry_count) = (Vec::new(), 0);
+    for node in protocol.tree.iter_certified_nodes().take_while(|node| node.block.get_height() < end_height) {
+        let header = node.block.get_header();
+        gaps.extend((next_height < header.height).then_some(next_height..header.height));
+        next_height = header.height + 1;
+        if node.verdict != Verdict::Matched {
+            entry_count += u64::from(header.entry_count);
+        }
+        if entry_count > context.config.max_replay_buffer_entries {
+            return gaps;
         }
     }
+    gaps.extend((next_height < end_height).then_some(next_height..end_height));
+    gaps
+}
 
+/// A sequencer in state sync cannot lead, so faulty peers alone must not be able to start one. A verifier
+/// can hold so much stake that its peers are no blocking set.
+fn is_pruning_proven(context: &Context, pruned_peers: &BTreeSet<NodeIndex>) -> bool {
+    let stake = context.sum_stake(pruned_peers.iter().copied());
+    context.committee.is_blocking(stake)
+        || (!pruned_peers.is_empty()
+            && context.committee.is_quorum(stake + context.committee.get_stake(context.node)))
+}
+
+pub(super) fn handle_final_blocks_request(
+    context: &mut Context,
+    protocol: &ProtocolState,
+    to: NodeIndex,
+    from_height: u64,
+    max_blocks: u32,
+) {
+    let final_height = protocol.tree.get_final_height();
+    if (1..=final_height).contains(&from_height) {
+        let max_blocks = max_blocks.clamp(1, MAX_FINAL_BLOCKS);
+        context.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
+    } else {
+        context.outbox.send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
+    }
+}
+
+impl Core {
     /// A reply that arrives after its deadline is still used, so that a slow link makes progress.
     pub(super) fn handle_final_blocks(
         &mut self,
@@ -376,8 +399,8 @@ impl Core {
         let is_useful = self.protocol.state_sync.is_none()
             && last_id.height > final_height
             && first_height <= final_height + REPLAY_WINDOW_BLOCKS;
-        let has_higher_header =
-            self.protocol.state_sync.is_none() && last_id.height > self.get_highest_certified_header().height;
+        let has_higher_header = self.protocol.state_sync.is_none()
+            && last_id.height > self.replay.get_highest_certified_header(&self.protocol).height;
         let is_anchored = self.context.membership.epochs.check_anchor(proof.get_certified_header()).is_ok();
         if (is_useful || has_higher_header) && !is_anchored && !self.protocol.tree.is_certified(last_id) {
             return self.replay.reject_unlinked_reply(

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role, get_view_epoch};
 
-use super::Core;
+use super::{Context, Core, ProtocolState, VerifierState};
 use crate::handover::get_view_block;
 use crate::rules::{OwnSignature, SigningRules};
 use crate::safety_store::{SafetyWriter, StoredSafety};
@@ -25,6 +25,80 @@ impl Handshake {
     pub fn new(nonce: [u8; 32]) -> Self {
         Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0, observer_request_us: 0 }
     }
+
+    pub fn sum_replied_stake(&self, context: &Context, protocol: &ProtocolState) -> u64 {
+        let own_reply = can_answer_handshake(context, protocol).then_some(context.node);
+        context.sum_stake(self.replied_verifiers.iter().copied().chain(own_reply))
+    }
+
+    /// A verifier that operators recovered has forgotten its locks, and an observer can hold the only copy.
+    /// Unlike the other roles, observers send no certificate unless they are asked.
+    fn request_observer_certificates(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let record = protocol.rules.get_record();
+        let is_recovering = !record.is_amnesiac
+            && record.forgotten_view > 0
+            && protocol.rules.get_lock().view <= record.forgotten_view;
+        if is_recovering
+            && context.clock.poll_periodic(&mut self.observer_request_us, context.config.resend_interval_us)
+        {
+            for observer in context.committee.get_observers() {
+                context.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
+            }
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, protocol: &mut ProtocolState) {
+        self.request_observer_certificates(context, protocol);
+        if protocol.is_handshake_complete() {
+            return;
+        }
+        if context.committee.is_quorum(self.sum_replied_stake(context, protocol)) {
+            protocol.rules.complete_handshake(context.committee.is_verifier(context.node));
+            protocol.ready_height = Some(protocol.rules.get_lock().block.height);
+            protocol.view.failed_view_count = 0;
+        } else if context.clock.poll_periodic(&mut self.request_us, context.config.resend_interval_us) {
+            context
+                .committee
+                .get_verifiers()
+                .for_each(|verifier| self.send_request(context, protocol, verifier));
+        }
+    }
+
+    pub fn send_request(&self, context: &mut Context, protocol: &ProtocolState, peer: NodeIndex) {
+        let is_awaited = !protocol.is_handshake_complete()
+            && peer != context.node
+            && context.committee.is_verifier(peer)
+            && !self.replied_verifiers.contains(&peer);
+        if is_awaited {
+            context.outbox.send(Recipients::Node(peer), Message::HandshakeRequest { nonce: self.nonce });
+        }
+    }
+
+    pub fn restart(&mut self, protocol: &mut ProtocolState) {
+        *self = Self::new(NONCE_DOMAIN.hash_bytes(&self.nonce).0);
+        protocol.ready_height = None;
+    }
+}
+
+fn can_answer_handshake(context: &Context, protocol: &ProtocolState) -> bool {
+    context.role == Role::Verifier && !protocol.rules.get_record().is_amnesiac
+}
+
+pub(super) fn handle_handshake_request(
+    context: &mut Context,
+    protocol: &ProtocolState,
+    from: NodeIndex,
+    nonce: [u8; 32],
+) {
+    if can_answer_handshake(context, protocol) {
+        let reply = HandshakeReply::sign(
+            &context.committee,
+            &context.key,
+            nonce,
+            protocol.get_highest_certificates(),
+        );
+        context.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
+    }
 }
 
 impl Core {
@@ -43,8 +117,8 @@ impl Core {
             (DiskCondition::Intact, Ok(_)) => None,
         };
         let stored = decoded.unwrap_or_default();
-        self.verifier.writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
-        self.verifier.tips = stored.votes.tips;
+        let writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
+        self.verifier = VerifierState::new(writer, stored.votes.tips);
         self.protocol.rules =
             SigningRules::new(self.context.genesis.get_header().compute_hash(), stored.votes.record);
         #[cfg(feature = "fault-injection")]
@@ -69,76 +143,6 @@ impl Core {
             Some(reason) if membership.own.role == Role::Verifier => self.declare_amnesia(reason),
             _ if self.context.role == Role::Sequencer => self.replace_term(),
             _ => {}
-        }
-    }
-
-    fn can_answer_handshake(&self) -> bool {
-        self.context.role == Role::Verifier && !self.protocol.rules.get_record().is_amnesiac
-    }
-
-    pub(super) fn get_handshake_stake(&self) -> u64 {
-        let own_reply = self.can_answer_handshake().then_some(self.context.node);
-        self.context.sum_stake(self.handshake.replied_verifiers.iter().copied().chain(own_reply))
-    }
-
-    /// A verifier that operators recovered has forgotten its locks, and an observer can hold the only copy.
-    /// Unlike the other roles, observers send no certificate unless they are asked.
-    fn request_observer_certificates(&mut self) {
-        let record = self.protocol.rules.get_record();
-        let is_recovering = !record.is_amnesiac
-            && record.forgotten_view > 0
-            && self.protocol.rules.get_lock().view <= record.forgotten_view;
-        if is_recovering
-            && self.context.clock.poll_periodic(
-                &mut self.handshake.observer_request_us,
-                self.context.config.resend_interval_us,
-            )
-        {
-            for observer in self.context.committee.get_observers() {
-                self.context.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
-            }
-        }
-    }
-
-    pub(super) fn advance_handshake(&mut self) {
-        self.request_observer_certificates();
-        if self.protocol.is_handshake_complete() {
-            return;
-        }
-        if self.context.committee.is_quorum(self.get_handshake_stake()) {
-            self.protocol.rules.complete_handshake(self.context.committee.is_verifier(self.context.node));
-            self.protocol.ready_height = Some(self.protocol.rules.get_lock().block.height);
-            self.protocol.view.failed_view_count = 0;
-        } else if self
-            .context
-            .clock
-            .poll_periodic(&mut self.handshake.request_us, self.context.config.resend_interval_us)
-        {
-            self.context.committee.get_verifiers().for_each(|verifier| self.request_handshake(verifier));
-        }
-    }
-
-    pub(super) fn request_handshake(&mut self, peer: NodeIndex) {
-        let is_awaited = !self.protocol.is_handshake_complete()
-            && peer != self.context.node
-            && self.context.committee.is_verifier(peer)
-            && !self.handshake.replied_verifiers.contains(&peer);
-        if is_awaited {
-            self.context
-                .outbox
-                .send(Recipients::Node(peer), Message::HandshakeRequest { nonce: self.handshake.nonce });
-        }
-    }
-
-    pub(super) fn handle_handshake_request(&mut self, from: NodeIndex, nonce: [u8; 32]) {
-        if self.can_answer_handshake() {
-            let reply = HandshakeReply::sign(
-                &self.context.committee,
-                &self.context.key,
-                nonce,
-                self.protocol.get_highest_certificates(),
-            );
-            self.context.outbox.send(Recipients::Node(from), Message::HandshakeReply(Box::new(reply)));
         }
     }
 
@@ -186,15 +190,11 @@ impl Core {
         self.protocol.rules.declare_amnesia();
         self.context.outbox.discard_held_messages();
         self.verifier.reset_view();
-        self.restart_handshake();
+        self.monitor.reset_timestamp_timer();
+        self.handshake.restart(&mut self.protocol);
         // A joining verifier starts with an empty disk by design.
         if self.context.membership.is_member() {
             self.context.emit_report(Report::Amnesia { reason });
         }
-    }
-
-    pub(super) fn restart_handshake(&mut self) {
-        self.handshake = Handshake::new(NONCE_DOMAIN.hash_bytes(&self.handshake.nonce).0);
-        self.protocol.ready_height = None;
     }
 }

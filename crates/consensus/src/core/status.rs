@@ -2,9 +2,19 @@
 
 use attestlog_types::{Certificate, Header, Role};
 
-use super::Core;
 use super::term::Stage;
+use super::{Context, Core, ProtocolState};
 use crate::{CoreStatus, StallReason};
+
+/// Returns the first view that can still cut blocks.
+fn find_open_view(context: &Context, protocol: &ProtocolState) -> Option<u64> {
+    let is_open = |view: &u64| {
+        protocol.is_view_usable(context, *view)
+            && !protocol.is_ending_on_schedule(context, *view)
+            && !protocol.has_sequencer_ended(context, *view)
+    };
+    (protocol.rules.get_view()..).take(context.committee.get_sequencers().len() + 1).find(is_open)
+}
 
 impl Core {
     /// Returns the highest finality certificate seen, which may be above the final height.
@@ -22,13 +32,16 @@ impl Core {
         let (final_height, certified_height) =
             (self.protocol.tree.get_final_height(), self.protocol.get_certified_height());
         let (ready, amnesiac) = (
-            self.protocol.is_ready(&self.context) && self.is_history_gate_open(),
+            self.protocol.is_ready(&self.context) && self.history_gate.is_open(),
             self.protocol.rules.get_record().is_amnesiac,
         );
         let is_caught_up = ready && !self.protocol.has_long_backlog();
         // A leaving sequencer sends its stream to the new committee.
-        let open_view =
-            if self.context.membership.own.role == Role::Sequencer { self.find_open_view() } else { None };
+        let open_view = if self.context.membership.own.role == Role::Sequencer {
+            find_open_view(&self.context, &self.protocol)
+        } else {
+            None
+        };
         CoreStatus {
             view: self.protocol.rules.get_view(),
             sequencer: self.protocol.get_view_sequencer(&self.context),
@@ -74,18 +87,6 @@ impl Core {
         self.protocol.tree.get_block_count() - self.protocol.tree.iter_certified_nodes().count()
     }
 
-    /// Returns the first view that can still cut blocks.
-    fn find_open_view(&self) -> Option<u64> {
-        let is_open = |view: &u64| {
-            self.protocol.is_view_usable(&self.context, *view)
-                && !self.protocol.is_ending_on_schedule(&self.context, *view)
-                && !self.protocol.has_sequencer_ended(&self.context, *view)
-        };
-        (self.protocol.rules.get_view()..)
-            .take(self.context.committee.get_sequencers().len() + 1)
-            .find(is_open)
-    }
-
     fn find_stall_reason(&self) -> Option<StallReason> {
         let total_stake = self.context.committee.get_total_stake();
         if let Some(height) = self.protocol.tree.get_fork_height() {
@@ -96,18 +97,20 @@ impl Core {
         }
         if !self.protocol.is_handshake_complete() {
             return Some(StallReason::AwaitingHandshake {
-                replied_stake: self.get_handshake_stake(),
+                replied_stake: self.handshake.sum_replied_stake(&self.context, &self.protocol),
                 total_stake,
             });
         }
         if let Some(reason) = self.protocol.state_sync {
             return Some(StallReason::StateSync(reason));
         }
-        if self.is_checking_history() {
+        if self.history_gate.is_checking() {
             return Some(StallReason::AwaitingHistory);
         }
         let min_stall_us = 2 * self.context.config.progress_timeout_us;
-        if let Some((height, dissenting_stake)) = self.find_lasting_quarantine(min_stall_us) {
+        if let Some((height, dissenting_stake)) =
+            self.divergence.find_lasting_quarantine(&self.context, min_stall_us)
+        {
             return Some(StallReason::Divergence { height, dissenting_stake, total_stake });
         }
         if self.context.clock.get_now_us() < self.protocol.last_finalized_us + min_stall_us {
@@ -116,7 +119,9 @@ impl Core {
         let certified_height = self.protocol.get_certified_height();
         Some(if certified_height > self.protocol.tree.get_final_height() {
             StallReason::AwaitingBlocks { certified_height }
-        } else if let Some((height, dissenting_stake)) = self.find_open_divergence() {
+        } else if let Some((height, dissenting_stake)) =
+            self.divergence.find_open_divergence(&self.context, &self.protocol)
+        {
             StallReason::Divergence { height, dissenting_stake, total_stake }
         } else if self.context.has_live_sequencer() {
             StallReason::NoQuorum { view: self.protocol.rules.get_view() }

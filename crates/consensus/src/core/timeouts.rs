@@ -1,10 +1,10 @@
 //! Every sequencer turns timeouts into a handover certificate, and keeps the reports that come with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::NodeIndex;
 
-use super::Core;
+use super::{Context, Core, ProtocolState};
 use crate::tally::Tally;
 use crate::{
     Evidence, HandoverCertificate, Message, Recipients, Timeout, TimeoutSet, TimeoutSignature, TipReport,
@@ -13,7 +13,7 @@ use crate::{
 #[derive(Debug, Default)]
 pub(super) struct TimeoutCollector {
     /// The timeouts of the current view.
-    pub tally: Tally<TimeoutSignature>,
+    tally: Tally<TimeoutSignature>,
     /// Timeouts of the current view that name a higher lock than this node has.
     unproven: BTreeMap<NodeIndex, TimeoutSignature>,
     /// By verifier, its latest report, and the view below which the report is complete.
@@ -21,6 +21,10 @@ pub(super) struct TimeoutCollector {
 }
 
 impl TimeoutCollector {
+    pub fn get_tally(&self) -> &Tally<TimeoutSignature> {
+        &self.tally
+    }
+
     pub fn reset_view(&mut self) {
         self.tally = Tally::default();
         self.unproven.clear();
@@ -30,6 +34,40 @@ impl TimeoutCollector {
     pub fn iter_reports(&self, view: u64) -> impl Iterator<Item = (NodeIndex, &TipReport)> {
         let reports = self.reports.iter().filter(move |(_, (report_view, _))| *report_view >= view);
         reports.map(|(verifier, (_, report))| (*verifier, report))
+    }
+
+    pub fn request_missing_reports(&self, context: &mut Context, protocol: &ProtocolState) {
+        let view = protocol.rules.get_view();
+        let reporters: BTreeSet<_> = self.iter_reports(view).map(|(verifier, _)| verifier).collect();
+        for verifier in context.committee.get_verifiers().filter(|verifier| !reporters.contains(verifier)) {
+            context.outbox.send(Recipients::Node(verifier), Message::TipsRequest { view });
+        }
+    }
+
+    pub fn relay_blocking_timeouts(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        let committee = context.committee.clone();
+        if let Some(set) = self.collect_timeouts(context, protocol, |stake| committee.is_blocking(stake)) {
+            context.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(set));
+        }
+    }
+
+    /// Returns the valid timeouts of the current view, if their stake satisfies `is_enough`.
+    fn collect_timeouts(
+        &mut self,
+        context: &Context,
+        protocol: &ProtocolState,
+        is_enough: impl Fn(u64) -> bool,
+    ) -> Option<TimeoutSet> {
+        let (committee, view, tally) = (&context.committee, protocol.rules.get_view(), &mut self.tally);
+        if is_enough(tally.get_stake()) {
+            tally.remove_invalid_signatures(committee, |_, signature, batch| {
+                signature.add_to_batch(committee, view, batch)
+            });
+        }
+        is_enough(tally.get_stake()).then(|| TimeoutSet {
+            view,
+            signatures: tally.iter_signatures().map(|(_, signature)| signature).collect(),
+        })
     }
 }
 
@@ -86,7 +124,11 @@ impl Core {
 
     fn assemble_handover(&mut self) {
         let committee = self.context.committee.clone();
-        let Some(timeouts) = self.collect_timeouts(|stake| committee.is_quorum(stake)) else { return };
+        let Some(timeouts) =
+            self.timeouts.collect_timeouts(&self.context, &self.protocol, |stake| committee.is_quorum(stake))
+        else {
+            return;
+        };
         let handover =
             HandoverCertificate { timeouts, lock: self.protocol.certificates.highest.lock.clone() };
         // The next view's sequencer broadcasts the certificate when its term starts, and copies would only
@@ -95,7 +137,7 @@ impl Core {
         let successor = committee.get_view_sequencer(handover.get_next_view());
         if successor != self.context.node {
             let to = if self.protocol.is_view_usable(&self.context, handover.get_next_view())
-                && !self.suspects_leaders()
+                && !self.overdue.suspects_leaders(&self.context)
             {
                 Recipients::Sequencers
             } else {
@@ -104,28 +146,6 @@ impl Core {
             self.context.outbox.send(to, Message::Handover(handover.clone()));
         }
         self.adopt_handover(handover);
-    }
-
-    pub(super) fn relay_blocking_timeouts(&mut self) {
-        let committee = self.context.committee.clone();
-        if let Some(timeouts) = self.collect_timeouts(|stake| committee.is_blocking(stake)) {
-            self.context.outbox.send(Recipients::Verifiers, Message::BlockingTimeouts(timeouts));
-        }
-    }
-
-    /// Returns the valid timeouts of the current view, if their stake satisfies `is_enough`.
-    fn collect_timeouts(&mut self, is_enough: impl Fn(u64) -> bool) -> Option<TimeoutSet> {
-        let (committee, view, tally) =
-            (&self.context.committee, self.protocol.rules.get_view(), &mut self.timeouts.tally);
-        if is_enough(tally.get_stake()) {
-            tally.remove_invalid_signatures(committee, |_, signature, batch| {
-                signature.add_to_batch(committee, view, batch)
-            });
-        }
-        is_enough(tally.get_stake()).then(|| TimeoutSet {
-            view,
-            signatures: tally.iter_signatures().map(|(_, signature)| signature).collect(),
-        })
     }
 
     /// `report` is complete for the views below `view`.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use attestlog_types::record::Record;
 use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
-use super::Core;
+use super::block_time::poll_timestamp;
+use super::{Context, Core, LeaderMonitor, ProtocolState};
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
 use crate::rules::{BlockEpoch, Chain, Refusal, Rule, SigningRules, ViewBlock};
 use crate::safety_store::{SafetyWriter, StoredVotes};
@@ -16,9 +17,9 @@ use crate::{
 
 #[derive(Debug)]
 pub(super) struct VerifierState {
-    pub writer: SafetyWriter,
+    writer: SafetyWriter,
     /// The chain tips that this verifier attested, oldest first.
-    pub tips: Vec<Proposal>,
+    tips: Vec<Proposal>,
     /// The locks of the current view whose blocks await execution.
     pending_commits: BTreeSet<ViewBlock<Hash>>,
     /// The votes of the current view, for retransmission.
@@ -30,15 +31,13 @@ pub(super) struct VerifierState {
     /// The sequence and the start of one sync that is running.
     timed_sync: Option<(u64, u64)>,
     last_sync_duration_us: u64,
-    /// Since when the newest block of the current view has had a stale timestamp.
-    pub stale_since_us: Option<u64>,
 }
 
-impl Default for VerifierState {
-    fn default() -> Self {
+impl VerifierState {
+    pub fn new(writer: SafetyWriter, tips: Vec<Proposal>) -> Self {
         Self {
-            writer: SafetyWriter::new(None),
-            tips: Vec::new(),
+            writer,
+            tips,
             pending_commits: BTreeSet::new(),
             sent_votes: BTreeMap::new(),
             sent_timeout: None,
@@ -46,18 +45,23 @@ impl Default for VerifierState {
             requested_report_view: None,
             timed_sync: None,
             last_sync_duration_us: 0,
-            stale_since_us: None,
         }
     }
-}
 
-impl VerifierState {
+    pub fn get_tips(&self) -> &[Proposal] {
+        &self.tips
+    }
+
+    pub fn reset_epoch(&mut self) {
+        self.reset_view();
+        self.tips.clear();
+    }
+
     pub fn reset_view(&mut self) {
         self.pending_commits.clear();
         self.sent_votes.clear();
         self.sent_timeout = None;
         self.has_blocking_timeouts = false;
-        self.stale_since_us = None;
     }
 
     pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
@@ -76,6 +80,248 @@ impl VerifierState {
         self.pending_commits.insert(lock);
         if self.pending_commits.len() as u64 > MAX_ATTESTED_DEPTH {
             self.pending_commits.pop_first();
+        }
+    }
+
+    /// A verifier outside the committee signs nothing, but its disk must say whether it is amnesiac.
+    pub fn advance_as_guest(
+        &mut self,
+        context: &mut Context,
+        protocol: &mut ProtocolState,
+        monitor: &mut LeaderMonitor,
+    ) {
+        protocol.rules.end_amnesia(&LocalChain::new(&protocol.tree, &protocol.rules));
+        if !self.writer.is_record_written(protocol.rules.get_record()) {
+            self.sync_and_send(context, protocol, monitor, SignedBatch::default());
+        }
+    }
+
+    fn attest_proposals(
+        &mut self,
+        context: &mut Context,
+        protocol: &mut ProtocolState,
+        monitor: &LeaderMonitor,
+        batch: &mut SignedBatch,
+    ) {
+        let lock_rank = protocol.rules.get_lock().get_rank();
+        let is_needed = |proposal: &&Proposal| {
+            let target = proposal.get_view_block();
+            target.get_rank() > lock_rank
+                && !self.sent_votes.contains_key(&create_vote(Phase::Attest, target))
+        };
+        let proposals: Vec<Proposal> = protocol.iter_current_proposals().filter(is_needed).copied().collect();
+        for proposal in proposals {
+            let target = proposal.get_view_block();
+            if !poll_timestamp(context, protocol, target.block) {
+                continue;
+            }
+            let chain = LocalChain::new(&protocol.tree, &protocol.rules);
+            if protocol.rules.record_attest(target, &chain).is_ok() {
+                self.record_tip(protocol, proposal);
+                self.sign_vote(context, protocol, monitor, Phase::Attest, target, batch);
+            }
+        }
+    }
+
+    fn record_tip(&mut self, protocol: &ProtocolState, proposal: Proposal) {
+        let tips = &mut self.tips;
+        tips.retain(|tip| {
+            !protocol.tree.is_obsolete(tip.get_block())
+                && !protocol.tree.is_descendant(proposal.get_block(), tip.get_block())
+        });
+        tips.push(proposal);
+        tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
+    }
+
+    fn create_tip_report(&self, context: &Context, protocol: &ProtocolState) -> TipReport {
+        let tips = self.tips.iter().filter(|tip| !protocol.tree.is_obsolete(tip.get_block()));
+        TipReport {
+            tips: tips.copied().collect(),
+            failed_hashes: protocol
+                .tree
+                .iter_failed_blocks()
+                .take(MAX_REPORTED_TIPS)
+                .map(|id| id.hash)
+                .collect(),
+            time_us: context.clock.now.wall_us,
+        }
+    }
+
+    fn commit_locks(
+        &mut self,
+        context: &Context,
+        protocol: &mut ProtocolState,
+        monitor: &LeaderMonitor,
+        batch: &mut SignedBatch,
+    ) {
+        for lock in std::mem::take(&mut self.pending_commits) {
+            let chain = LocalChain::new(&protocol.tree, &protocol.rules);
+            match protocol.rules.record_commit(lock, &chain) {
+                Ok(()) => self.sign_vote(context, protocol, monitor, Phase::Commit, lock, batch),
+                Err(Refusal::NotReproduced) if lock.block.height > protocol.tree.get_final_height() => {
+                    self.pending_commits.insert(lock);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn sign_vote(
+        &mut self,
+        context: &Context,
+        protocol: &mut ProtocolState,
+        monitor: &LeaderMonitor,
+        phase: Phase,
+        target: ViewBlock<Hash>,
+        batch: &mut SignedBatch,
+    ) {
+        let vote = create_vote(phase, target);
+        let signature = vote.sign(&context.committee, &context.key);
+        let final_height = protocol.tree.get_final_height();
+        self.sent_votes.retain(|vote, _| vote.height >= final_height);
+        self.sent_votes.insert(vote, signature);
+        protocol.tree.persist_chain(target.block, &mut batch.records);
+        batch
+            .messages
+            .push((monitor.get_vote_recipients(context, protocol), Message::Vote { vote, signature }));
+    }
+
+    /// What a block may take longer because of this verifier's own disk.
+    fn get_disk_allowance_us(&self) -> u64 {
+        3 * self.last_sync_duration_us
+    }
+
+    /// Activity without finality extends the deadline, so that overload slows the log down instead of
+    /// ending views. The extension is bounded, because a faulty sequencer can cause activity. After two failed
+    /// views, only this verifier's own work earns all of it.
+    fn get_progress_deadline_us(
+        &self,
+        context: &Context,
+        protocol: &ProtocolState,
+        monitor: &LeaderMonitor,
+        timeout_us: u64,
+    ) -> u64 {
+        let latest_start_us = protocol.view.progress_us + 2 * context.config.progress_timeout_us;
+        let is_executing = protocol.executor.get_request_count() > 0;
+        if is_executing {
+            return latest_start_us + timeout_us;
+        }
+        let deadline_us = protocol.view.activity_us.min(latest_start_us) + timeout_us;
+        if protocol.view.failed_view_count < 2 {
+            return deadline_us;
+        }
+        let work_us = self.get_disk_allowance_us().max(3 * monitor.latency.get_last_local_us());
+        deadline_us.min(
+            protocol.view.progress_us + timeout_us.max(context.config.progress_timeout_us * 3 / 2) + work_us,
+        )
+    }
+
+    fn sign_timeout(&mut self, context: &Context, protocol: &mut ProtocolState, batch: &mut SignedBatch) {
+        let Ok(lock_rank) = protocol.rules.record_timeout() else { return };
+        let view = protocol.rules.get_view();
+        let mut timeout = Box::new(Timeout {
+            view,
+            signature: TimeoutSignature::sign(
+                &context.committee,
+                context.node,
+                &context.key,
+                view,
+                lock_rank,
+            ),
+            lock: protocol.certificates.highest.lock.clone().filter(|_| protocol.rules.is_enforced(Rule::C3)),
+            handover: protocol.get_opening_handover().cloned(),
+            report: self.create_tip_report(context, protocol),
+        });
+        self.sent_timeout = Some(timeout.clone());
+        // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
+        timeout.lock.take_if(|_| lock_rank == protocol.view.announced_lock_rank);
+        batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
+    }
+
+    /// A5 and C3: the blocks, the certificates and the vote record are durable before a signature leaves.
+    fn sync_and_send(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        monitor: &mut LeaderMonitor,
+        mut batch: SignedBatch,
+    ) {
+        let stored = StoredVotes { record: protocol.rules.get_record().clone(), tips: self.tips.clone() };
+        let highest = &protocol.certificates.highest;
+        self.writer.append_changes(
+            stored,
+            highest.lock.as_ref(),
+            highest.handover.as_ref(),
+            &mut batch.records,
+        );
+        if !protocol.rules.is_enforced(Rule::SyncBeforeVote) {
+            context.outbox.append_records(batch.records);
+        } else if !batch.records.is_empty() {
+            let sequence = context.outbox.sync_records(batch.records);
+            self.timed_sync.get_or_insert((sequence, context.clock.get_now_us()));
+            if let Some(attested) =
+                protocol.rules.get_record().last_attested.filter(|it| it.view == protocol.rules.get_view())
+            {
+                monitor.latency.record_attestations(attested.block.height, sequence);
+            }
+        }
+        for (to, message) in batch.messages {
+            context.outbox.send_after_sync(to, message);
+        }
+    }
+
+    /// `to` names one sequencer or all of them.
+    pub fn resend_signatures(&self, context: &mut Context, protocol: &ProtocolState, to: Recipients) {
+        let (sequencer, certified_height) =
+            (protocol.get_view_sequencer(context), protocol.get_certified_height());
+        if to.get_nodes(&context.committee).contains(&sequencer) {
+            for (&vote, &signature) in &self.sent_votes {
+                // An attestation at the certified height answers a sequencer that missed that finality.
+                if vote.height > certified_height || !protocol.view.has_finality {
+                    context
+                        .outbox
+                        .send_after_sync(Recipients::Node(sequencer), Message::Vote { vote, signature });
+                }
+            }
+        }
+        if let Some(timeout) = &self.sent_timeout {
+            context.outbox.send_after_sync(to, Message::Timeout(timeout.clone()));
+        }
+    }
+
+    pub fn handle_blocking_timeouts(
+        &mut self,
+        context: &Context,
+        protocol: &ProtocolState,
+        timeouts: &TimeoutSet,
+    ) {
+        self.has_blocking_timeouts |= context.role == Role::Verifier
+            && timeouts.view == protocol.rules.get_view()
+            && !protocol.rules.has_timed_out()
+            && timeouts.verify(&context.committee).is_ok_and(|stake| context.committee.is_blocking(stake));
+    }
+
+    pub fn handle_tips_request(
+        &mut self,
+        context: &Context,
+        protocol: &ProtocolState,
+        from: NodeIndex,
+        view: u64,
+    ) {
+        let is_relevant = view >= protocol.rules.get_view() && !protocol.is_view_distant(context, view);
+        if context.role == Role::Verifier && is_relevant && from == context.committee.get_view_sequencer(view)
+        {
+            self.requested_report_view = Some(view);
+        }
+    }
+
+    fn send_requested_report(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        // In an earlier view the verifier could still attest a block that the report would lack.
+        if let Some(view) = self.requested_report_view.take_if(|view| *view <= protocol.rules.get_view()) {
+            let to = Recipients::Node(context.committee.get_view_sequencer(view));
+            context
+                .outbox
+                .send(to, Message::Tips { view, report: self.create_tip_report(context, protocol) });
         }
     }
 }
@@ -127,107 +373,36 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
     Vote { phase, view: target.view, height: target.block.height, block_hash: target.block.hash }
 }
 
+/// No message extends this. It leaves a view as long for its first finality as the progress timer can.
+fn get_term_deadline_us(context: &Context, protocol: &ProtocolState, progress_timeout_us: u64) -> u64 {
+    let term_limit_us = context.config.term_us.saturating_add(context.config.term_grace_us);
+    let first_finality_limit_us = 2 * context.config.progress_timeout_us + progress_timeout_us;
+    protocol.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
+}
+
 impl Core {
     pub(super) fn advance_verifier(&mut self) {
         self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
-        self.send_requested_report();
+        self.verifier.send_requested_report(&mut self.context, &self.protocol);
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
         if self.protocol.state_sync.is_none()
-            && self.is_history_gate_open()
+            && self.history_gate.is_open()
             && !self.protocol.rules.is_fenced()
             && !self.protocol.has_long_backlog()
         {
-            self.attest_proposals(&mut batch);
-            self.commit_locks(&mut batch);
-            self.repeat_dissent_for_view();
+            self.verifier.attest_proposals(&mut self.context, &mut self.protocol, &self.monitor, &mut batch);
+            self.verifier.commit_locks(&self.context, &mut self.protocol, &self.monitor, &mut batch);
+            self.divergence.repeat_dissent_for_view(&mut self.context, &self.protocol);
         }
         if self.verifier.sent_timeout.is_none() && self.is_timeout_due() {
-            self.sign_timeout(&mut batch);
+            self.verifier.sign_timeout(&self.context, &mut self.protocol, &mut batch);
         }
         if !batch.messages.is_empty()
             || !self.verifier.writer.is_record_written(self.protocol.rules.get_record())
         {
-            self.sync_and_send(batch);
+            self.verifier.sync_and_send(&mut self.context, &self.protocol, &mut self.monitor, batch);
         }
-    }
-
-    /// A verifier outside the committee signs nothing, but its disk must say whether it is amnesiac.
-    pub(super) fn advance_guest_verifier(&mut self) {
-        self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
-        if !self.verifier.writer.is_record_written(self.protocol.rules.get_record()) {
-            self.sync_and_send(SignedBatch::default());
-        }
-    }
-
-    fn attest_proposals(&mut self, batch: &mut SignedBatch) {
-        let lock_rank = self.protocol.rules.get_lock().get_rank();
-        let is_needed = |proposal: &&Proposal| {
-            let target = proposal.get_view_block();
-            target.get_rank() > lock_rank
-                && !self.verifier.sent_votes.contains_key(&create_vote(Phase::Attest, target))
-        };
-        let proposals: Vec<Proposal> =
-            self.protocol.iter_current_proposals().filter(is_needed).copied().collect();
-        for proposal in proposals {
-            let target = proposal.get_view_block();
-            if !self.poll_timestamp(target.block) {
-                continue;
-            }
-            let chain = LocalChain::new(&self.protocol.tree, &self.protocol.rules);
-            if self.protocol.rules.record_attest(target, &chain).is_ok() {
-                self.record_tip(proposal);
-                self.sign_vote(Phase::Attest, target, batch);
-            }
-        }
-    }
-
-    fn record_tip(&mut self, proposal: Proposal) {
-        let tips = &mut self.verifier.tips;
-        tips.retain(|tip| {
-            !self.protocol.tree.is_obsolete(tip.get_block())
-                && !self.protocol.tree.is_descendant(proposal.get_block(), tip.get_block())
-        });
-        tips.push(proposal);
-        tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
-    }
-
-    fn create_tip_report(&self) -> TipReport {
-        let tips = self.verifier.tips.iter().filter(|tip| !self.protocol.tree.is_obsolete(tip.get_block()));
-        TipReport {
-            tips: tips.copied().collect(),
-            failed_hashes: self
-                .protocol
-                .tree
-                .iter_failed_blocks()
-                .take(MAX_REPORTED_TIPS)
-                .map(|id| id.hash)
-                .collect(),
-            time_us: self.context.clock.now.wall_us,
-        }
-    }
-
-    fn commit_locks(&mut self, batch: &mut SignedBatch) {
-        for lock in std::mem::take(&mut self.verifier.pending_commits) {
-            let chain = LocalChain::new(&self.protocol.tree, &self.protocol.rules);
-            match self.protocol.rules.record_commit(lock, &chain) {
-                Ok(()) => self.sign_vote(Phase::Commit, lock, batch),
-                Err(Refusal::NotReproduced) if lock.block.height > self.protocol.tree.get_final_height() => {
-                    self.verifier.pending_commits.insert(lock);
-                }
-                Err(_) => {}
-            }
-        }
-    }
-
-    fn sign_vote(&mut self, phase: Phase, target: ViewBlock<Hash>, batch: &mut SignedBatch) {
-        let vote = create_vote(phase, target);
-        let signature = vote.sign(&self.context.committee, &self.context.key);
-        let final_height = self.protocol.tree.get_final_height();
-        self.verifier.sent_votes.retain(|vote, _| vote.height >= final_height);
-        self.verifier.sent_votes.insert(vote, signature);
-        self.protocol.tree.persist_chain(target.block, &mut batch.records);
-        batch.messages.push((self.get_vote_recipients(), Message::Vote { vote, signature }));
     }
 
     fn is_timeout_due(&mut self) -> bool {
@@ -250,167 +425,39 @@ impl Core {
             return self.context.clock.poll_deadline(self.protocol.view.entered_us + delay_us);
         }
         let timeout_us = self.protocol.apply_backoff(&self.context, self.context.config.progress_timeout_us);
-        if self.context.clock.poll_deadline(self.get_progress_deadline_us(timeout_us)) {
-            self.record_suspicion(ComplaintReason::Stalled);
+        if self.context.clock.poll_deadline(self.verifier.get_progress_deadline_us(
+            &self.context,
+            &self.protocol,
+            &self.monitor,
+            timeout_us,
+        )) {
+            self.monitor.record_suspicion(&self.context, &self.protocol, ComplaintReason::Stalled);
             return true;
         }
         // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
         let drain_us =
             (3 * self.monitor.latency.get_last_local_us()).min(self.context.config.resend_interval_us);
         let grace_us =
-            2 * self.context.config.resend_interval_us + drain_us.max(self.get_disk_allowance_us());
-        let short_limit_us = self.find_short_term_end_us().map(|end_us| end_us + grace_us);
-        let has_overrun = self
-            .context
-            .clock
-            .poll_deadline(self.get_term_deadline_us(timeout_us).min(short_limit_us.unwrap_or(u64::MAX)));
+            2 * self.context.config.resend_interval_us + drain_us.max(self.verifier.get_disk_allowance_us());
+        let short_limit_us = self
+            .overdue
+            .find_short_term_end_us(&self.context, &self.protocol)
+            .map(|end_us| end_us + grace_us);
+        let has_overrun = self.context.clock.poll_deadline(
+            get_term_deadline_us(&self.context, &self.protocol, timeout_us)
+                .min(short_limit_us.unwrap_or(u64::MAX)),
+        );
         if has_overrun {
-            let omission = self.explain_omission().filter(|_| self.has_overdue_envelope());
-            self.record_suspicion(omission.unwrap_or(ComplaintReason::Overrun));
+            let omission = self
+                .monitor
+                .explain_omission(&self.context, &self.divergence)
+                .filter(|_| self.overdue.has_overdue_envelope());
+            self.monitor.record_suspicion(
+                &self.context,
+                &self.protocol,
+                omission.unwrap_or(ComplaintReason::Overrun),
+            );
         }
         has_overrun
-    }
-
-    /// What a block may take longer because of this verifier's own disk.
-    fn get_disk_allowance_us(&self) -> u64 {
-        3 * self.verifier.last_sync_duration_us
-    }
-
-    /// No message extends this. It leaves a view as long for its first finality as the progress timer can.
-    fn get_term_deadline_us(&self, progress_timeout_us: u64) -> u64 {
-        let term_limit_us = self.context.config.term_us.saturating_add(self.context.config.term_grace_us);
-        let first_finality_limit_us = 2 * self.context.config.progress_timeout_us + progress_timeout_us;
-        self.protocol.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
-    }
-
-    /// Activity without finality extends the deadline, so that overload slows the log down instead of
-    /// ending views. The extension is bounded, because a faulty sequencer can cause activity. After two failed
-    /// views, only this verifier's own work earns all of it.
-    fn get_progress_deadline_us(&self, timeout_us: u64) -> u64 {
-        let latest_start_us = self.protocol.view.progress_us + 2 * self.context.config.progress_timeout_us;
-        let is_executing = self.protocol.executor.get_request_count() > 0;
-        if is_executing {
-            return latest_start_us + timeout_us;
-        }
-        let deadline_us = self.protocol.view.activity_us.min(latest_start_us) + timeout_us;
-        if self.protocol.view.failed_view_count < 2 {
-            return deadline_us;
-        }
-        let work_us = self.get_disk_allowance_us().max(3 * self.monitor.latency.get_last_local_us());
-        deadline_us.min(
-            self.protocol.view.progress_us
-                + timeout_us.max(self.context.config.progress_timeout_us * 3 / 2)
-                + work_us,
-        )
-    }
-
-    fn sign_timeout(&mut self, batch: &mut SignedBatch) {
-        let Ok(lock_rank) = self.protocol.rules.record_timeout() else { return };
-        let view = self.protocol.rules.get_view();
-        let mut timeout = Box::new(Timeout {
-            view,
-            signature: TimeoutSignature::sign(
-                &self.context.committee,
-                self.context.node,
-                &self.context.key,
-                view,
-                lock_rank,
-            ),
-            lock: self
-                .protocol
-                .certificates
-                .highest
-                .lock
-                .clone()
-                .filter(|_| self.protocol.rules.is_enforced(Rule::C3)),
-            handover: self.protocol.get_opening_handover().cloned(),
-            report: self.create_tip_report(),
-        });
-        self.verifier.sent_timeout = Some(timeout.clone());
-        // The next sequencer would receive a copy of this lock from every verifier. Retransmissions carry it.
-        timeout.lock.take_if(|_| lock_rank == self.protocol.view.announced_lock_rank);
-        batch.messages.push((Recipients::Sequencers, Message::Timeout(timeout)));
-    }
-
-    /// A5 and C3: the blocks, the certificates and the vote record are durable before a signature leaves.
-    fn sync_and_send(&mut self, mut batch: SignedBatch) {
-        let votes = StoredVotes {
-            record: self.protocol.rules.get_record().clone(),
-            tips: self.verifier.tips.clone(),
-        };
-        let highest = &self.protocol.certificates.highest;
-        self.verifier.writer.append_changes(
-            votes,
-            highest.lock.as_ref(),
-            highest.handover.as_ref(),
-            &mut batch.records,
-        );
-        if !self.protocol.rules.is_enforced(Rule::SyncBeforeVote) {
-            self.context.outbox.append_records(batch.records);
-        } else if !batch.records.is_empty() {
-            let sequence = self.context.outbox.sync_records(batch.records);
-            self.verifier.timed_sync.get_or_insert((sequence, self.context.clock.get_now_us()));
-            if let Some(attested) = self
-                .protocol
-                .rules
-                .get_record()
-                .last_attested
-                .filter(|it| it.view == self.protocol.rules.get_view())
-            {
-                self.monitor.latency.record_attestations(attested.block.height, sequence);
-            }
-        }
-        for (to, message) in batch.messages {
-            self.context.outbox.send_after_sync(to, message);
-        }
-    }
-
-    /// `to` names one sequencer or all of them.
-    pub(super) fn resend_signatures(&mut self, to: Recipients) {
-        let (sequencer, certified_height) =
-            (self.protocol.get_view_sequencer(&self.context), self.protocol.get_certified_height());
-        if to.get_nodes(&self.context.committee).contains(&sequencer) {
-            for (&vote, &signature) in &self.verifier.sent_votes {
-                // An attestation at the certified height answers a sequencer that missed that finality.
-                if vote.height > certified_height || !self.protocol.view.has_finality {
-                    self.context
-                        .outbox
-                        .send_after_sync(Recipients::Node(sequencer), Message::Vote { vote, signature });
-                }
-            }
-        }
-        if let Some(timeout) = &self.verifier.sent_timeout {
-            self.context.outbox.send_after_sync(to, Message::Timeout(timeout.clone()));
-        }
-    }
-
-    pub(super) fn handle_blocking_timeouts(&mut self, timeouts: &TimeoutSet) {
-        self.verifier.has_blocking_timeouts |= self.context.role == Role::Verifier
-            && timeouts.view == self.protocol.rules.get_view()
-            && !self.protocol.rules.has_timed_out()
-            && timeouts
-                .verify(&self.context.committee)
-                .is_ok_and(|stake| self.context.committee.is_blocking(stake));
-    }
-
-    pub(super) fn handle_tips_request(&mut self, from: NodeIndex, view: u64) {
-        let is_relevant =
-            view >= self.protocol.rules.get_view() && !self.protocol.is_view_distant(&self.context, view);
-        if self.context.role == Role::Verifier
-            && is_relevant
-            && from == self.context.committee.get_view_sequencer(view)
-        {
-            self.verifier.requested_report_view = Some(view);
-        }
-    }
-
-    fn send_requested_report(&mut self) {
-        // In an earlier view the verifier could still attest a block that the report would lack.
-        if let Some(view) =
-            self.verifier.requested_report_view.take_if(|view| *view <= self.protocol.rules.get_view())
-        {
-            let to = Recipients::Node(self.context.committee.get_view_sequencer(view));
-            self.context.outbox.send(to, Message::Tips { view, report: self.create_tip_report() });
-        }
     }
 }

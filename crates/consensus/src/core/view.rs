@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{Certificate, Hash, NodeIndex, Role};
 
+use super::carry_over::count_failed_proposals;
 use super::{Context, Core, ProtocolState};
 use crate::handover::get_lock_rank;
 use crate::rules::{Rank, SigningRules};
@@ -93,6 +94,14 @@ impl ProtocolState {
         }
     }
 
+    /// `sequencer` leads `view`.
+    pub fn record_term_end(&mut self, context: &Context, sequencer: NodeIndex, view: u64) {
+        if !self.is_view_distant(context, view) {
+            let ended_view = self.view.ended_views.entry(sequencer).or_default();
+            *ended_view = view.max(*ended_view);
+        }
+    }
+
     pub fn is_ending_on_schedule(&self, context: &Context, view: u64) -> bool {
         self.view.ending_views.get(&context.committee.get_view_sequencer(view)) == Some(&view)
     }
@@ -118,7 +127,13 @@ impl Core {
     }
 
     fn enter_view(&mut self, previous_view: u64) {
-        self.evaluate_ended_view(previous_view);
+        self.monitor.evaluate_ended_view(
+            &self.context,
+            &self.protocol,
+            &self.overdue,
+            &self.divergence,
+            previous_view,
+        );
         let has_failed = !std::mem::take(&mut self.protocol.view.has_finality);
         self.protocol.view.failed_view_count =
             if has_failed { self.protocol.view.failed_view_count + 1 } else { 0 };
@@ -127,12 +142,12 @@ impl Core {
         self.protocol.view.opening_height = self.protocol.rules.get_base().height;
         self.protocol.record_lock_progress(&self.context);
         self.verifier.reset_view();
-        self.reset_overdue_view();
+        self.overdue.reset_view(&self.context, &self.protocol);
         self.protocol.skips.remove_old_views(self.protocol.rules.get_view(), self.context.get_cycle_length());
-        self.start_monitoring_view();
+        self.monitor.start_view(&self.context, &self.protocol);
         if self.context.role == Role::Sequencer {
             self.timeouts.reset_view();
-            self.count_failed_proposals(previous_view);
+            count_failed_proposals(&self.context, &mut self.protocol, previous_view);
             self.replace_term();
         }
     }
@@ -145,21 +160,23 @@ impl Core {
             self.accept_certificate(&lock);
             self.protocol.view.announced_lock_rank = get_lock_rank(Some(&lock));
         }
-        if !self.protocol.is_view_distant(&self.context, view) {
-            let ended_view = self.protocol.view.ended_views.entry(from).or_default();
-            *ended_view = view.max(*ended_view);
-        }
+        self.protocol.record_term_end(&self.context, from, view);
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
         self.context.peers.record_connection(peer, self.context.clock.get_now_us());
-        self.request_handshake(peer);
+        self.handshake.send_request(&mut self.context, &self.protocol, peer);
         if self.context.role == Role::Sequencer {
             self.protocol.send_certificates(&mut self.context, Recipients::Node(peer));
-            self.resend_term(Recipients::Node(peer));
+            self.sequencer.resend_term(
+                &mut self.context,
+                &self.protocol,
+                &self.timeouts,
+                Recipients::Node(peer),
+            );
         } else if self.context.role == Role::Verifier && self.context.committee.is_sequencer(peer) {
-            self.resend_signatures(Recipients::Node(peer));
-            self.resend_dissent(peer);
+            self.verifier.resend_signatures(&mut self.context, &self.protocol, Recipients::Node(peer));
+            self.divergence.resend_dissent(&mut self.context, &self.protocol, peer);
         }
     }
 
@@ -173,12 +190,17 @@ impl Core {
         }
         match self.context.role {
             Role::Verifier => {
-                self.resend_signatures(Recipients::Sequencers);
-                self.resend_complaints();
+                self.verifier.resend_signatures(&mut self.context, &self.protocol, Recipients::Sequencers);
+                self.monitor.resend_complaints(&mut self.context, &self.protocol);
             }
             Role::Sequencer => {
-                self.resend_term(Recipients::Verifiers);
-                self.relay_blocking_timeouts();
+                self.sequencer.resend_term(
+                    &mut self.context,
+                    &self.protocol,
+                    &self.timeouts,
+                    Recipients::Verifiers,
+                );
+                self.timeouts.relay_blocking_timeouts(&mut self.context, &self.protocol);
                 self.protocol.resend_skip_certificate(&mut self.context);
                 // Timeouts carry only locks. With no other sequencer alive, only verifiers can tell a
                 // sequencer that was cut off which blocks are final, and replay needs that.

@@ -108,11 +108,13 @@ impl Core {
         let is_own_view = self.context.committee.get_view_sequencer(vote.view) == self.context.node;
         self.adopt_own_certificate(&certificate);
         match (vote.phase, is_own_view) {
-            (Phase::Attest, true) => self.record_own_lock(certificate),
+            (Phase::Attest, true) => {
+                self.sequencer.record_own_lock(&self.context, &self.protocol, certificate)
+            }
             (Phase::Commit, true) => {
                 self.context.outbox.send(Recipients::All, Message::Certificate(certificate))
             }
-            (Phase::Attest, false) => self.send_lock_to_site(&certificate),
+            (Phase::Attest, false) => self.site_verifiers.send_lock(&mut self.context, &certificate),
             (Phase::Commit, false) => {}
         }
     }

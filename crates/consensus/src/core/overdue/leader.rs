@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use attestlog_types::{Envelope, MAX_BLOCK_BODY_BYTES, NodeIndex};
 
+use super::check_envelope;
 use crate::MAX_BLOCK_ENVELOPES;
-use crate::core::Core;
+use crate::core::{Context, OverdueState, ProtocolState};
 use crate::executor_queue::EnvelopeCheck;
 
 #[derive(Debug, Default)]
@@ -39,11 +40,18 @@ impl Relays {
     }
 }
 
-impl Core {
+impl OverdueState {
     /// An origin can give each verifier a different envelope, so even one that a single verifier relays is required.
-    pub(super) fn handle_relay(&mut self, verifier: NodeIndex, view: u64, envelope: Envelope) {
+    pub fn handle_relay(
+        &mut self,
+        context: &mut Context,
+        protocol: &mut ProtocolState,
+        verifier: NodeIndex,
+        view: u64,
+        envelope: Envelope,
+    ) {
         // One shortens the term, and one is timed for each other sequencer.
-        let (max_count, relays) = (self.context.get_cycle_length(), &mut self.overdue.relays);
+        let (max_count, relays) = (context.get_cycle_length(), &mut self.relays);
         if relays.view != view {
             *relays = Relays { view, ..Relays::default() };
         }
@@ -51,17 +59,22 @@ impl Core {
         *count += 1;
         if *count <= max_count && !relays.distinct_envelopes.contains(&envelope) {
             relays.distinct_envelopes.push(envelope.clone());
-            self.check_envelope(EnvelopeCheck { view, sender: verifier, blames_leader: false }, envelope);
+            check_envelope(
+                context,
+                protocol,
+                EnvelopeCheck { view, sender: verifier, blames_leader: false },
+                envelope,
+            );
         }
-        self.shorten_own_term();
+        self.shorten_own_term(context, protocol);
     }
 
-    pub(super) fn shorten_own_term(&mut self) {
-        let relays = &self.overdue.relays;
-        if relays.view == self.protocol.rules.get_view()
-            && self.context.committee.is_blocking(self.context.sum_stake(relays.counts.keys().copied()))
+    pub fn shorten_own_term(&mut self, context: &Context, protocol: &ProtocolState) {
+        let relays = &self.relays;
+        if relays.view == protocol.rules.get_view()
+            && context.committee.is_blocking(context.sum_stake(relays.counts.keys().copied()))
         {
-            self.overdue.overdue_us.get_or_insert(self.context.clock.get_now_us());
+            self.overdue_us.get_or_insert(context.clock.get_now_us());
         }
     }
 }
