@@ -133,8 +133,12 @@ impl VerifierState {
         tips.drain(..tips.len().saturating_sub(MAX_REPORTED_TIPS));
     }
 
+    /// Omits the tips whose blocks this verifier cannot serve, because the next leader would wait for them. A restart
+    /// drops the blocks that conflict with a final one, and `is_obsolete` then no longer recognizes their tips.
     fn create_tip_report(&self, context: &Context, protocol: &ProtocolState) -> TipReport {
-        let tips = self.tips.iter().filter(|tip| !protocol.tree.is_obsolete(tip.get_block()));
+        let is_servable =
+            |id| !protocol.tree.is_obsolete(id) && protocol.tree.find_missing_ancestor(id).is_none();
+        let tips = self.tips.iter().filter(|tip| is_servable(tip.get_block()));
         TipReport {
             tips: tips.copied().collect(),
             failed_hashes: protocol

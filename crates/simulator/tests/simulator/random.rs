@@ -23,7 +23,7 @@ fn quick_seeds_pass() {
 fn seeds_that_once_failed_pass() {
     let seeds = [
         1009115, 1036749, 1064443, 1079139, 2081319, 3042745, 3057698, 3066814, 3070164, 3073870, 3078222,
-        4003868, 4012902,
+        4003868, 4012902, 4013708,
     ];
     require_passes(seeds, RunOptions::default());
 }
