@@ -54,7 +54,7 @@ def unpack_release(cluster, archive_path):
     with tarfile.open(archive_path) as archive:
         archive.extractall(cluster.directory)
     # Release 0.1.0 derived the same secrets, and gave its tokens another prefix.
-    for path in cluster.directory.glob("*/token"):
+    for path in cluster.directory.glob("*/token") if archive_path.name.startswith("0.1.0") else []:
         path.write_text("attestlog_" + path.read_text().rpartition("_")[2])
 
 
