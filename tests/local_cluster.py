@@ -22,6 +22,12 @@ def make_transfer(debit, credit, amount, **fields):
     return {"id": generate_id(), "debit": str(debit), "credit": str(credit), "amount": str(amount), **fields}
 
 
+def is_process_stopped(pid):
+    """`kill` returns before SIGSTOP takes effect: the other threads run until the one that takes it is scheduled."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
 @contextmanager
 def start_cluster(working_directory, *options):
     with LocalCluster(working_directory) as cluster:
@@ -120,6 +126,7 @@ class LocalCluster(Cluster, ExitStack):
         pid = self.get_pids()[name]
         os.kill(pid, signal.SIGSTOP)
         try:
+            wait_until(lambda: is_process_stopped(pid), f"every thread of {name} has stopped")
             yield
         finally:
             os.kill(pid, signal.SIGCONT)

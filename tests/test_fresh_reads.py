@@ -149,10 +149,7 @@ def test_only_fresh_reads_need_a_quorum(cluster):
         assert status_code == 503 and OPT_OUT_HINT in problem["detail"]
         assert cluster.send_request("/v1/accounts/14", server=OBSERVER)[0] == 200
 
-    pids = cluster.get_pids()
-    with ExitStack() as cleanup:
-        os.kill(pids["verifier-0"], signal.SIGSTOP)
-        cleanup.callback(os.kill, pids["verifier-0"], signal.SIGCONT)
+    with cluster.pause_process("verifier-0"):
         status_code, problem = cluster.send_request("/v1/accounts/14")
         assert status_code == 503 and OPT_OUT_HINT in problem["detail"] and "6 of 9" in problem["detail"]
         assert cluster.fetch_json("/v1/accounts/14?min_height=0")["balance"] == "1000001"
