@@ -49,9 +49,11 @@ def test_history_equals_the_feed(start_local_cluster):
             assert read_history(cluster, account, "--limit=500", *source) == select_entries(log, account)
     assert read_history(cluster, 0) == []
 
-    expected = select_entries(log, 77)
+    # The traffic is random and skewed, so a given account may have too few entries to fill a page.
+    account = next(account for account in range(77, 201) if len(select_entries(log, account)) >= 10)
+    expected = select_entries(log, account)
     from_time, to_time = expected[2]["timestamp"], expected[-2]["timestamp"]
-    assert read_history(cluster, 77, "--limit=3", "--from-time", from_time, "--to-time", to_time) == [
+    assert read_history(cluster, account, "--limit=3", "--from-time", from_time, "--to-time", to_time) == [
         entry for entry in expected if from_time <= entry["timestamp"] < to_time
     ]
 
