@@ -41,9 +41,10 @@ def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, 
 
 
 def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
-    """The outage leaves a backlog of 24,000 transfers, so the sequencer returns envelopes with `PartlyLogged`."""
+    """The outage's backlog of 24,000 transfers fills the windows of small blocks, which causes `PartlyLogged`."""
     record = Record(tmp_path / "record")
     with start_cluster(tmp_path, "--sequencers=4", "--stakes=3,2,2,2,1", "--accounts=1000") as cluster:
+        cluster.apply_tuning(max_block_operations=1024)
         run_harness(
             cluster, record.directory, "--scenario=no-quorum", "--traffic=flood", "--duration=12", "--rate=4000"
         )

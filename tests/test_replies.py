@@ -2,8 +2,6 @@
 
 import http.client
 import json
-import os
-import signal
 from contextlib import ExitStack, closing
 
 import pytest
@@ -28,10 +26,8 @@ def test_burst_of_large_replies_gets_no_refusal(cluster):
     with ExitStack() as open_connections:
         connections = []
         with ExitStack() as pause:
-            for name, process_id in cluster.get_pids().items():
-                if name.startswith("sequencer"):
-                    os.kill(process_id, signal.SIGSTOP)
-                    pause.callback(os.kill, process_id, signal.SIGCONT)
+            for name in cluster.list_names("sequencer"):
+                pause.enter_context(cluster.pause_process(name))
             for body in bodies:
                 connection = http.client.HTTPConnection(cluster.get_http_address(GATEWAY), timeout=120)
                 connections.append(open_connections.enter_context(closing(connection)))
@@ -39,10 +35,8 @@ def test_burst_of_large_replies_gets_no_refusal(cluster):
                     "POST", "/v1/transfers?receipts=true", body, {"Authorization": f"Bearer {cluster.token}"}
                 )
             wait_until(
-                lambda: (
-                    cluster.read_metric(GATEWAY, "gateway_envelope_operations_total") >= request_count * transfer_count
-                ),
-                "the gateway has signed every transfer",
+                lambda: cluster.read_metric(GATEWAY, "gateway_in_flight_operations") == request_count * transfer_count,
+                "the gateway has admitted every transfer",
             )
         assert {connection.getresponse().status for connection in connections} == {200}
 
