@@ -33,7 +33,9 @@ pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatmen
     if latest.get_operations()[0].id < operation.id {
         *latest = envelope.clone();
     }
+    let ramp_us = world.now_us.saturating_sub(world.setup.strategy_start_us) / 10;
     let remaining_us = (strategy.get_duration_us(Parameter::EnvelopeDelay))
+        .map(|delay_us| if strategy.is_set(Parameter::RampsDelay) { delay_us.min(ramp_us) } else { delay_us })
         .map(|delay_us| (created_us + delay_us).saturating_sub(world.get_wall_us()));
     match (strategy.get_value(Parameter::Refusal), remaining_us) {
         _ if remaining_us == Some(0) || !is_victim(&strategy, envelope.compute_hash().0[0].into()) => {

@@ -61,6 +61,8 @@ pub enum Parameter {
 
     /// Holds an envelope until it is this old.
     EnvelopeDelay,
+    /// `EnvelopeDelay` starts at zero and rises by 100 ms a second, so that the clients' retry timers rise with it.
+    RampsDelay,
     /// One in this many envelopes is delayed, and its receipt too.
     VictimRatio,
     /// Replaces the holding of an envelope.
@@ -141,6 +143,7 @@ impl Parameter {
             Self::OmitsBodies
             | Self::FalseTermEnding
             | Self::FalseProposals
+            | Self::RampsDelay
             | Self::EquivocatesBatches
             | Self::FalseRelays => SWITCH,
             Self::HeartbeatInterval => &["0", "90", "140", "420"],
