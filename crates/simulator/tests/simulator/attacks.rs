@@ -183,3 +183,10 @@ fn block_interval_does_not_let_liars_throttle_the_honest_sequencer() {
         RESUME_TIMEOUT_US,
     );
 }
+
+#[test]
+fn sequencer_that_slows_down_gradually_loses_its_clients() {
+    let healthy = create_attack(1, "").run().unwrap();
+    let outcome = require_max_delay(create_attack(1, "receipt_delay=480 ramps_delay=yes"), SECOND);
+    assert!(outcome.p99_us <= healthy.p99_us * 3 / 2, "{outcome:?}, healthy {healthy:?}");
+}

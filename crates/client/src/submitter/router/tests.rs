@@ -130,3 +130,16 @@ fn distant_sequencer_is_used_once_waiting_has_cost_as_much_as_the_detour() {
     assert_eq!(client.send_envelopes(100), [2]);
     assert_eq!([client.send_envelope(29 * MS), client.send_envelope(30 * MS)], [None, Some(0)]);
 }
+
+#[test]
+fn sequencer_that_slows_down_gradually_is_replaced_without_a_copy() {
+    let mut client = Client::connect(1000);
+    let latencies_ms = [10; 400].into_iter().chain(11..100);
+    let first_moved = latencies_ms.zip(0..).find(|&(latency_ms, request_id)| {
+        let index = client.send_envelope(Duration::ZERO).unwrap();
+        assert_eq!(client.advance_time(latency_ms * MS), []);
+        client.deliver_receipt(index, request_id);
+        index != 0
+    });
+    assert!(matches!(first_moved, Some((30..=34, _))), "{first_moved:?}");
+}

@@ -15,6 +15,13 @@ fn is_victim(strategy: &Strategy, number: u64) -> bool {
     strategy.get_number(Parameter::VictimRatio).is_some_and(|ratio| number.is_multiple_of(ratio))
 }
 
+fn get_ramped_delay_us(world: &World, parameter: Parameter) -> Option<u64> {
+    let (strategy, ramp_us) =
+        (world.get_current_strategy(), world.now_us.saturating_sub(world.setup.strategy_start_us) / 10);
+    let delay_us = strategy.get_duration_us(parameter)?;
+    Some(if strategy.is_set(Parameter::RampsDelay) { delay_us.min(ramp_us) } else { delay_us })
+}
+
 pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatment {
     let (strategy, operation) = (world.get_current_strategy(), envelope.get_operations()[0]);
     if operation.amount == OWN_AMOUNT || envelope.get_attachment().is_some() {
@@ -33,9 +40,7 @@ pub(super) fn treat_envelope(world: &mut World, envelope: &Envelope) -> Treatmen
     if latest.get_operations()[0].id < operation.id {
         *latest = envelope.clone();
     }
-    let ramp_us = world.now_us.saturating_sub(world.setup.strategy_start_us) / 10;
-    let remaining_us = (strategy.get_duration_us(Parameter::EnvelopeDelay))
-        .map(|delay_us| if strategy.is_set(Parameter::RampsDelay) { delay_us.min(ramp_us) } else { delay_us })
+    let remaining_us = get_ramped_delay_us(world, Parameter::EnvelopeDelay)
         .map(|delay_us| (created_us + delay_us).saturating_sub(world.get_wall_us()));
     match (strategy.get_value(Parameter::Refusal), remaining_us) {
         _ if remaining_us == Some(0) || !is_victim(&strategy, envelope.compute_hash().0[0].into()) => {
@@ -76,7 +81,7 @@ pub(super) fn alter_messages(world: &World, messages: &mut Vec<ServerMessage>) -
         messages.push(ServerMessage::Credit(if is_unlimited { u64::MAX } else { 0 }));
     }
     let is_withheld = |message: &ServerMessage| matches!(message, ServerMessage::Receipt { request_id, .. } if is_victim(&strategy, *request_id));
-    match strategy.get_duration_us(Parameter::ReceiptDelay) {
+    match get_ramped_delay_us(world, Parameter::ReceiptDelay) {
         Some(delay_us) if messages.iter().any(is_withheld) => delay_us,
         Some(_) => 0,
         None => {

@@ -61,7 +61,7 @@ pub enum Parameter {
 
     /// Holds an envelope until it is this old.
     EnvelopeDelay,
-    /// `EnvelopeDelay` starts at zero and rises by 100 ms a second, so that the clients' retry timers rise with it.
+    /// `EnvelopeDelay` and `ReceiptDelay` rise from zero by 100 ms a second, and the clients' retry timers with them.
     RampsDelay,
     /// One in this many envelopes is delayed, and its receipt too.
     VictimRatio,
