@@ -88,6 +88,10 @@ pub struct LookupRequest {
 }
 
 impl LookupRequest {
+    pub(super) fn list_routed_envelopes(&self) -> Vec<RequestId> {
+        self.lookups.iter().filter_map(|lookup| lookup.request_id).collect()
+    }
+
     /// Returns the signers that a sequencer claims to be revoked.
     pub fn list_suspected_signers(&self) -> BTreeSet<SignerIndex> {
         self.lookups.iter().filter_map(|lookup| lookup.suspected_signer).collect()

@@ -51,10 +51,12 @@ fn liars_that_frame_the_honest_sequencer_and_rotate_quickly_do_not_lock_it_out()
 }
 
 #[test]
-fn false_refusals_of_one_sequencer_delay_no_payment_by_a_second() {
+fn false_refusals_of_one_sequencer_add_nothing_to_the_delay_of_its_term() {
     for refusal in ["already_logged", "exceeds_credit", "partly_logged"] {
         let strategy = format!("envelope_delay=never refusal={refusal} credit_claim=unlimited");
         require_max_delay(create_attack(1, &strategy), SECOND);
+        // Only the liar's own clients are affected.
+        require_max_delay(create_attack(1, &format!("{strategy} views=honest")), SECOND / 4);
     }
 }
 
