@@ -73,16 +73,17 @@ impl Core {
     /// A verifier casts no vote for what is certified already, so a faulty collector could otherwise leave the leader
     /// short of a quorum. The arguments are from before a message of another node than the leader.
     pub(super) fn return_certificates(&mut self, lock_rank: Rank, certified_height: u64) {
-        let highest = &self.protocol.certificates.highest;
+        let Self { context, protocol, .. } = self;
+        let highest = &protocol.certificates.highest;
         let lock = (highest.lock.iter())
             .filter(|it| it.vote.phase == Phase::Attest && get_view_block(&it.vote).get_rank() > lock_rank);
         let finality = highest.finality.iter().filter(|it| it.vote.height > certified_height);
         for certificate in lock.chain(finality) {
-            if certificate.vote.view == self.protocol.rules.get_view()
+            if certificate.vote.view == protocol.rules.get_view()
                 && !self.verifier.has_voted(&certificate.vote)
             {
-                let leader = self.context.committee.get_view_sequencer(certificate.vote.view);
-                self.context.outbox.send(Recipients::Node(leader), Message::Certificate(certificate.clone()));
+                let leader = context.committee.get_view_sequencer(certificate.vote.view);
+                context.outbox.send(Recipients::Node(leader), Message::Certificate(certificate.clone()));
             }
         }
     }

@@ -167,15 +167,13 @@ impl Core {
     }
 
     pub(super) fn finalize_blocks(&mut self) {
-        let final_block = self.protocol.tree.get_final_block();
-        let max_height = final_block.height + self.protocol.executor.get_chain_length() as u64;
-        let finalizable = self.protocol.tree.iter_certificates(max_height).find_map(|certificate| {
+        let Self { context, protocol, .. } = self;
+        let final_block = protocol.tree.get_final_block();
+        let max_height = final_block.height + protocol.executor.get_chain_length() as u64;
+        let finalizable = protocol.tree.iter_certificates(max_height).find_map(|certificate| {
             let id = get_view_block(&certificate.vote).block;
-            let path = self
-                .protocol
-                .executor
-                .is_applied(id)
-                .then(|| self.protocol.tree.get_path(final_block, id))??;
+            let path =
+                protocol.executor.is_applied(id).then(|| protocol.tree.get_path(final_block, id))??;
             let blocks: Vec<Arc<Block>> = path.into_iter().map(|node| node.block.clone()).collect();
             Some((id, blocks, certificate.clone()))
         });
@@ -183,16 +181,16 @@ impl Core {
 
         // A quorum has synced the blocks, and the restart handshake finds them again, so no sync is needed.
         let mut records = Vec::new();
-        self.protocol.tree.persist_chain(id, &mut records);
+        protocol.tree.persist_chain(id, &mut records);
         records.push(Record::Finality(certificate.clone()));
-        self.context.outbox.append_records(records);
+        context.outbox.append_records(records);
 
-        self.protocol.tree.finalize_blocks(&blocks);
+        protocol.tree.finalize_blocks(&blocks);
         blocks.iter().for_each(|block| self.divergence.record_final_block(block));
-        self.protocol.executor.remove_final_links(id.height);
-        self.protocol.failed_blocks.remove_final_heights(id.height);
-        self.protocol.last_finalized_us = self.context.clock.get_now_us();
-        self.context.outbox.actions.push(Action::Finalize { blocks, certificate });
+        protocol.executor.remove_final_links(id.height);
+        protocol.failed_blocks.remove_final_heights(id.height);
+        protocol.last_finalized_us = context.clock.get_now_us();
+        context.outbox.actions.push(Action::Finalize { blocks, certificate });
     }
 
     pub(super) fn start_state_sync(&mut self, reason: StateSyncReason, min_height: u64) {

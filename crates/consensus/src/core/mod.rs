@@ -1,4 +1,7 @@
 //! The state machine. An input updates the state, and `Core::advance` then does whatever the state permits.
+//!
+//! `Core` is made of parts. A method of a part changes only that part and those that it borrows mutably. The methods of
+//! `Core` itself dispatch inputs, and take the steps that change several parts. See `journal/core-parts.md`.
 
 mod block_time;
 mod blocks;
@@ -110,7 +113,6 @@ impl Core {
             crash_injector: crate::faults::CrashInjector::new(context.config.faults.crash_point),
             context,
         };
-
         core.restore_state(recovered);
         core
     }
@@ -184,95 +186,71 @@ impl Core {
     }
 
     fn dispatch_message(&mut self, from: NodeIndex, message: Message) {
-        let is_to_sequencer =
-            self.context.role == Role::Sequencer && self.context.committee.is_verifier(from);
+        let Self { context, protocol, .. } = self;
+        let is_to_sequencer = context.role == Role::Sequencer && context.committee.is_verifier(from);
         match message {
             Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),
             Message::Certificate(certificate) => self.handle_certificate(from, certificate),
-            Message::TermEnding { view } => self.protocol.handle_term_ending(&self.context, from, view),
+            Message::TermEnding { view } => protocol.handle_term_ending(context, from, view),
             Message::EndTerm { view, lock } => self.handle_end_term(from, view, lock),
             Message::BlockingTimeouts(timeouts) => {
-                self.verifier.handle_blocking_timeouts(&self.context, &self.protocol, &timeouts)
+                self.verifier.handle_blocking_timeouts(context, protocol, &timeouts)
             }
             Message::Handover(handover) => self.accept_handover(from, handover),
-            Message::TipsRequest { view } => {
-                self.verifier.handle_tips_request(&self.context, &self.protocol, from, view)
-            }
+            Message::TipsRequest { view } => self.verifier.handle_tips_request(context, protocol, from, view),
             Message::Heartbeat { view, certified_height } => {
                 self.handle_heartbeat(from, view, certified_height)
             }
-            Message::CertificatesRequest => {
-                self.protocol.send_certificates(&mut self.context, Recipients::Node(from))
-            }
+            Message::CertificatesRequest => protocol.send_certificates(context, Recipients::Node(from)),
             Message::Certificates(certificates) => self.accept_certificates(from, *certificates),
             Message::HandshakeRequest { nonce } => {
-                restart::handle_handshake_request(&mut self.context, &self.protocol, from, nonce)
+                restart::handle_handshake_request(context, protocol, from, nonce)
             }
             Message::HandshakeReply(reply) => self.handle_handshake_reply(from, *reply),
             Message::BlockRequest { height, block_hash } => {
-                fetch::handle_block_request(
-                    &mut self.context,
-                    &self.protocol,
-                    from,
-                    BlockId { height, hash: block_hash },
-                );
+                fetch::handle_block_request(context, protocol, from, BlockId { height, hash: block_hash });
             }
-            Message::Block(block) => self.fetcher.handle_block(&mut self.protocol, Some(from), block),
+            Message::Block(block) => self.fetcher.handle_block(protocol, Some(from), block),
             Message::ChainRequest { height, block_hash, max_blocks } => {
                 fetch::handle_chain_request(
-                    &mut self.context,
-                    &self.protocol,
+                    context,
+                    protocol,
                     from,
                     BlockId { height, hash: block_hash },
                     max_blocks,
                 );
             }
-            Message::Chain(blocks) => blocks
-                .into_iter()
-                .for_each(|block| self.fetcher.handle_block(&mut self.protocol, Some(from), block)),
+            Message::Chain(blocks) => {
+                blocks.into_iter().for_each(|block| self.fetcher.handle_block(protocol, Some(from), block))
+            }
             Message::FinalBlocksRequest { from_height, max_blocks } => {
-                replay::handle_final_blocks_request(
-                    &mut self.context,
-                    &self.protocol,
-                    from,
-                    from_height,
-                    max_blocks,
-                );
+                replay::handle_final_blocks_request(context, protocol, from, from_height, max_blocks);
             }
             Message::FinalBlocks { blocks, proof } => self.handle_final_blocks(from, blocks, &proof),
             Message::BlocksUnavailable { from_height, final_height } => {
-                self.replay.record_unavailable(
-                    from,
-                    from_height,
-                    final_height,
-                    self.context.clock.get_now_us(),
-                );
+                self.replay.record_unavailable(from, from_height, final_height, context.clock.get_now_us());
             }
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us, is_nearest } => {
-                self.site_verifiers.handle_ping(&mut self.context, from, sent_us, is_nearest)
+                self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
             }
             Message::Pong { sent_us } => {
-                self.monitor.links.record_pong(from, sent_us, self.context.clock.get_now_us())
+                self.monitor.links.record_pong(from, sent_us, context.clock.get_now_us())
             }
-            Message::Skip(certificate) => self.protocol.handle_skip_certificate(&self.context, certificate),
-            Message::Overdue { view, envelope } => self.overdue.handle_overdue_envelope(
-                &mut self.context,
-                &mut self.protocol,
-                from,
-                view,
-                envelope,
-            ),
+            Message::Skip(certificate) => protocol.handle_skip_certificate(context, certificate),
+            Message::Overdue { view, envelope } => {
+                self.overdue.handle_overdue_envelope(context, protocol, from, view, envelope)
+            }
             Message::Complaint(complaint) if is_to_sequencer => {
-                self.protocol.handle_complaint(&mut self.context, from, complaint)
+                protocol.handle_complaint(context, from, complaint)
             }
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
             Message::Dissent(dissent) if is_to_sequencer => {
-                self.divergence.handle_dissent(&self.context, &mut self.protocol, from, *dissent)
+                self.divergence.handle_dissent(context, protocol, from, *dissent)
             }
             Message::Vote { .. }
             | Message::Timeout(_)
@@ -311,12 +289,11 @@ impl Core {
         } else if self.context.membership.own.role == Role::Verifier {
             self.verifier.advance_as_guest(&mut self.context, &mut self.protocol, &mut self.monitor);
         }
-        self.history_gate.advance(&mut self.context, &self.protocol);
         let urgency = self.get_urgency();
-        self.fetcher.advance(&mut self.context, &mut self.protocol, &self.sequencer, &urgency);
-        if let Err(StateSyncNeeded { min_height }) =
-            self.replay.advance(&mut self.context, &mut self.protocol, &urgency)
-        {
+        let Self { context, protocol, .. } = self;
+        self.history_gate.advance(context, protocol);
+        self.fetcher.advance(context, protocol, &self.sequencer, &urgency);
+        if let Err(StateSyncNeeded { min_height }) = self.replay.advance(context, protocol, &urgency) {
             self.start_state_sync(StateSyncReason::Behind, min_height);
         }
         self.heartbeats.request_missed_certificates(&mut self.context, &self.protocol);

@@ -106,7 +106,7 @@ impl ProtocolState {
     }
 
     /// The next epoch may have final blocks, and an earlier process may have answered reads from them.
-    pub fn may_have_missed_epoch(&self, context: &Context) -> bool {
+    fn may_have_missed_epoch(&self, context: &Context) -> bool {
         self.find_unproven_boundary(context).is_some()
             && self.rules.is_handshake_at(self.tree.get_final_block())
     }

@@ -29,29 +29,30 @@ impl Core {
 
     /// Returns the status as of the last input.
     pub fn get_status(&self) -> CoreStatus {
+        let Self { context, protocol, .. } = self;
         let (final_height, certified_height) =
-            (self.protocol.tree.get_final_height(), self.protocol.get_certified_height());
+            (protocol.tree.get_final_height(), protocol.get_certified_height());
         let (ready, amnesiac) = (
-            self.protocol.is_ready(&self.context) && self.history_gate.is_open(),
-            self.protocol.rules.get_record().is_amnesiac,
+            protocol.is_ready(context) && self.history_gate.is_open(),
+            protocol.rules.get_record().is_amnesiac,
         );
-        let is_caught_up = ready && !self.protocol.has_long_backlog();
+        let is_caught_up = ready && !protocol.has_long_backlog();
         // A leaving sequencer sends its stream to the new committee.
-        let open_view = if self.context.membership.own.role == Role::Sequencer {
-            find_open_view(&self.context, &self.protocol)
+        let open_view = if context.membership.own.role == Role::Sequencer {
+            find_open_view(context, protocol)
         } else {
             None
         };
         CoreStatus {
-            view: self.protocol.rules.get_view(),
-            sequencer: self.protocol.get_view_sequencer(&self.context),
+            view: protocol.rules.get_view(),
+            sequencer: protocol.get_view_sequencer(context),
             ready,
-            follows_log: self.protocol.is_ready(&self.context),
-            voting: self.context.role == Role::Verifier
+            follows_log: protocol.is_ready(context),
+            voting: context.role == Role::Verifier
                 && is_caught_up
                 && !amnesiac
-                && !self.protocol.rules.is_fenced(),
-            builder: open_view.map(|view| self.context.committee.get_view_sequencer(view)),
+                && !protocol.rules.is_fenced(),
+            builder: open_view.map(|view| context.committee.get_view_sequencer(view)),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,
@@ -59,7 +60,7 @@ impl Core {
             stall_reason: self.find_stall_reason(),
             quarantined_envelope_count: self
                 .divergence
-                .count_quarantined_envelopes(self.context.clock.get_now_us()),
+                .count_quarantined_envelopes(context.clock.get_now_us()),
         }
     }
 
@@ -88,43 +89,44 @@ impl Core {
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {
-        let total_stake = self.context.committee.get_total_stake();
-        if let Some(height) = self.protocol.tree.get_fork_height() {
+        let Self { context, protocol, .. } = self;
+        let total_stake = context.committee.get_total_stake();
+        if let Some(height) = protocol.tree.get_fork_height() {
             return Some(StallReason::Fork { height });
         }
-        if let Some(epoch) = self.context.find_retirement() {
+        if let Some(epoch) = context.find_retirement() {
             return Some(StallReason::Retired { epoch });
         }
-        if !self.protocol.is_handshake_complete() {
+        if !protocol.is_handshake_complete() {
             return Some(StallReason::AwaitingHandshake {
-                replied_stake: self.handshake.sum_replied_stake(&self.context, &self.protocol),
+                replied_stake: self.handshake.sum_replied_stake(context, protocol),
                 total_stake,
             });
         }
-        if let Some(reason) = self.protocol.state_sync {
+        if let Some(reason) = protocol.state_sync {
             return Some(StallReason::StateSync(reason));
         }
         if self.history_gate.is_checking() {
             return Some(StallReason::AwaitingHistory);
         }
-        let min_stall_us = 2 * self.context.config.progress_timeout_us;
+        let min_stall_us = 2 * context.config.progress_timeout_us;
         if let Some((height, dissenting_stake)) =
-            self.divergence.find_lasting_quarantine(&self.context, min_stall_us)
+            self.divergence.find_lasting_quarantine(context, min_stall_us)
         {
             return Some(StallReason::Divergence { height, dissenting_stake, total_stake });
         }
-        if self.context.clock.get_now_us() < self.protocol.last_finalized_us + min_stall_us {
+        if context.clock.get_now_us() < protocol.last_finalized_us + min_stall_us {
             return None;
         }
-        let certified_height = self.protocol.get_certified_height();
-        Some(if certified_height > self.protocol.tree.get_final_height() {
+        let certified_height = protocol.get_certified_height();
+        Some(if certified_height > protocol.tree.get_final_height() {
             StallReason::AwaitingBlocks { certified_height }
         } else if let Some((height, dissenting_stake)) =
-            self.divergence.find_open_divergence(&self.context, &self.protocol)
+            self.divergence.find_open_divergence(context, protocol)
         {
             StallReason::Divergence { height, dissenting_stake, total_stake }
-        } else if self.context.has_live_sequencer() {
-            StallReason::NoQuorum { view: self.protocol.rules.get_view() }
+        } else if context.has_live_sequencer() {
+            StallReason::NoQuorum { view: protocol.rules.get_view() }
         } else {
             StallReason::NoSequencer
         })

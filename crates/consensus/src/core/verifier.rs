@@ -410,57 +410,49 @@ impl Core {
     }
 
     fn is_timeout_due(&mut self) -> bool {
-        let (view, sequencer) =
-            (self.protocol.rules.get_view(), self.protocol.get_view_sequencer(&self.context));
-        let is_view_hopeless = self.protocol.rules.is_fenced()
-            || self.protocol.rules.has_timed_out()
+        let Self { context, protocol, .. } = self;
+        let (view, sequencer) = (protocol.rules.get_view(), protocol.get_view_sequencer(context));
+        let is_view_hopeless = protocol.rules.is_fenced()
+            || protocol.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
-            || self.protocol.has_sequencer_ended(&self.context, view)
-            || self.protocol.skips.contains(view)
+            || protocol.has_sequencer_ended(context, view)
+            || protocol.skips.contains(view)
             || self.equivocation.has_equivocated(sequencer, view)
-            || (!self.context.is_sequencer_live(sequencer) && self.context.has_live_sequencer());
+            || (!context.is_sequencer_live(sequencer) && context.has_live_sequencer());
         if is_view_hopeless {
             // Views must not spin at the speed of the disk while every sequencer declines.
-            let delay_us = if self.protocol.count_failed_cycles(&self.context) >= 3 {
-                self.context.config.resend_interval_us / 2
+            let delay_us = if protocol.count_failed_cycles(context) >= 3 {
+                context.config.resend_interval_us / 2
             } else {
                 0
             };
-            return self.context.clock.poll_deadline(self.protocol.view.entered_us + delay_us);
+            return context.clock.poll_deadline(protocol.view.entered_us + delay_us);
         }
-        let timeout_us = self.protocol.apply_backoff(&self.context, self.context.config.progress_timeout_us);
-        if self.context.clock.poll_deadline(self.verifier.get_progress_deadline_us(
-            &self.context,
-            &self.protocol,
+        let timeout_us = protocol.apply_backoff(context, context.config.progress_timeout_us);
+        if context.clock.poll_deadline(self.verifier.get_progress_deadline_us(
+            context,
+            protocol,
             &self.monitor,
             timeout_us,
         )) {
-            self.monitor.record_suspicion(&self.context, &self.protocol, ComplaintReason::Stalled);
+            self.monitor.record_suspicion(context, protocol, ComplaintReason::Stalled);
             return true;
         }
         // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
-        let drain_us =
-            (3 * self.monitor.latency.get_last_local_us()).min(self.context.config.resend_interval_us);
+        let drain_us = (3 * self.monitor.latency.get_last_local_us()).min(context.config.resend_interval_us);
         let grace_us =
-            2 * self.context.config.resend_interval_us + drain_us.max(self.verifier.get_disk_allowance_us());
-        let short_limit_us = self
-            .overdue
-            .find_short_term_end_us(&self.context, &self.protocol)
-            .map(|end_us| end_us + grace_us);
-        let has_overrun = self.context.clock.poll_deadline(
-            get_term_deadline_us(&self.context, &self.protocol, timeout_us)
-                .min(short_limit_us.unwrap_or(u64::MAX)),
+            2 * context.config.resend_interval_us + drain_us.max(self.verifier.get_disk_allowance_us());
+        let short_limit_us =
+            self.overdue.find_short_term_end_us(context, protocol).map(|end_us| end_us + grace_us);
+        let has_overrun = context.clock.poll_deadline(
+            get_term_deadline_us(context, protocol, timeout_us).min(short_limit_us.unwrap_or(u64::MAX)),
         );
         if has_overrun {
             let omission = self
                 .monitor
-                .explain_omission(&self.context, &self.divergence)
+                .explain_omission(context, &self.divergence)
                 .filter(|_| self.overdue.has_overdue_envelope());
-            self.monitor.record_suspicion(
-                &self.context,
-                &self.protocol,
-                omission.unwrap_or(ComplaintReason::Overrun),
-            );
+            self.monitor.record_suspicion(context, protocol, omission.unwrap_or(ComplaintReason::Overrun));
         }
         has_overrun
     }

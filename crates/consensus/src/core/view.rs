@@ -164,48 +164,40 @@ impl Core {
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
-        self.context.peers.record_connection(peer, self.context.clock.get_now_us());
-        self.handshake.send_request(&mut self.context, &self.protocol, peer);
-        if self.context.role == Role::Sequencer {
-            self.protocol.send_certificates(&mut self.context, Recipients::Node(peer));
-            self.sequencer.resend_term(
-                &mut self.context,
-                &self.protocol,
-                &self.timeouts,
-                Recipients::Node(peer),
-            );
-        } else if self.context.role == Role::Verifier && self.context.committee.is_sequencer(peer) {
-            self.verifier.resend_signatures(&mut self.context, &self.protocol, Recipients::Node(peer));
-            self.divergence.resend_dissent(&mut self.context, &self.protocol, peer);
+        let Self { context, protocol, .. } = self;
+        context.peers.record_connection(peer, context.clock.get_now_us());
+        self.handshake.send_request(context, protocol, peer);
+        if context.role == Role::Sequencer {
+            protocol.send_certificates(context, Recipients::Node(peer));
+            self.sequencer.resend_term(context, protocol, &self.timeouts, Recipients::Node(peer));
+        } else if context.role == Role::Verifier && context.committee.is_sequencer(peer) {
+            self.verifier.resend_signatures(context, protocol, Recipients::Node(peer));
+            self.divergence.resend_dissent(context, protocol, peer);
         }
     }
 
     /// Every lock and finality certificate postpones this, so it never runs on the good path.
     pub(super) fn resend_when_stalled(&mut self) {
-        let min_interval_us = self.context.config.resend_interval_us;
-        let stall_us = self.context.clock.get_now_us() - self.protocol.view.progress_us;
+        let Self { context, protocol, .. } = self;
+        let min_interval_us = context.config.resend_interval_us;
+        let stall_us = context.clock.get_now_us() - protocol.view.progress_us;
         let interval_us = (stall_us / 8).clamp(min_interval_us, 4 * min_interval_us);
-        if !self.context.clock.poll_periodic(&mut self.protocol.view.resend_us, interval_us) {
+        if !context.clock.poll_periodic(&mut protocol.view.resend_us, interval_us) {
             return;
         }
-        match self.context.role {
+        match context.role {
             Role::Verifier => {
-                self.verifier.resend_signatures(&mut self.context, &self.protocol, Recipients::Sequencers);
-                self.monitor.resend_complaints(&mut self.context, &self.protocol);
+                self.verifier.resend_signatures(context, protocol, Recipients::Sequencers);
+                self.monitor.resend_complaints(context, protocol);
             }
             Role::Sequencer => {
-                self.sequencer.resend_term(
-                    &mut self.context,
-                    &self.protocol,
-                    &self.timeouts,
-                    Recipients::Verifiers,
-                );
-                self.timeouts.relay_blocking_timeouts(&mut self.context, &self.protocol);
-                self.protocol.resend_skip_certificate(&mut self.context);
+                self.sequencer.resend_term(context, protocol, &self.timeouts, Recipients::Verifiers);
+                self.timeouts.relay_blocking_timeouts(context, protocol);
+                protocol.resend_skip_certificate(context);
                 // Timeouts carry only locks. With no other sequencer alive, only verifiers can tell a
                 // sequencer that was cut off which blocks are final, and replay needs that.
-                if self.protocol.rules.get_lock().block.height > self.protocol.get_certified_height() {
-                    self.context.outbox.send(Recipients::Verifiers, Message::CertificatesRequest);
+                if protocol.rules.get_lock().block.height > protocol.get_certified_height() {
+                    context.outbox.send(Recipients::Verifiers, Message::CertificatesRequest);
                 }
             }
             Role::Observer => {}

@@ -139,7 +139,9 @@ impl OverdueState {
 
     /// Such a check names this verifier as its sender.
     pub fn recheck_relayed_envelopes(&mut self, context: &mut Context, protocol: &mut ProtocolState) {
-        let is_due = |relayed: &&mut RelayedEnvelope| matches!(relayed.stage, Stage::Proposed(id) if protocol.executor.is_applied(id) || protocol.tree.is_final(id));
+        let is_executed = |id| protocol.executor.is_applied(id) || protocol.tree.is_final(id);
+        let is_due =
+            |relayed: &&mut RelayedEnvelope| matches!(relayed.stage, Stage::Proposed(id) if is_executed(id));
         if let Some(relayed) = self.reports.view.relayed.values_mut().find(is_due) {
             relayed.stage = Stage::Rechecking;
             let envelope = relayed.envelope.clone();
