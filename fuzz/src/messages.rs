@@ -240,7 +240,7 @@ fn deliver_messages(node: NodeIndex, messages: &[Message]) {
     };
     let get_time = |monotonic_us| Time { monotonic_us, wall_us: GENESIS_TIMESTAMP_US + monotonic_us };
     let mut core = Core::new(
-        CoreConfig::default(),
+        CoreConfig { has_history_gate: false, ..CoreConfig::default() },
         attestlog_types::Membership::from_genesis(genesis.clone(), node, key),
         recovered,
         NONCE,

@@ -63,7 +63,7 @@ pub struct CoreConfig {
     /// `None` disables state sync for a node that is only behind, as long as a peer has the blocks.
     pub state_sync_threshold: Option<StateSyncThreshold>,
     /// Whether a node that lost data emits `Action::CheckHistory` and waits for its answer. A node always does.
-    /// The default is for tests that have no catch-up to answer.
+    /// Only tests that have no catch-up to answer turn it off.
     pub has_history_gate: bool,
     /// How long a sequencer leaves out an envelope whose execution diverged.
     pub quarantine_us: u64,
@@ -103,7 +103,7 @@ impl Default for CoreConfig {
             max_replay_requests: 8,
             max_replay_buffer_entries: 1 << 20,
             state_sync_threshold: Some(StateSyncThreshold::default()),
-            has_history_gate: false,
+            has_history_gate: true,
             quarantine_us: 120_000_000,
             #[cfg(feature = "fault-injection")]
             faults: crate::faults::FaultConfig::default(),
@@ -160,24 +160,22 @@ impl CoreConfig {
 pub struct StateSyncThreshold {
     /// The fixed cost of replaying one block.
     pub cost_per_block: u64,
-    /// The cost of downloading one account.
-    pub cost_per_account: u64,
-    /// The fixed cost of a state sync, which includes fetching the blocks of the id window.
+    /// The cost of a state sync, which downloads the accounts and the blocks of the id window.
     pub fixed_cost: u64,
 }
 
 impl Default for StateSyncThreshold {
     fn default() -> Self {
-        Self { cost_per_block: 100, cost_per_account: 1, fixed_cost: 4_000_000 }
+        Self { cost_per_block: 100, fixed_cost: 4_000_000 }
     }
 }
 
 impl StateSyncThreshold {
     /// Whether a download is cheaper than replaying the blocks after `base` up to `head`.
-    pub fn is_exceeded(&self, base: &Header, head: &Header, account_count: u64) -> bool {
+    pub fn is_exceeded(&self, base: &Header, head: &Header) -> bool {
         let block_count = head.height.saturating_sub(base.height);
         let entry_count = head.get_end_position().saturating_sub(base.get_end_position());
         let replay_cost = block_count.saturating_mul(self.cost_per_block).saturating_add(entry_count);
-        replay_cost > account_count.saturating_mul(self.cost_per_account).saturating_add(self.fixed_cost)
+        replay_cost > self.fixed_cost
     }
 }

@@ -56,9 +56,9 @@ impl StateProbe {
         let CatchUpEvent::Reply { from, reply, .. } = event else { return None };
         let index = self.unanswered_peers.iter().position(|peer| peer == from)?;
         self.unanswered_peers.swap_remove(index);
-        let (genesis, own_head) = (&replica.genesis, replica.chain.get_head());
+        let own_head = replica.chain.get_head();
         let is_state_sync_due = matches!(reply, SyncReply::Head { header, certificate }
-            if self.threshold.is_exceeded(&own_head, header, genesis.account_count)
+            if self.threshold.is_exceeded(&own_head, header)
                 && certificate.check_finalizes(header).is_ok()
                 && replica.get_membership().epochs.verify_certificate(certificate).is_ok());
         (is_state_sync_due || self.unanswered_peers.is_empty()).then_some(!is_state_sync_due)

@@ -117,7 +117,7 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
-    let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
+    let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
     setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
     setup.retention_us =
         choose(rng, &[None, None, None, Some(2 * 1000 * u64::from(setup.id_window_after_ms))]);

@@ -210,8 +210,7 @@ impl Replay {
         // A node that gets no proposals always trails by its fetch delay, and another download would not change that.
         let is_trailing = self.backlog_end.is_some()
             && head.timestamp_us < final_header.timestamp_us.saturating_add(context.config.replay_timeout_us);
-        !is_trailing
-            && threshold.is_exceeded(base.unwrap_or(final_header), head, context.genesis.account_count)
+        !is_trailing && threshold.is_exceeded(base.unwrap_or(final_header), head)
     }
 
     /// Returns whether the gap at `height` has lasted too long for the block to be in transit.

@@ -48,7 +48,7 @@ fn replay_uses_many_peers_and_tolerates_sparse_certificates_and_a_silent_peer() 
 
 #[test]
 fn state_sync_replaces_an_expensive_replay() {
-    let threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 1, fixed_cost: 200 };
+    let threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 201 };
     let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
     let mut cluster = start_with_lagging_verifier(config, 400);
     cluster.execution_us_per_entry = MS;
@@ -64,7 +64,7 @@ fn state_sync_replaces_an_expensive_replay() {
 #[test]
 fn state_sync_starts_before_the_replay_when_the_log_is_stalled() {
     // The backlog exceeds the replay window of 4,096 blocks, and only its entries exceed the threshold.
-    let threshold = StateSyncThreshold { cost_per_block: 0, cost_per_account: 0, fixed_cost: 4_500 };
+    let threshold = StateSyncThreshold { cost_per_block: 0, fixed_cost: 4_500 };
     let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
     let mut cluster = start_with_lagging_verifier(config, 5_000);
     assert!(cluster.final_headers.last().unwrap().get_end_position() > 4_600);
@@ -83,7 +83,7 @@ fn state_sync_starts_before_the_replay_when_the_log_is_stalled() {
 
 #[test]
 fn backlog_of_a_state_sync_does_not_start_another() {
-    let threshold = StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 20 };
+    let threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
     let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
     let mut cluster = start_with_lagging_verifier(config, 100);
     cluster.start_node(0);

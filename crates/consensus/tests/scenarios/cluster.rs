@@ -74,7 +74,8 @@ impl Cluster {
             committee: keys.committee.clone(),
             keys,
             genesis,
-            config,
+            // No catch-up runs here that could answer `Action::CheckHistory`.
+            config: CoreConfig { has_history_gate: false, ..config },
             now_us: 0,
             random: StdRng::seed_from_u64(seed),
             filter: Box::new(|_, _, _| true),

@@ -17,8 +17,7 @@ fn create_setup(seed: u64, stakes: &[u64], account_count: usize) -> Setup {
     setup.id_window_after_ms = 600;
     setup.snapshot_interval_entries = u64::MAX;
     setup.submission_interval_us = 200 * MILLISECOND;
-    setup.core.state_sync_threshold =
-        Some(StateSyncThreshold { cost_per_block: 1, cost_per_account: 0, fixed_cost: 10 });
+    setup.core.state_sync_threshold = Some(StateSyncThreshold { cost_per_block: 1, fixed_cost: 10 });
     setup
 }
 
