@@ -66,9 +66,9 @@ impl BlockTail {
         };
         let mut byte_count = 0;
         let page = blocks.range(find_index(&blocks, from_height)?..).take_while(|block| {
-            let has_room = byte_count < max_bytes;
+            let has_capacity = byte_count < max_bytes;
             byte_count += block.as_bytes().len();
-            has_room
+            has_capacity
         });
         Some(page.cloned().collect())
     }

@@ -3,9 +3,9 @@
 mod account_queries;
 mod backfill;
 mod cluster;
+mod forgeries;
 mod history_gate;
 mod lookups;
 mod node;
-mod screening;
 mod serving;
 mod state_sync;

@@ -156,7 +156,7 @@ impl Reader {
                 check_match(from_height > min_height)?;
                 has_empty_reply = true;
                 let has_waited = start_time.elapsed() >= Duration::from_millis(wait_ms.into());
-                Ok(if has_waited { Verdict::Accept(None) } else { Verdict::AskAnother })
+                Ok(if has_waited { Verdict::Accept(None) } else { Verdict::TryNextNode })
             }
             _ => Err(make_mismatch_error()),
         };

@@ -23,7 +23,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
 pub(super) enum Verdict<T> {
     Accept(T),
     /// The reply says nothing yet; ask another node.
-    AskAnother,
+    TryNextNode,
     /// The reply has no proof; ask verifiers with a third of the stake, and then more.
     AskVerifiers,
 }
@@ -271,7 +271,7 @@ impl<'a> Attempt<'a> {
         let stake = self.committee.get_stake(node);
         match verdict {
             Ok(Verdict::Accept(value)) => return Some(Ok(value)),
-            Ok(Verdict::AskAnother) => return None,
+            Ok(Verdict::TryNextNode) => return None,
             Ok(Verdict::AskVerifiers) => {}
             Err(NodeError::Query(QueryError::NotFound(message))) => {
                 self.not_found_stake += stake;

@@ -66,10 +66,10 @@ impl RandomRun {
     fn is_within_budget(&mut self, config: &EpochConfig) -> bool {
         let simulation = &mut self.simulation;
         simulation.world.checker.planned_config = Some(config.clone().into());
-        let has_room = simulation.world.checker.can_all_become_faulty(&[], |_| false);
+        let has_capacity = simulation.world.checker.can_all_become_faulty(&[], |_| false);
         simulation.world.checker.planned_config = None;
         let has_wrong_time =
             |node: NodeIndex| simulation.world.checker.is_byzantine(node) || simulation.is_time_suspect(node);
-        has_room && !is_blocking(config, has_wrong_time)
+        has_capacity && !is_blocking(config, has_wrong_time)
     }
 }

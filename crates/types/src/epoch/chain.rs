@@ -71,12 +71,12 @@ impl EpochChain {
     /// Like `get_proofs`, as many as fit into one reply and at least one.
     pub fn get_proof_page(&self, from_epoch: u64) -> Vec<Arc<EpochProof>> {
         let mut byte_count = 0;
-        let has_room = |proof: &&Arc<EpochProof>| {
+        let has_capacity = |proof: &&Arc<EpochProof>| {
             let is_full = byte_count >= MAX_PAGE_BYTES;
             byte_count += borsh::object_length(proof).unwrap_or(MAX_PAGE_BYTES);
             !is_full
         };
-        self.get_proofs(from_epoch).iter().take_while(has_room).cloned().collect()
+        self.get_proofs(from_epoch).iter().take_while(has_capacity).cloned().collect()
     }
 
     /// Returns the proof that ends `epoch`.
