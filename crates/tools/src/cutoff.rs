@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use attestlog_api::json::Time;
 use attestlog_types::Header;
 use attestlog_types::wire::BlockSelector;
 use clap::Args;
@@ -63,10 +64,7 @@ fn resembles_time(text: &str, number: u64) -> bool {
 
 /// Parses an RFC 3339 time. One without a UTC offset is ambiguous and refused.
 pub fn parse_time_us(text: &str) -> Result<u64> {
-    let time: jiff::Timestamp = text.parse().map_err(|_| {
-        anyhow!("{text:?} is not a time with a UTC offset, such as 2027-01-31T23:59:59+03:00")
-    })?;
-    u64::try_from(time.as_microsecond()).map_err(|_| anyhow!("{text:?} is before 1970"))
+    text.parse().map(|Time(time_us)| time_us).map_err(anyhow::Error::msg)
 }
 
 pub fn format_time(timestamp_us: u64) -> String {
@@ -130,6 +128,20 @@ mod tests {
         assert_eq!("17".parse::<Cutoff>().unwrap(), Cutoff::Height(17));
         assert_eq!("2027-01-01T00:00:00Z".parse::<Cutoff>().unwrap(), midnight);
         assert_eq!("2027-01-01 03:00+03:00".parse::<Cutoff>().unwrap(), midnight);
+    }
+
+    #[test]
+    fn parses_the_extremes_of_rfc_3339() {
+        for (text, expected_us) in [
+            ("9999-12-31T23:59:59Z", 253_402_300_799_000_000),
+            ("9999-12-31T23:59:59.999999999999-23:59", 253_402_387_139_999_999),
+            ("0000-01-01T00:00:00+23:59", 0),
+            ("1969-12-31t23:59:59.9z", 0),
+            ("2016-12-31T23:59:60Z", 1_483_228_799_000_000),
+        ] {
+            assert_eq!(parse_time_us(text).unwrap(), expected_us, "{text}");
+        }
+        assert!(parse_time_us("9999-02-29T00:00:00Z").is_err());
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Bytes and times as JSON strings.
 
+use std::str::FromStr;
+
 use attestlog_types::epoch::EpochChain;
 use borsh::BorshSerialize;
 use jiff::Timestamp;
@@ -46,12 +48,30 @@ impl<'de> Deserialize<'de> for Time {
         if let Some(index) = text.rfind(' ').filter(|index| *index > "2027-01-01".len()) {
             text.replace_range(index..=index, "+");
         }
-        let time: Timestamp = text.parse().map_err(|_| {
-            serde::de::Error::custom(format!(
-                "{text:?} is not an RFC 3339 time with an offset, such as 2027-01-31T23:59:59Z"
-            ))
+        text.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+impl FromStr for Time {
+    type Err = String;
+
+    /// Truncates to microseconds. A time before 1970 gives 0, which precedes every block too.
+    fn from_str(text: &str) -> Result<Self, String> {
+        const CALENDAR_CYCLE_US: i64 = 146_097 * 86_400_000_000;
+        const MAX_FRACTION_DIGITS: usize = 9;
+        // `Timestamp` ends a day before the year 9999 does, and the calendar repeats every 400 years.
+        let (mut supported_text, shift_us) = match text.strip_prefix("9999") {
+            Some(rest) => (format!("9599{rest}"), CALENDAR_CYCLE_US),
+            None => (text.to_owned(), 0),
+        };
+        if let Some(start) = text.find('.').map(|index| index + 1) {
+            let digit_count = text[start..].bytes().take_while(u8::is_ascii_digit).count();
+            supported_text.drain(start + digit_count.min(MAX_FRACTION_DIGITS)..start + digit_count);
+        }
+        let time: Timestamp = supported_text.parse().map_err(|_| {
+            format!("{text:?} is not an RFC 3339 time with a UTC offset, such as 2027-01-31T23:59:59Z")
         })?;
-        Ok(Self(time.as_microsecond().try_into().unwrap_or(0)))
+        Ok(Self((time.as_microsecond() + shift_us).try_into().unwrap_or(0)))
     }
 }
 

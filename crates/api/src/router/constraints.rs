@@ -7,8 +7,7 @@ use crate::json::MAX_SAFE_INTEGER;
 
 const UUID_V7_PATTERN: &str =
     "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$";
-/// RFC 3339 also allows more than 9 fractional digits, and the last hours of the year 9999. The parser does not.
-const TIME_PATTERN: &str = "^[0-8][0-9]{3}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}(\\.[0-9]{1,9})?\
+const TIME_PATTERN: &str = "^[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}(\\.[0-9]+)?\
     (Z|[+-][0-9]{2}:[0-9]{2})$";
 
 pub(super) fn add_constraints(value: &mut Value) {
