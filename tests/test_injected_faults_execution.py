@@ -173,3 +173,20 @@ def test_verifier_with_damaged_state_repairs_itself_and_votes(cluster, trigger):
     cluster.kill_nodes(VERIFIERS[1], VERIFIERS[2])
     cluster.commit_transfer()
     cluster.check_recovery()
+
+
+def test_node_with_a_damaged_index_denies_no_account_and_repairs_itself(cluster):
+    names = [VERIFIERS[0], SEQUENCERS[-1], *cluster.list_names("observer")[:1]]
+    cluster.set_faults(names, corrupt_account_index=PAYEE)
+    for name in names:
+        wait_until(lambda name=name: "corrupted the account index" in cluster.read_output(name), "the index is corrupt")
+
+        def read_balance(name=name):
+            status_code, reply = cluster.send_request(f"/v1/accounts/{PAYEE}?min_height=0", server=name)
+            assert status_code in [200, 503], reply
+            return reply.get("balance")
+
+        assert wait_until(read_balance, f"{name} answers") == "0"
+        assert "the state is damaged" in cluster.read_output(name)
+    cluster.commit_transfer()
+    cluster.check_recovery()

@@ -9,8 +9,9 @@ use std::io;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
+use crate::index_table::IndexTable;
 use crate::keyed_hash::{KeyedHasher, get_next_cell, scale_hash};
-use crate::memory::{MappedArray, prefetch};
+use crate::memory::prefetch;
 
 const EMPTY_CELL: u64 = 0;
 const MIN_CAPACITY: usize = 64;
@@ -39,27 +40,23 @@ fn get_initial_capacity(len: usize) -> usize {
     (len * 100 / INITIAL_LOAD_PERCENT).max(MIN_CAPACITY)
 }
 
-fn allocate_table(capacity: usize) -> io::Result<MappedArray<u64>> {
-    let mut table = MappedArray::with_capacity(capacity)?;
-    table.resize(capacity);
-    Ok(table)
-}
-
 pub(crate) struct AccountIndex {
     hasher: KeyedHasher,
-    table: MappedArray<u64>,
+    table: IndexTable,
     /// The larger table, while the index grows.
-    next_table: Option<MappedArray<u64>>,
+    next_table: Option<IndexTable>,
     /// Tags below this value are in `next_table`.
     migrated_tag_count: u64,
     len: usize,
+    /// Set when cells were moved out of a damaged line, after which a probe may not reach that line.
+    is_damaged: bool,
 }
 
 impl AccountIndex {
     /// Returns an empty index that takes `len` ids without growing.
     pub fn with_capacity(len: usize, hasher: KeyedHasher) -> io::Result<Self> {
-        let table = allocate_table(get_initial_capacity(len))?;
-        Ok(Self { hasher, table, next_table: None, migrated_tag_count: 0, len: 0 })
+        let table = IndexTable::allocate(get_initial_capacity(len))?;
+        Ok(Self { hasher, table, next_table: None, migrated_tag_count: 0, len: 0, is_damaged: false })
     }
 
     /// Indexes the slots `0..len`. Also returns an id that occurs in two slots, if there is one.
@@ -69,20 +66,19 @@ impl AccountIndex {
         hasher: KeyedHasher,
         pool: Option<&ThreadPool>,
     ) -> io::Result<(Self, Option<u64>)> {
-        let capacity = get_initial_capacity(len);
-        let mut table = allocate_table(capacity)?;
+        let mut index = Self { len, ..Self::with_capacity(len, hasher)? };
+        let (capacity, pool) = (index.table.len(), pool.filter(|_| len > BUILD_BATCH_SIZE));
         let fill = |first_cell: usize, cells: &mut [u64]| {
             fill_region(cells, first_cell, capacity, len, |slot| hasher.hash_words(get_id(slot), 0))
         };
-        let deferred_cells: Vec<u64> = match pool.filter(|_| len > BUILD_BATCH_SIZE) {
-            None => fill(0, &mut table),
+        let deferred_cells: Vec<u64> = index.table.fill_cells(pool, |table| match pool {
+            None => fill(0, table),
             Some(pool) => pool.install(|| {
                 let region_size = capacity.div_ceil(pool.current_num_threads().min(MAX_BUILD_THREADS));
                 let regions = table.par_chunks_mut(region_size).enumerate();
                 regions.flat_map_iter(|(region, cells)| fill(region * region_size, cells)).collect()
             }),
-        };
-        let index = Self { hasher, table, next_table: None, migrated_tag_count: 0, len };
+        });
         Ok(index.insert_deferred_cells(&deferred_cells, get_id))
     }
 
@@ -127,12 +123,30 @@ impl AccountIndex {
         })
     }
 
+    /// Returns whether `find_candidates(tag)` is complete.
+    pub fn is_probe_intact(&self, tag: u32) -> bool {
+        let table = self.get_table(tag);
+        let home = scale_hash(tag, table.len());
+        let is_empty = |position: &usize| table[position % table.len()] == EMPTY_CELL;
+        let end = (home..home + table.len()).find(is_empty);
+        !self.is_damaged && end.is_some_and(|end| table.are_cells_intact(home..=end))
+    }
+
+    /// Edits the cell of `id` as a memory error would, and returns whether there is one.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn corrupt_entry(&mut self, id: u64, corrupt: impl FnOnce(&mut u64)) -> bool {
+        let tag = self.compute_tag(id);
+        let table = self.get_table_mut(tag);
+        let position = table.iter().position(|cell| *cell != EMPTY_CELL && get_tag(*cell) == tag);
+        position.map(|position| table.corrupt_cell(position, corrupt)).is_some()
+    }
+
     /// Adds `id`, which must be absent.
     pub fn insert(&mut self, id: u64, slot: u32) {
         self.len += 1;
         if self.next_table.is_none() && self.len * 100 > self.table.len() * MAX_LOAD_PERCENT {
             let capacity = self.table.len() * 2;
-            let table = allocate_table(capacity)
+            let table = IndexTable::allocate(capacity)
                 .unwrap_or_else(|error| panic!("cannot allocate an index of {capacity} cells: {error}"));
             self.next_table = Some(table);
         }
@@ -149,14 +163,15 @@ impl AccountIndex {
         let capacity = table.len();
         let get_distance = |from: usize, to: usize| (to + capacity - from) % capacity;
         let mut gap = None;
-        let mut position = scale_hash(tag, capacity);
+        let first_position = scale_hash(tag, capacity);
+        let mut position = first_position;
         while table[position] != EMPTY_CELL {
             let cell = table[position];
             let home = scale_hash(get_tag(cell), capacity);
             match gap {
                 None if cell == encode_cell(tag, slot) => gap = Some(position),
                 Some(target) if get_distance(home, position) >= get_distance(target, position) => {
-                    table[target] = cell;
+                    table.set_cell(target, cell);
                     gap = Some(position);
                 }
                 _ => {}
@@ -164,19 +179,21 @@ impl AccountIndex {
             position = get_next_cell(position, capacity);
         }
         if let Some(gap) = gap {
-            table[gap] = EMPTY_CELL;
+            table.set_cell(gap, EMPTY_CELL);
         }
+        let end = if position < first_position { position + capacity } else { position };
+        self.is_damaged |= !table.are_cells_intact(first_position..=end);
     }
 
     #[inline(always)]
-    fn get_table(&self, tag: u32) -> &[u64] {
+    fn get_table(&self, tag: u32) -> &IndexTable {
         match &self.next_table {
             Some(next_table) if u64::from(tag) < self.migrated_tag_count => next_table,
             _ => &self.table,
         }
     }
 
-    fn get_table_mut(&mut self, tag: u32) -> &mut [u64] {
+    fn get_table_mut(&mut self, tag: u32) -> &mut IndexTable {
         match &mut self.next_table {
             Some(next_table) if u64::from(tag) < self.migrated_tag_count => next_table,
             _ => &mut self.table,
@@ -194,6 +211,7 @@ impl AccountIndex {
         for position in first_home..first_home + capacity {
             let cell = self.table[position % capacity];
             if cell == EMPTY_CELL && position >= last_home {
+                self.is_damaged |= !self.table.are_cells_intact(first_home..=position);
                 break;
             }
             if cell != EMPTY_CELL && tags.contains(&u64::from(get_tag(cell))) {
@@ -208,12 +226,12 @@ impl AccountIndex {
     }
 }
 
-fn insert_cell(table: &mut [u64], cell: u64) {
+fn insert_cell(table: &mut IndexTable, cell: u64) {
     let mut position = scale_hash(get_tag(cell), table.len());
     while table[position] != EMPTY_CELL {
         position = get_next_cell(position, table.len());
     }
-    table[position] = cell;
+    table.set_cell(position, cell);
 }
 
 /// Inserts every slot whose home is in `cells`, the region of the table that starts at `first_cell`. Returns the cells
@@ -263,6 +281,36 @@ mod tests {
         index.find_candidates(index.compute_tag(get_id(slot))).any(|candidate| candidate as usize == slot)
     }
 
+    fn is_slot_intact(index: &AccountIndex, slot: usize) -> bool {
+        index.is_probe_intact(index.compute_tag(get_id(slot)))
+    }
+
+    #[test]
+    fn damage_stays_detectable_through_removals_and_growth() {
+        for seed in 0..520 {
+            let len = 40 + seed as usize % 30;
+            let (mut index, _) = AccountIndex::build(len, get_id, KeyedHasher::new([seed; 4]), None).unwrap();
+            // Half of the seeds clear the cell, which also hides the cells after it.
+            let corrupt =
+                |cell: &mut u64| *cell = if seed % 2 == 0 { 0 } else { *cell ^ 1 << (seed / 2 % 64) };
+            assert!(index.corrupt_entry(get_id(len - 1), corrupt));
+            let (removal_count, mut slots) = (if seed % 3 == 0 { 0 } else { len - 1 }, 0..len);
+            while slots.end < 4 * len {
+                for slot in slots.clone() {
+                    let is_denied = !contains_slot(&index, slot) && is_slot_intact(&index, slot);
+                    assert!(!is_denied, "seed {seed}, slots {slots:?}, slot {slot}");
+                }
+                if slots.start < removal_count {
+                    index.remove(get_id(slots.start), slots.start as u32);
+                    slots.start += 1;
+                } else {
+                    index.insert(get_id(slots.end), slots.end as u32);
+                    slots.end += 1;
+                }
+            }
+        }
+    }
+
     #[test]
     fn insertions_and_removals_are_visible_at_every_stage_of_growth() {
         for seed in 0..8 {
@@ -278,6 +326,7 @@ mod tests {
                         slot < len,
                         "seed {seed}, len {len}, slot {slot}"
                     );
+                    assert!(is_slot_intact(&index, slot), "seed {seed}, len {len}, slot {slot}");
                 }
             }
         }
@@ -290,7 +339,7 @@ mod tests {
         // About 10 pairs of these ids share a tag.
         let (index, duplicate_id) = AccountIndex::build(300_000, get_id, hasher, Some(&pool)).unwrap();
         assert_eq!(duplicate_id, None);
-        assert!((0..300_000).all(|slot| contains_slot(&index, slot)));
+        assert!((0..300_000).all(|slot| contains_slot(&index, slot) && is_slot_intact(&index, slot)));
 
         let (_, duplicate_id) =
             AccountIndex::build(5001, |slot| get_id(slot % 5000), hasher, Some(&pool)).unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::tables::{Cell, TableId};
-use attestlog_types::{Account, Operation};
+use attestlog_types::{Account, Operation, TransferId};
 
 use crate::store::StateStore;
 use crate::{ExecutionPath, Ledger};
@@ -53,6 +53,16 @@ impl Ledger {
             corrupt(zerocopy::transmute_mut!(&mut self.state.tables.accounts.cells[slot as usize]))
         })
         .is_some()
+    }
+
+    /// Like `corrupt_account`, for the account's cell in the index.
+    pub fn corrupt_account_index(&mut self, id: u64, corrupt: impl FnOnce(&mut u64)) -> bool {
+        self.state.account_index.corrupt_entry(id, corrupt)
+    }
+
+    /// Like `corrupt_account_index`, for an open hold.
+    pub fn corrupt_hold_index(&mut self, id: TransferId, corrupt: impl FnOnce(&mut u64)) -> bool {
+        self.state.side_index.corrupt_hold_entry(id.as_bytes(), corrupt)
     }
 
     /// Like `corrupt_account`, for the cell `index` of any table.

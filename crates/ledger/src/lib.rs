@@ -18,6 +18,7 @@ mod fault;
 mod history;
 mod id_bucket;
 mod id_window;
+mod index_table;
 mod keyed_hash;
 mod keys;
 mod ledger;

@@ -22,8 +22,10 @@ use crate::{CapacityUsage, HeightPin, Ledger, ReadError, SignerTable};
 const ACCOUNTS_PER_TOTAL_TASK: usize = 1 << 16;
 
 impl StateView<'_> {
-    /// Every candidate is verified, so that a damaged id is not mistaken for an absent account.
+    /// The index and every candidate are verified, so that damage is not mistaken for an absent account.
     fn find_verified_account(&self, id: u64) -> Result<Option<(u32, Account)>, ReadError> {
+        let index = &self.ledger.state.account_index;
+        self.check_intact(index.is_probe_intact(index.compute_tag(id)), "account index", 0)?;
         for slot in self.find_candidates(id) {
             let account: Account = zerocopy::transmute!(self.read_verified_cell(TableId::Accounts, slot)?);
             if account.id == id {
@@ -93,6 +95,7 @@ impl Ledger {
     pub fn read_hold(&self, id: TransferId, height: u64) -> Result<Option<Hold>, ReadError> {
         self.history.get_version(height).ok_or(ReadError::HeightNotRetained { height })?;
         let (view, id) = (self.open_view(height)?, id.as_bytes());
+        view.check_intact(self.state.side_index.is_hold_probe_intact(id), "hold index", 0)?;
         // The index lacks the holds that later blocks released.
         let old_cells = view.iter_undos(TableId::Holds).flat_map(|undo| undo.cells.iter());
         let released_slots =

@@ -138,6 +138,16 @@ impl SideIndex {
         self.hold_slots.find_candidates(self.hold_slots.compute_tag(fold_id(&self.hasher, id)))
     }
 
+    /// Returns whether `find_hold_candidates(id)` is complete.
+    pub fn is_hold_probe_intact(&self, id: &[u8; 16]) -> bool {
+        self.hold_slots.is_probe_intact(self.hold_slots.compute_tag(fold_id(&self.hasher, id)))
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub fn corrupt_hold_entry(&mut self, id: &[u8; 16], corrupt: impl FnOnce(&mut u64)) -> bool {
+        self.hold_slots.corrupt_entry(fold_id(&self.hasher, id), corrupt)
+    }
+
     pub fn prefetch_hold(&self, id: &[u8; 16]) {
         self.hold_slots.prefetch_tag(self.hold_slots.compute_tag(fold_id(&self.hasher, id)));
     }

@@ -42,6 +42,8 @@ struct FaultSettings {
     execution: Option<execution::Nondeterminism>,
     /// Applied once for each version of the file.
     corrupt_account: Option<u64>,
+    /// Like `corrupt_account`, for the account's cell in the index.
+    corrupt_account_index: Option<u64>,
     disk: Option<disk::DiskFault>,
     censored_signer: Option<SignerIndex>,
     client_lie: Option<clients::ClientLie>,

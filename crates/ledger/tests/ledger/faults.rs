@@ -2,7 +2,7 @@
 
 use attestlog_ledger::{ExecutionFault, ExecutionPath, ReadError};
 use attestlog_types::state::CHUNK_ACCOUNTS;
-use attestlog_types::{Account, Operation};
+use attestlog_types::{Account, Action, Operation};
 
 use crate::fixture::{Fixture, PATHS, copy_ledger, finish_builder};
 
@@ -95,4 +95,31 @@ fn damage_fails_the_next_block_that_touches_its_leaf_and_is_repaired_by_one_chun
     assert_eq!(builder.get_missing_chunks(), [1]);
     let mut ledger = finish_builder(builder, &fixture.ledger, 1);
     assert_eq!(ledger.execute_block(&neighbor_block, ExecutionPath::Tuned), Ok(()));
+}
+
+#[test]
+fn damaged_index_reports_no_existing_account_or_hold_as_absent() {
+    let mut fixture = Fixture::new(20);
+    let hold = fixture.create_operation(Action::Hold { debit: 1, credit: 2, amount: 3, timeout_seconds: 60 });
+    fixture.build_block(&[hold]);
+    // `None` clears the cell.
+    for flipped_bit in (0..64).map(Some).chain([None]) {
+        let corrupt = |cell: &mut u64| *cell = flipped_bit.map_or(0, |bit| *cell ^ 1 << bit);
+        let mut ledger = copy_ledger(&fixture.ledger, 1);
+        assert!(ledger.corrupt_account_index(3, corrupt) && ledger.corrupt_hold_index(hold.id, corrupt));
+        let results = [
+            ledger.read_account(3, 1).map(|account| account.is_some()),
+            ledger.read_account_state(3, 1).map(|state| state.is_some()),
+            ledger.prove_account(3, 1).map(|proof| proof.is_some()),
+            ledger.prove_accounts(&[3], 1).map(|proof| proof.is_some()),
+            ledger.read_hold(hold.id, 1).map(|hold| hold.is_some()),
+        ];
+        assert!(results.into_iter().all(is_damaged), "bit {flipped_bit:?}: {results:?}");
+
+        let builder = ledger.into_state_builder(fixture.ledger.read_manifest(1).unwrap()).unwrap();
+        assert!(builder.get_missing_chunks().is_empty());
+        let ledger = finish_builder(builder, &fixture.ledger, 1);
+        assert!(ledger.read_account(3, 1).unwrap().is_some());
+        assert!(ledger.read_hold(hold.id, 1).unwrap().is_some());
+    }
 }

@@ -58,4 +58,8 @@ pub fn alter_ledger(replica: &Replica) {
         let exists = ledger.corrupt_account(id, super::clients::falsify_balance);
         tracing::warn!(id, exists, "corrupted an account");
     }
+    if let Some(id) = SETTINGS.write().corrupt_account_index.take() {
+        let exists = ledger.corrupt_account_index(id, |cell| *cell = 0);
+        tracing::warn!(id, exists, "corrupted the account index");
+    }
 }
