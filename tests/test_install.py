@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from environment import REPOSITORY, reserve_ports
+from environment import REPOSITORY, get_binary_path, reserve_ports
 
 
 def run_command(*command, directory):
@@ -13,6 +13,12 @@ def run_command(*command, directory):
 def test_cargo_run_selects_the_normal_binary():
     version = run_command("cargo", "run", "--locked", "--release", "--", "--version", directory=REPOSITORY)
     assert version.startswith("attestlog ") and "fault-injection" not in version
+
+
+def test_version_is_above_that_of_earlier_releases():
+    """The wheel and the jar take this version, and pip and Maven upgrade only to a higher one."""
+    version = run_command(get_binary_path(), "--version", directory=REPOSITORY).split()[1]
+    assert [int(part) for part in version.split(".")] > [0, 1, 0]
 
 
 def test_release_archive_runs_the_demo(tmp_path):
