@@ -19,8 +19,8 @@ def wipe_node(cluster, name):
     cluster.run_command("cluster", "start", name)
 
 
-def lose_first_blocks(cluster, last_height=1):
-    """Prunes at least up to `last_height` on every node, stops the cluster, and removes the retention."""
+def lose_first_blocks(cluster, last_height=1, keep_retention=False):
+    """Prunes at least up to `last_height` on every node, stops the cluster, and by default removes the retention."""
     settings = {path: path.read_text() for path in (cluster.directory / "nodes").glob("*/node.toml")}
     cluster.run_command("cluster", "down")
     for path, text in settings.items():
@@ -33,8 +33,9 @@ def lose_first_blocks(cluster, last_height=1):
 
     wait_until(has_pruned, "every node has pruned", 120)
     cluster.run_command("cluster", "down")
-    for path, text in settings.items():
-        path.write_text(text)
+    if not keep_retention:
+        for path, text in settings.items():
+            path.write_text(text)
 
 
 @pytest.fixture(scope="module")

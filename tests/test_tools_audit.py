@@ -104,3 +104,5 @@ def test_changed_or_removed_segment(start_local_cluster):
 
     shutil.move(path, cluster.working_directory)
     assert "height 1: the block is missing" in cluster.run_failing_command("audit", "--node", NODE)
+    error = cluster.run_failing_command("audit", "--archive", segment_directory.parent)
+    assert "invalid at height 1: the block is missing" in error

@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use attestlog_config::ClusterDirectory;
+use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_consensus::Core;
 use attestlog_storage::{
     BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, read_recovered_state,
 };
+use attestlog_tools::LocalLogs;
 use clap::Args;
 use serde_json::json;
 
@@ -39,7 +40,7 @@ struct NodeSelection {
     /// The cluster directory.
     #[arg(long)]
     dir: PathBuf,
-    /// Copy a log that lacks blocks, also at its end. Only for blocks that no node or backup holds any more.
+    /// Copy a log that lacks blocks, or may lack the newest. Only if no node or backup has a whole one.
     #[arg(long)]
     allow_gaps: bool,
     /// Print one JSON object.
@@ -90,7 +91,8 @@ impl NodeSelection {
 
 pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<()> {
     let advice = "Wait until the node has caught up and backfilled, or back up another node";
-    let (source, genesis) = (node.get_data_directory()?, ClusterDirectory::open(&node.dir)?.load_genesis()?);
+    let (directory, source) = (ClusterDirectory::open(&node.dir)?, node.get_data_directory()?);
+    let genesis = directory.load_genesis()?;
     // A node that replays has no gap, and lacks the newest blocks.
     ensure!(
         node.allow_gaps || !Core::is_stored_gate_closed(&read_recovered_state(&source, genesis)?),
@@ -98,6 +100,17 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
          if no whole log exists, pass --allow-gaps",
         node.name
     );
+    if !node.allow_gaps {
+        let epochs = load_epoch_chain(&directory.get_genesis_path())?;
+        if let Err(cause) =
+            (LocalLogs { directory: &directory, epochs: &epochs }).wait_for_final_entries(&source)
+        {
+            bail!(
+                "{} may lack final entries: {cause:#}. Nothing was copied. {advice}; --allow-gaps copies what it has",
+                node.name
+            );
+        }
+    }
     node.print_summary("backed up", node.copy_log(&source, output, advice)?)
 }
 

@@ -192,8 +192,10 @@ impl Cluster {
                     known.height
                 )));
             }
-            // The node has pruned that block, or the token cannot read.
-            Err(NodeError::Query(QueryError::Unavailable(_) | QueryError::Forbidden)) => {}
+            // The node lacks that block, or the token cannot read.
+            Err(NodeError::Query(
+                QueryError::Pruned(_) | QueryError::Unavailable(_) | QueryError::Forbidden,
+            )) => {}
             Err(error) => return Err(error),
         }
         Ok(self.check_log_unchanged()?)

@@ -106,9 +106,10 @@ pub enum ReadError {
         "verifiers with a stake of {stake} of {total_stake} signed the statement, which needs more than two thirds"
     )]
     NoStatement { stake: u64, total_stake: u64 },
-    /// A blocking set of verifiers, or the pinned node, says that retention has removed the data.
-    #[error("{0}")]
-    Pruned(String),
+    /// A blocking set of verifiers, or the pinned node, lacks the data, usually through retention. Unless
+    /// `is_permanent`, a node that did not answer may still hold it.
+    #[error("{message}")]
+    Pruned { message: String, is_permanent: bool },
     /// A reader with `with_min_height(0)` may still get an answer.
     #[error("cannot confirm the latest height: {0}")]
     NotFresh(FreshnessError),
@@ -125,6 +126,7 @@ impl From<ReadError> for QueryError {
         match error {
             ReadError::NotFound(message) => Self::NotFound(message),
             ReadError::InvalidQuery(message) => Self::Invalid(message),
+            ReadError::Pruned { message, is_permanent: true } => Self::Pruned(message),
             ReadError::Node {
                 error: NodeError::Query(error @ (Self::HeightNotReached { .. } | Self::Overloaded)),
                 ..

@@ -239,7 +239,7 @@ impl Replica {
         let blocks = self
             .chain
             .read_encoded_blocks(from_height, max_bytes.min(MAX_BLOCKS_REPLY_BYTES))
-            .map_err(describe_storage_error)?;
+            .map_err(|error| self.describe_storage_error(error))?;
         let finality = self.read_finality_proof(from_height + blocks.len() as u64 - 1)?;
         Ok(Answer::Blocks { blocks, finality: Some(Box::new(finality)) })
     }
@@ -248,7 +248,20 @@ impl Replica {
         if height == 0 {
             return Ok(FinalityProof::new_genesis(&self.genesis));
         }
-        self.chain.read_finality_proof(height).map_err(describe_storage_error)
+        self.chain.read_finality_proof(height).map_err(|error| self.describe_storage_error(error))
+    }
+
+    fn describe_storage_error(&self, error: StorageError) -> QueryError {
+        match error {
+            StorageError::NotHeld { height } if self.chain.get_reader().is_permanent_absence(&error) => {
+                QueryError::Pruned(format!("retention has pruned height {height}, or its loss was accepted"))
+            }
+            // A node whose retention was removed looks for the pruned blocks, although no peer may have them.
+            StorageError::NotHeld { height } => QueryError::Pruned(format!(
+                "height {height} is missing: an earlier retention has pruned it, or it is not backfilled yet"
+            )),
+            error => QueryError::Unavailable(error.to_string()),
+        }
     }
 
     fn resolve_selector(&self, selector: BlockSelector) -> Result<u64, QueryError> {
@@ -279,7 +292,7 @@ impl Replica {
             )));
         }
         height
-            .map_err(describe_storage_error)?
+            .map_err(|error| self.describe_storage_error(error))?
             .ok_or_else(|| QueryError::Unavailable(format!("this node does not hold {subject}")))
     }
 
@@ -344,8 +357,4 @@ fn select_height(ledger: &Ledger, head: &Header, final_vote: Option<Vote>) -> Re
         )));
     }
     Err(QueryError::HeightNotReached { min_height: vote.height, height: head.height })
-}
-
-fn describe_storage_error(error: StorageError) -> QueryError {
-    QueryError::Unavailable(error.to_string())
 }

@@ -1,16 +1,19 @@
 //! Follows the final log for the feed and the sink. It waits out outages, and stops if the log no longer
 //! extends what was delivered.
 
+use std::collections::BTreeSet;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use attestlog_client::{BlockCursor, BlockStream, NodeError, ReadError, Reader};
 use attestlog_types::wire::{BlockSelector, LoggedEntry, QueryError};
 use attestlog_types::{Block, Currency, CurrencySource, Genesis, Header};
 use clap::Args;
 
 use crate::connection::ClusterReadArguments;
+use crate::holdings::read_all_holdings;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -28,6 +31,14 @@ impl FollowArguments {
     async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, ReadError>) -> Result<T> {
         loop {
             match read().await {
+                Err(error @ ReadError::Pruned { is_permanent: true, .. }) => bail!(
+                    "no node holds the next entries: {error}. `attestlog export transfers --archive` reads them from a \
+                     node's archive. To go on without them, start a new table or output with --from oldest"
+                ),
+                Err(error @ ReadError::Pruned { .. }) if !self.once => {
+                    tracing::warn!("{error}; waiting for the nodes that did not answer, which may hold it");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
                 Err(error) if !self.once && !is_permanent(&error) => {
                     tracing::warn!("cannot read the log; retrying: {error}");
                     tokio::time::sleep(RETRY_DELAY).await;
@@ -47,6 +58,31 @@ fn is_permanent(error: &ReadError) -> bool {
                 ..
             }
     )
+}
+
+/// The value of `--from`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Start {
+    Position(u64),
+    /// The earliest block from which some node holds the rest of the log.
+    Oldest,
+    Now,
+}
+
+impl FromStr for Start {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "oldest" => Ok(Self::Oldest),
+            "now" => Ok(Self::Now),
+            _ => text
+                .parse()
+                .map(Self::Position)
+                .ok()
+                .context("expected a log position, \"oldest\" or \"now\""),
+        }
+    }
 }
 
 /// Consecutive blocks, and the currency of each of their entries.
@@ -96,6 +132,34 @@ impl<'a> Follower<'a> {
         Ok(head)
     }
 
+    /// Returns the header of the block that holds `position`.
+    pub async fn read_header_at(&self, position: u64) -> Result<Header> {
+        let read = async || self.reader.read_finality(BlockSelector::Position(position)).await;
+        Ok(self.arguments.retry_read(read).await?.header)
+    }
+
+    pub async fn resolve_position(&self, head: &Header, start: Start) -> Result<u64> {
+        match start {
+            Start::Position(position) => Ok(position),
+            Start::Oldest => self.arguments.retry_read(async || self.find_oldest_position().await).await,
+            Start::Now => Ok(head.get_end_position()),
+        }
+    }
+
+    /// Tries each node's first height, because a node may lie or have pruned again.
+    async fn find_oldest_position(&self) -> Result<u64, ReadError> {
+        let holdings = read_all_holdings(&self.reader).await;
+        let heights = holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start()));
+        let mut last_error = ReadError::NotFound("no node has listed its blocks".into());
+        for height in BTreeSet::from_iter(heights) {
+            match self.reader.read_finality(BlockSelector::Height(height.max(1))).await {
+                Ok(proof) => return Ok(proof.header.first_position),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
     /// Continues at the first block that can hold `position`, and returns the block before it.
     pub async fn seek_position(&mut self, head: &Header, position: u64) -> Result<BlockCursor> {
         let end_position = head.get_end_position();
@@ -104,9 +168,7 @@ impl<'a> Follower<'a> {
         }
         let mut parent = BlockCursor::from_header(head);
         if position < end_position {
-            let selector = BlockSelector::Position(position);
-            let header =
-                self.arguments.retry_read(async || self.reader.read_finality(selector).await).await?.header;
+            let header = self.read_header_at(position).await?;
             parent = BlockCursor { height: header.height - 1, hash: header.parent_hash };
         }
         self.stream = self.reader.resume_blocks(parent);

@@ -29,6 +29,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use connection::create_runtime;
+pub use source::LocalLogs;
 
 #[derive(Debug, Subcommand)]
 pub enum ToolCommand {

@@ -91,6 +91,7 @@ impl TestLog {
             genesis_path: PathBuf::new(),
             access: Box::new(self),
             min_height: 0,
+            is_archive: true,
         }
     }
 }

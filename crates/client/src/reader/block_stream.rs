@@ -110,11 +110,17 @@ impl Reader {
                 return Err(LogChange::Shortened { height, log_height }.into());
             }
         }
-        let header = match height {
-            0 => *self.get_genesis().get_header(),
-            _ => self.read_finality(BlockSelector::Height(height)).await?.header,
+        let read_header = |height| async move {
+            self.read_finality(BlockSelector::Height(height)).await.map(|proof| proof.header)
         };
-        if header.compute_hash() == cursor.hash { Ok(()) } else { Err(LogChange::Replaced { height }.into()) }
+        let header =
+            if height == 0 { Ok(*self.get_genesis().get_header()) } else { read_header(height).await };
+        let hash = match header {
+            // A follower needs only the blocks after its cursor.
+            Err(ReadError::Pruned { .. }) => read_header(height.saturating_add(1)).await?.parent_hash,
+            header => header?.compute_hash(),
+        };
+        if hash == cursor.hash { Ok(()) } else { Err(LogChange::Replaced { height }.into()) }
     }
 
     /// Returns about `max_bytes` of blocks from `from_height` (at least 1), or `None` if that height

@@ -59,6 +59,8 @@ struct Attempt<'a> {
     not_found_stake: u64,
     invalid_query_stake: u64,
     pruned_stake: u64,
+    /// The candidates that have not said that they lack the data.
+    possible_holder_count: usize,
     /// The message of the node with which `pruned_stake` became a blocking set.
     pruned_message: Option<String>,
     error: Option<ReadError>,
@@ -225,6 +227,7 @@ impl<'a> Attempt<'a> {
         Self {
             reader,
             committee,
+            possible_holder_count: candidates.len(),
             candidates: candidates.into(),
             awaited: Vec::new(),
             transient_failures: Vec::new(),
@@ -308,7 +311,9 @@ impl<'a> Attempt<'a> {
             tracing::warn!("{}", self.reader.make_node_error(node, error.clone()));
         }
         // A node that lacks old data is still good for other reads.
-        if !matches!(error, NodeError::Query(QueryError::Unavailable(_))) {
+        if matches!(error, NodeError::Query(QueryError::Unavailable(_))) {
+            self.possible_holder_count -= 1;
+        } else {
             self.reader.get_connection(node).demote_node();
         }
         if error.is_transient() {
@@ -321,7 +326,7 @@ impl<'a> Attempt<'a> {
 
     fn into_error(self) -> ReadError {
         if let Some(message) = self.pruned_message {
-            return ReadError::Pruned(message);
+            return ReadError::Pruned { message, is_permanent: self.possible_holder_count == 0 };
         }
         match self.claim_stake {
             Some(_) => ReadError::Unconfirmed,

@@ -39,7 +39,7 @@ impl Reader {
             return self.read_observed_page(&request).await;
         }
         match self.read_confirmed_page(&request).await {
-            Err(ReadError::Pruned(_)) if self.get_committee().get_observers().next().is_some() => {
+            Err(ReadError::Pruned { .. }) if self.get_committee().get_observers().next().is_some() => {
                 self.read_observed_page(&request).await
             }
             result => result,

@@ -10,7 +10,6 @@ mod tests;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +19,7 @@ use attestlog_types::Header;
 use clap::Args;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::follow::{FollowArguments, Follower};
+use crate::follow::{FollowArguments, Follower, Start};
 use cursor::get_default_cursor_path;
 use lag::LagMonitor;
 use output::FeedFile;
@@ -29,7 +28,7 @@ use output::FeedFile;
 pub struct FeedArguments {
     #[command(flatten)]
     follow: FollowArguments,
-    /// The first log position, or "now". With --output it applies only to the first run.
+    /// The first log position, "oldest" that retention has kept, or "now". With --output it applies only to the first run.
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Start,
     /// Append to this file instead of standard output. A restart continues after the last entry, also if
@@ -42,32 +41,6 @@ pub struct FeedArguments {
     /// Print the entry rate and lag percentiles to standard error at this interval, such as 10s.
     #[arg(long, value_name = "INTERVAL", value_parser = attestlog_config::parse_timeout)]
     report_lag: Option<Duration>,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Start {
-    Position(u64),
-    Now,
-}
-
-impl FromStr for Start {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        match text {
-            "now" => Ok(Self::Now),
-            _ => text.parse().map(Self::Position).ok().context("expected a log position or \"now\""),
-        }
-    }
-}
-
-impl Start {
-    fn get_position(self, head: &Header) -> u64 {
-        match self {
-            Self::Position(position) => position,
-            Self::Now => head.get_end_position(),
-        }
-    }
 }
 
 pub async fn run_feed(arguments: &FeedArguments) -> Result<()> {
@@ -107,7 +80,7 @@ struct Feed<'a> {
 impl Feed<'_> {
     async fn write_stream(&mut self, mut stream: impl Write) -> Result<()> {
         let head = self.follower.read_head().await?;
-        let position = self.arguments.from.get_position(&head);
+        let position = self.follower.resolve_position(&head, self.arguments.from).await?;
         self.follower.seek_position(&head, position).await?;
         let write_lines = |lines: &[u8], _: &Header| {
             stream
@@ -129,8 +102,10 @@ impl Feed<'_> {
                 Some(block) => self.follower.resume_after(block).await.with_context(describe_error)?,
                 None => self.follower.read_head().await?,
             };
-            let position =
-                file.find_resume_position(&head)?.unwrap_or(self.arguments.from.get_position(&head));
+            let position = match file.find_resume_position(&head)? {
+                Some(position) => position,
+                None => self.follower.resolve_position(&head, self.arguments.from).await?,
+            };
             file.start_at(position, self.follower.seek_position(&head, position).await?)?;
             let append_lines = |lines: &[u8], last: &Header| {
                 file.append_lines(lines, last.get_end_position(), BlockCursor::from_header(last))

@@ -51,7 +51,8 @@ const RELEASED_COLUMN_COUNT: usize = 14;
 /// The rows from `backfill_position` to before `backfill_end` still lack their currency.
 const CURSOR_TABLE_DEFINITION: &str = "(
     cluster_id text PRIMARY KEY, height bigint NOT NULL, chain_head text NOT NULL, end_position bigint NOT NULL,
-    backfill_position bigint NOT NULL DEFAULT 0, backfill_end bigint NOT NULL DEFAULT 0)";
+    backfill_position bigint NOT NULL DEFAULT 0, backfill_end bigint NOT NULL DEFAULT 0,
+    start_position bigint NOT NULL DEFAULT 0)";
 
 /// An identifier that needs no escaping and leaves room for the cursor table's suffix.
 #[derive(Clone, Debug)]
@@ -70,6 +71,12 @@ impl FromStr for TableName {
     }
 }
 
+/// The first row of a new table, and the block before it.
+pub struct TableStart {
+    pub parent: BlockCursor,
+    pub position: u64,
+}
+
 pub struct Database {
     pub session: Session,
     /// Quoted identifiers.
@@ -82,8 +89,13 @@ impl Database {
         Self { session, entry_table: format!("\"{name}\""), cursor_table: format!("\"{name}_cursor\"") }
     }
 
-    /// Creates both tables if neither exists, and returns the last block whose entries are all stored.
-    pub async fn open_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
+    /// Returns the block after which the table continues. If neither table exists, it creates both at `start`, or
+    /// returns `None` without one.
+    pub async fn open_cursor(
+        &self,
+        genesis_header: &Header,
+        start: Option<TableStart>,
+    ) -> Result<Option<BlockCursor>> {
         let Self { session, entry_table, cursor_table } = self;
         session.begin_transaction().await?;
         session.execute_script(&format!("SELECT pg_advisory_xact_lock(hashtext('{entry_table}'))")).await?;
@@ -100,24 +112,30 @@ impl Database {
             "only one of the tables {entry_table} and {cursor_table} exists; choose another --table"
         );
         if !has_cursor {
-            self.create_tables(genesis_header).await?;
+            let Some(start) = start else { return session.execute_script("COMMIT").await.map(|()| None) };
+            self.create_tables(genesis_header, start).await?;
         }
         let cursor = self.read_cursor(genesis_header).await?;
         if has_cursor && !is_upgraded {
             self.upgrade_tables().await?;
         }
         session.execute_script("COMMIT").await?;
-        Ok(cursor)
+        Ok(Some(cursor))
     }
 
-    async fn create_tables(&self, genesis_header: &Header) -> Result<()> {
+    async fn create_tables(
+        &self,
+        genesis_header: &Header,
+        TableStart { parent, position }: TableStart,
+    ) -> Result<()> {
         let Self { session, entry_table, cursor_table } = self;
         let statements = format!(
             "CREATE TABLE {entry_table} ({}); CREATE TABLE {cursor_table} {CURSOR_TABLE_DEFINITION};
-             INSERT INTO {cursor_table} VALUES ('{}', 0, '{}', 0)",
+             INSERT INTO {cursor_table} VALUES ('{}', {}, '{}', {position}, 0, 0, {position})",
             list_column_definitions().join(", "),
             genesis_header.cluster_id,
-            genesis_header.compute_hash()
+            parent.height,
+            parent.hash
         );
         session.execute_script(&statements).await
     }
@@ -140,9 +158,12 @@ impl Database {
 
     async fn read_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
         let Self { session, entry_table, cursor_table } = self;
+        // A cursor from before release 0.2.0 has no `start_position`.
         let statement = format!(
             "SELECT cluster_id, height, chain_head, end_position,
-                    (SELECT coalesce(max(position) + 1, 0) FROM {entry_table}) FROM {cursor_table}"
+                    coalesce((SELECT max(position) + 1 FROM {entry_table}),
+                             (to_jsonb(cursor_row) ->> 'start_position')::bigint, 0)
+             FROM {cursor_table} AS cursor_row"
         );
         let rows = session.query_rows(&statement, &[]).await?;
         let [row] = &rows[..] else {

@@ -12,13 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use attestlog_client::BlockCursor;
 use attestlog_types::Block;
 use clap::Args;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::follow::{FollowArguments, Follower, RETRY_DELAY};
+use crate::follow::{FollowArguments, Follower, RETRY_DELAY, Start};
 use backfill::backfill_currencies;
-use database::{Database, TableName};
+use database::{Database, TableName, TableStart};
 use failure::is_transient;
 use session::Session;
 
@@ -41,6 +42,9 @@ pub struct SinkArguments {
     /// The table of entries. The sink creates it, and TABLE_cursor.
     #[arg(long, default_value = "attestlog_entries")]
     table: TableName,
+    /// A new table begins with the block that holds this log position, the "oldest" that retention has kept, or "now".
+    #[arg(long, value_name = "POSITION", default_value = "0")]
+    from: Start,
 }
 
 pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
@@ -54,7 +58,7 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
         let result = async {
             let session = Session::connect(arguments.database.as_deref().unwrap_or_default()).await?;
             has_connected = true;
-            copy_log(&Database::new(session, &arguments.table), &mut follower).await
+            copy_log(&Database::new(session, &arguments.table), &mut follower, arguments.from).await
         };
         match result.await {
             // The stored cursor says whether a commit whose reply was lost took effect.
@@ -67,10 +71,15 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     }
 }
 
-async fn copy_log(database: &Database, follower: &mut Follower<'_>) -> Result<()> {
+async fn copy_log(database: &Database, follower: &mut Follower<'_>, from: Start) -> Result<()> {
     let describe_error = || format!("cannot continue the table {}", database.entry_table);
+    let mut start = None;
     'resume: loop {
-        let cursor = database.open_cursor(follower.get_genesis().get_header()).await?;
+        let Some(cursor) = database.open_cursor(follower.get_genesis().get_header(), start.take()).await?
+        else {
+            start = Some(find_start(follower, from).await?);
+            continue;
+        };
         follower.resume_after(cursor).await.with_context(describe_error)?;
         let mut needs_backfill = true;
         while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {
@@ -86,6 +95,19 @@ async fn copy_log(database: &Database, follower: &mut Follower<'_>) -> Result<()
         while backfill_currencies(database, follower).await? {}
         return Ok(());
     }
+}
+
+/// Fails for a pruned start before any table exists, so that the next run can choose another.
+async fn find_start(follower: &mut Follower<'_>, from: Start) -> Result<TableStart> {
+    let head = follower.read_head().await?;
+    let (position, end_position) = (follower.resolve_position(&head, from).await?, head.get_end_position());
+    ensure!(position <= end_position, "--from {position} is past the end of the log, {end_position}");
+    if position == end_position {
+        return Ok(TableStart { parent: BlockCursor::from_header(&head), position });
+    }
+    let header = follower.read_header_at(position).await?;
+    let parent = BlockCursor { height: header.height - 1, hash: header.parent_hash };
+    Ok(TableStart { parent, position: header.first_position })
 }
 
 fn count_entries(block: &Arc<Block>) -> u64 {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::wire::BlockSelector;
@@ -26,11 +26,18 @@ pub struct ArchiveAccess {
     reader: LogReader,
     /// Why the last block must not be taken for the cluster's head.
     head_error: Option<String>,
+    /// A healthy node lacks blocks while it backfills, so a gap does not make its log invalid.
+    may_backfill: bool,
 }
 
 impl ArchiveAccess {
     pub fn open(path: &Path, genesis: Arc<Genesis>) -> Result<Self> {
-        Ok(Self { reader: open_archive(path, genesis).map_err(convert_error)?, head_error: None })
+        let reader = open_archive(path, genesis).map_err(convert_error)?;
+        Ok(Self { reader, head_error: None, may_backfill: false })
+    }
+
+    pub fn open_data_directory(path: &Path, genesis: Arc<Genesis>) -> Result<Self> {
+        Ok(Self { may_backfill: true, ..Self::open(path, genesis)? })
     }
 
     pub fn with_head_error(self, error: String) -> Self {
@@ -39,6 +46,10 @@ impl ArchiveAccess {
 
     pub fn get_final_height(&self) -> u64 {
         self.reader.get_final_height()
+    }
+
+    pub fn get_final_header(&self) -> Header {
+        self.reader.get_final_header()
     }
 
     /// Returns whether every block from height 1 on is held.
@@ -78,7 +89,19 @@ impl ArchiveAccess {
     }
 
     fn convert_read_error(&self, error: StorageError) -> anyhow::Error {
-        convert_error(self.reader.narrow_damage(error))
+        let pruned_height = self.reader.get_pruned_height();
+        match error {
+            StorageError::NotHeld { height } if height <= pruned_height => anyhow!(
+                "retention has pruned height {height}, and this log begins at height {}; read the node's archive, or a \
+                 node without retention",
+                pruned_height + 1
+            ),
+            StorageError::NotHeld { height } if self.may_backfill => anyhow!(
+                "cannot read height {height}: the block is missing. It is not backfilled yet, an earlier retention has \
+                 pruned it, or its file was removed"
+            ),
+            error => convert_error(self.reader.narrow_damage(error)),
+        }
     }
 
     fn find_height(&self, selector: BlockSelector) -> Result<u64> {

@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
 use clap::{ArgGroup, Args};
@@ -94,6 +93,7 @@ impl SourceArguments {
             epochs: epochs.into(),
             access,
             min_height: min_height.unwrap_or(0),
+            is_archive: self.archive.is_some(),
         })
     }
 
@@ -111,34 +111,30 @@ fn name_archive(path: &Path, archive: ArchiveAccess) -> NamedAccess {
     (path.display().to_string(), Box::new(archive))
 }
 
-fn create_reader(LocalLogs { directory, epochs }: &LocalLogs) -> Result<Reader> {
-    Reader::from_epochs((*epochs).clone(), None, &directory.load_addresses()?, &directory.load_token()?)
-}
-
 fn open_node(logs: &LocalLogs, name: &str, min_height: Option<u64>) -> Result<NamedAccess> {
     let member = logs.epochs.find_member_by_name(name);
     let node = member.with_context(|| format!("the cluster has no node named {name:?}"))?.id;
     let path = logs.directory.get_data_directory(name)?;
     if !path.exists() {
-        let access = ClusterAccess::new(create_reader(logs)?.with_pinned_node(node), min_height)?;
+        let access = ClusterAccess::new(logs.create_reader()?.with_pinned_node(node), min_height)?;
         return Ok((name.into(), Box::new(access)));
     }
-    if min_height.is_some() {
-        return Ok(name_archive(&path, ArchiveAccess::open(&path, logs.epochs.get_genesis().clone())?));
+    if let Some(min_height) = min_height {
+        return Ok(name_archive(&path, logs.open_log_at(&path, min_height)?));
     }
-    let cluster = ClusterAccess::new(create_reader(logs)?, None)?;
+    let cluster = ClusterAccess::new(logs.create_reader()?, None)?;
     Ok(name_archive(&path, logs.open_fresh_log(&path, cluster.has_ready_node()?.then_some(&cluster))?))
 }
 
 fn open_cluster(logs: &LocalLogs, min_height: Option<u64>) -> Result<NamedAccess> {
-    let access = ClusterAccess::new(create_reader(logs)?, min_height)?;
+    let access = ClusterAccess::new(logs.create_reader()?, min_height)?;
     if access.has_ready_node()? {
         return Ok(("cluster".into(), Box::new(access)));
     }
     let path = logs.find_longest_log()?;
     tracing::warn!("no node is ready; reading {}, the longest log on this machine", path.display());
     let archive = match min_height {
-        Some(_) => ArchiveAccess::open(&path, logs.epochs.get_genesis().clone())?,
+        Some(_) => ArchiveAccess::open_data_directory(&path, logs.epochs.get_genesis().clone())?,
         None => logs.open_fresh_log(&path, None)?,
     };
     Ok(name_archive(&path, archive))

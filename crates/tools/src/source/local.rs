@@ -1,20 +1,22 @@
 //! Reads the data directories of a cluster directory, and decides whether they hold every receipt.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::Core;
 use attestlog_storage::read_recovered_state;
-use attestlog_types::Committee;
 use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
+use attestlog_types::{Committee, Header};
 
 use super::LogAccess;
 use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
 
+const DISK_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64);
 const REOPEN_DELAY: Duration = Duration::from_millis(100);
 const OPT_OUT_HINT: &str = "--min-height 0 reads it as it is";
 
@@ -25,7 +27,7 @@ pub struct LocalLogs<'a> {
 
 impl LocalLogs<'_> {
     /// Fails if any local log is damaged, because that one may be the longest.
-    pub fn find_longest_log(&self) -> Result<PathBuf> {
+    pub(super) fn find_longest_log(&self) -> Result<PathBuf> {
         let mut candidates = Vec::new();
         for (_, node) in self.epochs.get_latest().iter_members() {
             let path = self.directory.get_data_directory(&node.name)?;
@@ -41,34 +43,78 @@ impl LocalLogs<'_> {
         best.map(|(.., path)| path).context("no node is ready, and this machine holds no data directory")
     }
 
+    pub(super) fn create_reader(&self) -> Result<Reader> {
+        let Self { directory, epochs } = *self;
+        Reader::from_epochs(epochs.clone(), None, &directory.load_addresses()?, &directory.load_token()?)
+    }
+
+    /// Opens the data directory at `path` once it has reached `min_height`, or as it is after the timeout.
+    pub(super) fn open_log_at(&self, path: &Path, min_height: u64) -> Result<ArchiveAccess> {
+        self.wait_for_log(path, DISK_TIMEOUT, |head| head.height >= min_height)
+    }
+
     /// Opens the data directory at `path`. Its head can be read only if it covers every receipt, as confirmed by
     /// `cluster` or, if no node is ready, by the verifiers' disks. Its past blocks can be read in any case.
-    pub fn open_fresh_log(&self, path: &Path, cluster: Option<&ClusterAccess>) -> Result<ArchiveAccess> {
-        let required_position = match cluster {
-            Some(cluster) => {
-                cluster.read_finality(BlockSelector::Latest).map(|head| head.header.get_end_position())
+    pub(super) fn open_fresh_log(
+        &self,
+        path: &Path,
+        cluster: Option<&ClusterAccess>,
+    ) -> Result<ArchiveAccess> {
+        let position = self.find_fresh_position(cluster);
+        let timeout = if cluster.is_some() { DISK_TIMEOUT } else { Duration::ZERO };
+        let min_position = *position.as_ref().unwrap_or(&0);
+        let archive = self.wait_for_log(path, timeout, |head| head.get_end_position() >= min_position)?;
+        Ok(match position.and_then(|position| check_position(&archive.get_final_header(), position)) {
+            Ok(()) => archive,
+            Err(cause) => {
+                archive.with_head_error(format!("{} may be stale: {cause:#}; {OPT_OUT_HINT}", path.display()))
             }
+        })
+    }
+
+    /// Waits until the data directory at `path` holds every entry that is final now, and fails after the timeout.
+    pub fn wait_for_final_entries(&self, path: &Path) -> Result<()> {
+        let max_skew = Duration::from_millis(self.epochs.get_latest().max_clock_skew_ms.into());
+        let start_us = (SystemTime::now() + max_skew).duration_since(UNIX_EPOCH)?.as_micros();
+        let position = self.create_reader().and_then(|reader| {
+            let cluster = ClusterAccess::new(reader, None)?;
+            self.find_fresh_position(cluster.has_ready_node()?.then_some(&cluster))
+        });
+        let check_head = |head: &Header| match &position {
+            Ok(position) => check_position(head, *position),
+            // A node's machine need not have a token. A block from after the start follows all that was final then.
+            Err(_) if u128::from(head.timestamp_us) > start_us => Ok(()),
+            Err(error) => bail!("it has no current block, and no quorum confirms its last one ({error:#})"),
+        };
+        let archive = self.wait_for_log(path, DISK_TIMEOUT + max_skew, |head| check_head(head).is_ok())?;
+        check_head(&archive.get_final_header())
+    }
+
+    /// A running node serves a final block before its disk has the certificate.
+    fn wait_for_log(
+        &self,
+        path: &Path,
+        timeout: Duration,
+        is_sufficient: impl Fn(&Header) -> bool,
+    ) -> Result<ArchiveAccess> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            // Before the opening, which can take longer than `timeout` by itself.
+            let is_last_attempt = Instant::now() >= deadline;
+            let archive = ArchiveAccess::open_data_directory(path, self.epochs.get_genesis().clone())?;
+            if is_last_attempt || is_sufficient(&archive.get_final_header()) {
+                return Ok(archive);
+            }
+            std::thread::sleep(REOPEN_DELAY);
+        }
+    }
+
+    fn find_fresh_position(&self, cluster: Option<&ClusterAccess>) -> Result<u64> {
+        match cluster {
+            Some(cluster) => Ok(cluster.read_finality(BlockSelector::Latest)?.header.get_end_position()),
             None => self.find_quorum_position().context(
                 "no node is ready, and this machine lacks the intact disks of a quorum of verifiers",
             ),
-        };
-        let deadline = Instant::now() + Duration::from_millis(MAX_WAIT_MS.into());
-        loop {
-            let archive = ArchiveAccess::open(path, self.epochs.get_genesis().clone())?;
-            let position = archive.read_finality(BlockSelector::Latest)?.header.get_end_position();
-            let cause = match &required_position {
-                Ok(required) if position >= *required => return Ok(archive),
-                // A running node appends a block shortly after its receipts are sent.
-                Ok(_) if cluster.is_some() && Instant::now() < deadline => {
-                    std::thread::sleep(REOPEN_DELAY);
-                    continue;
-                }
-                Ok(required) => format!("it holds {position} entries, and {required} may be final"),
-                Err(error) => format!("{error:#}"),
-            };
-            return Ok(
-                archive.with_head_error(format!("{} may be stale: {cause}; {OPT_OUT_HINT}", path.display()))
-            );
         }
     }
 
@@ -100,6 +146,12 @@ impl LocalLogs<'_> {
     }
 }
 
+fn check_position(head: &Header, min_position: u64) -> Result<()> {
+    let position = head.get_end_position();
+    ensure!(position >= min_position, "it holds {position} entries, and {min_position} may be final");
+    Ok(())
+}
+
 /// Returns the end position that covers every receipt. `reports` holds each verifier's position and stake.
 fn find_position_bound(committee: &Committee, mut reports: Vec<(u64, u64)>) -> Option<u64> {
     reports.sort_unstable();
@@ -110,7 +162,6 @@ fn find_position_bound(committee: &Committee, mut reports: Vec<(u64, u64)>) -> O
 
 #[cfg(test)]
 mod tests {
-    use attestlog_types::Header;
     use attestlog_types::testing::TestCluster;
 
     use super::*;

@@ -23,6 +23,7 @@ use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Gene
 use bytes::Bytes;
 
 pub use arguments::SourceArguments;
+pub use local::LocalLogs;
 
 use crate::chain::InvalidLog;
 
@@ -114,6 +115,8 @@ pub struct Source {
     pub access: Box<dyn LogAccess>,
     /// The lowest head that `read_head` accepts.
     pub min_height: u64,
+    /// Any other source may still grow, so ending below `min_height` does not make it invalid.
+    pub is_archive: bool,
 }
 
 impl Deref for Source {
@@ -133,6 +136,13 @@ impl Source {
     /// Returns the source's latest header, which is proven final.
     pub fn read_head(&self) -> Result<Header> {
         let head = self.verify_finality(&self.read_finality(BlockSelector::Latest)?)?;
+        ensure!(
+            self.is_archive || head.height >= self.min_height,
+            "{} lacks height {}, and so ends below --min-height {}: it is behind, or its log was cut short",
+            self.name,
+            head.height + 1,
+            self.min_height
+        );
         let problem = format!("the log ends below --min-height {}", self.min_height);
         ensure!(head.height >= self.min_height, InvalidLog::new(head.height + 1, problem));
         Ok(head)
