@@ -204,6 +204,8 @@ fn cluster_commands_refuse_invalid_options() {
             "--id-window-after is 20ms, but must be from 1s to 1day",
         ),
         ("--id-window-after 30days", "--id-window-after is 30days"),
+        ("--id-window-after 6h", "add up to 6h 5s, but may add up to 6h"),
+        ("--id-window-after 4h --id-window-before 3h", "a quarter of the key period"),
         ("--block-interval 201ms", "--block-interval is 201ms, but must be from 1ms to 200ms"),
         ("--accounts 2000000000", "1..=1073741824"),
         ("--timeout 500000000000years", "must be from 1ms to 1year"),

@@ -186,7 +186,11 @@ impl Client {
 
 /// Like [`generate_id`](crate::generate_id), whose generator would repeat its output in the children of a `fork`.
 pub fn generate_fork_safe_id() -> TransferId {
-    TransferId::new(get_cluster_time_us() / 1000, u128::from_le_bytes(read_random_bytes()))
+    create_fork_safe_id(get_cluster_time_us() / 1000)
+}
+
+pub(crate) fn create_fork_safe_id(time_ms: u64) -> TransferId {
+    TransferId::new(time_ms, u128::from_le_bytes(read_random_bytes()))
 }
 
 fn read_random_bytes() -> [u8; 16] {

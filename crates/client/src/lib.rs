@@ -46,6 +46,7 @@ pub use reader::{
     AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader, VerifiedManifest,
 };
 pub use stored_operations::{deserialize_operations, serialize_operations};
+pub use submitter::keyed::request::find_first_position;
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
 
 /// The submitter without I/O or clocks, for a program that supplies its own, such as the simulator.

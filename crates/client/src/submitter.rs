@@ -161,7 +161,8 @@ impl Submitter {
     ///
     /// A linked group whose first member has an `idempotency_key` takes effect once for that key, whatever its
     /// ids. A retry returns the first attempt's outcomes, whose receipts have that attempt's ids, or `Conflict` if
-    /// its content differs. The group is never `Expired`: ids that cannot enter the log are replaced.
+    /// its content differs. The group is never `Expired`: ids that cannot enter the log are replaced within about
+    /// 12 hours of their time. Later it is `Unknown` unless the ledger holds the key.
     pub async fn submit(&self, operations: Vec<Operation>) -> Result<Vec<Outcome>, SubmitError> {
         self.shared.reader.wait_for_time_step(&operations).await;
         collect_outcomes(operations.len(), |on_outcome| self.submit_with_callback(operations, on_outcome))
@@ -187,13 +188,10 @@ impl Submitter {
     /// it must not block.
     pub fn submit_with_callback(
         &self,
-        mut operations: Vec<Operation>,
+        operations: Vec<Operation>,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
         check_operations(&operations)?;
-        if self.resolves_keys {
-            keyed::replace_future_ids(&self.shared.reader, &mut operations);
-        }
         self.queue_submission(Content::Unsigned(operations.into()), on_outcome)
     }
 
@@ -233,8 +231,7 @@ impl Submitter {
         {
             return self.shared.queue_content(content, Box::new(on_outcome));
         }
-        let on_outcome = keyed::intercept_outcomes(&self.shared, content.clone(), on_outcome);
-        self.shared.queue_content(content, Box::new(on_outcome))
+        keyed::queue_keyed_content(&self.shared, content, on_outcome)
     }
 
     /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since

@@ -23,7 +23,7 @@ pub(crate) async fn prove_lookup(
                 relayed.answer.pruned.push(id);
             }
             LookupResult::Unconfirmed => relayed.answer.unavailable.push(id),
-            LookupResult::Pending => {}
+            LookupResult::Pending | LookupResult::Unknown(UnknownReason::IdTooOld) => {}
         }
     }
     relayed.answer.receipts = merge_receipts(receipts.into_iter());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::EpochConfig;
+use crate::epoch::{EpochConfig, EpochLimits};
 use crate::{
     Committee, Domain, FORMAT_1, Hash, Header, MAX_SIGNERS, PublicKey, Signer, SignerIndex, TransferId,
 };
@@ -171,6 +171,14 @@ impl Genesis {
         let id_time_ms = id.get_time_ms();
         id_time_ms.saturating_sub(self.id_window_before_ms.into()) * 1000
             ..=(id_time_ms + u64::from(self.id_window_after_ms)) * 1000 + 999
+    }
+
+    /// Returns how far the time of an id may be from that of the id that it replaces under an idempotency key. The
+    /// blocks that admit any such ids are then less than the shortest key period apart. It is negative if the id
+    /// windows, which a genesis of an earlier release may have, leave no room for that.
+    pub fn get_max_replacement_offset_ms(&self) -> i64 {
+        let windows_ms = i64::from(self.id_window_before_ms) + i64::from(self.id_window_after_ms);
+        (1000 * i64::from(EpochLimits::MIN_KEY_PERIOD_SECONDS) - windows_ms - 1).div_euclid(2)
     }
 
     /// Returns the digest of a signature that holds in every epoch, such as an envelope's. It is that of epoch 0.

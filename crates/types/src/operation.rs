@@ -90,6 +90,18 @@ impl KeyHash {
         }
         Ok(Self(*Self::DOMAIN.hash_value(&(namespace, key)).0.first_chunk().expect("a hash is longer")))
     }
+
+    /// Like [`Self::new`], for a key that is to be bound. HTTP removes the white space around a header's value, so a
+    /// text that has some would be another key in the header than in every other interface.
+    pub fn for_submission(namespace: &str, key: &str) -> Result<Self, DecodeError> {
+        let hash = Self::new(namespace, key)?;
+        if key.trim_ascii() != key {
+            return Err(DecodeError::new(format!(
+                "the idempotency key {key:?} begins or ends with white space"
+            )));
+        }
+        Ok(hash)
+    }
 }
 
 /// One ledger operation. Every kind uses the same fields, so that it has a fixed size. Only a transfer's and a

@@ -190,6 +190,12 @@ pub enum UnknownReason {
         "this id or a linked one is older than the genesis and not in this log; check the earlier system"
     )]
     BeforeGenesis,
+    /// Only for a group with an idempotency key.
+    #[error(
+        "the ledger does not hold the idempotency key, and the ids are so old that an attempt under other ids may \
+         have paid before the key was forgotten; search an export for the payment"
+    )]
+    IdTooOld,
 }
 
 impl UnknownReason {
@@ -202,6 +208,7 @@ impl UnknownReason {
         match self {
             Self::HistoryPruned => "history_pruned",
             Self::BeforeGenesis => "before_genesis",
+            Self::IdTooOld => "id_too_old",
         }
     }
 }

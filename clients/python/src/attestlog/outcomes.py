@@ -25,6 +25,7 @@ class Status(StrEnum):
 class UnknownReason(StrEnum):
     HISTORY_PRUNED = "history_pruned"
     BEFORE_GENESIS = "before_genesis"
+    ID_TOO_OLD = "id_too_old"
 
 
 @dataclass(frozen=True, slots=True)

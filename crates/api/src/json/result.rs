@@ -31,7 +31,7 @@ pub struct TransferResult {
     #[schema(value_type = String, format = "uuid")]
     pub id: TransferId,
     pub status: TransferStatus,
-    /// Why the status is `rejected`; for `unknown`, `history_pruned` or `before_genesis`.
+    /// Why the status is `rejected`; for `unknown`, `history_pruned`, `before_genesis` or `id_too_old`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<&'static str>,
     /// What a committed `up_to` transfer or capture moved.

@@ -8,6 +8,7 @@ use attestlog_config::accounts_file::{AccountsFile, CurrencyArguments};
 use attestlog_config::check_duration;
 use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
+use attestlog_types::epoch::EpochLimits;
 use attestlog_types::{FORMAT_1, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;
 
@@ -86,6 +87,7 @@ impl GenesisArguments {
         };
         // Reports invalid parameters before the slow pass over the accounts.
         Genesis::new(document.clone())?;
+        check_key_period(&document)?;
         let manifest = match &self.accounts_file {
             Some(path) => {
                 let accounts = AccountsFile::open(path, &self.columns, &self.currencies)?;
@@ -96,6 +98,20 @@ impl GenesisArguments {
         let (account_count, state_root) = (manifest.account_count, manifest.compute_state_root());
         Ok(Genesis::new(GenesisDocument { account_count, state_root, ..document })?)
     }
+}
+
+/// No epoch has a shorter key period, and the windows never change, so this holds for every epoch of the cluster.
+fn check_key_period(document: &GenesisDocument) -> Result<()> {
+    let windows_ms = u64::from(document.id_window_before_ms) + u64::from(document.id_window_after_ms);
+    let windows = Duration::from_millis(windows_ms);
+    let key_period = Duration::from_secs(EpochLimits::MIN_KEY_PERIOD_SECONDS.into());
+    let [windows_text, max_text] = [windows, key_period / 4].map(humantime::format_duration);
+    ensure!(
+        4 * windows <= key_period,
+        "--id-window-after and --id-window-before add up to {windows_text}, but may add up to {max_text}, \
+         a quarter of the key period, within which a retry under an idempotency key must stay"
+    );
+    Ok(())
 }
 
 fn parse_milliseconds(text: &str) -> Result<u32> {

@@ -207,9 +207,10 @@ fn reconcile_partial_group(group: &[Operation], outcomes: &mut [Outcome]) {
     }
     reconcile_group(group, outcomes);
     // A whole group that failed also holds the member that stopped it, so these are the end of a longer one.
+    // A member with a key is always the first.
     let is_linked_failure =
         |outcome: &Outcome| matches!(outcome, Outcome::Rejected { reason: ResultCode::LinkedFailed, .. });
-    if outcomes.iter().all(is_linked_failure) {
+    if group[0].idempotency_key.is_none() && outcomes.iter().all(is_linked_failure) {
         outcomes
             .iter_mut()
             .for_each(|outcome| *outcome = Outcome::GroupConflict(outcome.get_receipt().cloned()));

@@ -1,4 +1,4 @@
-//! A linked group with an idempotency key. The rules are the submitter's; here each step needs its proof.
+//! Runs the steps of a [`KeyedRequest`] through gateways, which must prove each of them.
 
 use attestlog_types::{KeyHash, Operation};
 use tokio::time::{Instant, sleep_until};
@@ -6,9 +6,10 @@ use tokio::time::{Instant, sleep_until};
 use super::collector::Collector;
 use super::evidence::ProvenOutcome;
 use super::submit::{MIN_RETRY_DELAY, Submission};
-use super::{Client, ClientError, OutcomeReport, generate_fork_safe_id};
-use crate::submitter::keyed::{Step, compare_attempts, find_next_step, replace_ids};
-use crate::{Outcome, PendingCause};
+use super::{Client, ClientError, LookupItem, OutcomeReport};
+use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
+use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts};
+use crate::{Outcome, PendingCause, get_cluster_time_us};
 
 impl Client {
     /// Submits `operations` as one linked group, which takes effect once for `key`, whatever its ids. A retry returns
@@ -18,52 +19,73 @@ impl Client {
         key: &str,
         operations: &[Operation],
     ) -> Result<Vec<OutcomeReport>, ClientError> {
-        let key_hash =
-            KeyHash::new(&self.shared.key_namespace, key).map_err(|error| ClientError::Invalid(error.0))?;
+        let key_hash = KeyHash::for_submission(&self.shared.key_namespace, key)
+            .map_err(|error| ClientError::Invalid(error.0))?;
         let mut group = Vec::from_iter(operations.iter().map(|member| Operation { linked: true, ..*member }));
         let Some(last) = group.last_mut() else {
             return Err(ClientError::Invalid("an idempotency key needs at least one operation".into()));
         };
         last.linked = false;
         group[0].idempotency_key = Some(key_hash);
+        self.check_submission(&group)?;
         let mut submission = Submission::new(self, Some(key.into()));
-        let mut cause = PendingCause::NoReceipt;
-        while Instant::now() < submission.deadline {
-            let retry_time = Instant::now() + MIN_RETRY_DELAY;
-            let items = self.check_submission(&group)?;
+        let mut request = KeyedRequest::new(self.get_verifier().get_genesis(), &group, true);
+        let mut step =
+            request.avoid_future_ids(get_cluster_time_us()).unwrap_or_else(|| Step::Attempt(group.clone()));
+        let (mut attempt_reports, mut last_group, mut detail) = (Vec::new(), Vec::new(), None);
+        for step_index in 0.. {
+            let is_attempt = matches!(step, Step::Attempt(_));
+            match &mut step {
+                Step::Attempt(next_group) | Step::LookUpKey(next_group) => {
+                    last_group = std::mem::take(next_group)
+                }
+                // Without its entries, the gateways are asked again.
+                Step::ReadFirstAttempt(position) => {
+                    let evidence = submission.last_evidence.take();
+                    match evidence.and_then(|evidence| evidence.find_group(*position, group.len())) {
+                        Some(members) => return Ok(describe_first_attempt(&group, &members)),
+                        None if Instant::now() < submission.deadline => {}
+                        None => {
+                            let cause = PendingCause::FirstAttemptUnread { position: *position };
+                            return Ok(describe_answer(&group, Outcome::Pending(cause), None));
+                        }
+                    }
+                }
+                Step::Accept => break,
+                Step::Answer(outcome) => return Ok(describe_answer(&group, outcome.clone(), detail)),
+            }
+            if step_index > UNDELAYED_STEP_COUNT {
+                sleep_until(submission.deadline.min(Instant::now() + 2 * MIN_RETRY_DELAY)).await;
+            }
+            let items = Vec::from_iter(last_group.iter().copied().map(LookupItem::Operation));
             let mut collector =
                 Collector::new(&self.shared, &items, Vec::from_iter(Some(0..items.len())), true);
             submission.submit_batch(&mut collector).await?;
             let reports = Vec::from_iter(collector.into_reports());
-            match find_next_step(&Vec::from_iter(reports.iter().map(|report| report.outcome.clone()))) {
-                None => return Ok(reports),
-                Some(Step::ProbeKey) if matches!(cause, PendingCause::KeyCapacityExceeded) => break,
-                Some(Step::ProbeKey) => {
-                    cause = PendingCause::KeyCapacityExceeded;
-                    replace_ids(&mut group, std::iter::repeat_with(generate_fork_safe_id));
-                }
-                Some(Step::RenewIds) => {
-                    cause = PendingCause::UnusableIds;
-                    replace_ids(&mut group, std::iter::repeat_with(generate_fork_safe_id));
-                }
-                Some(Step::ReadFirstAttempt(position)) => {
-                    cause = PendingCause::FirstAttemptUnread { position };
-                    let evidence = submission.last_evidence.take();
-                    if let Some(members) =
-                        evidence.and_then(|evidence| evidence.find_group(position, group.len()))
-                    {
-                        return Ok(describe_first_attempt(&group, &members));
-                    }
-                }
+            let outcomes = Vec::from_iter(reports.iter().map(|report| report.outcome.clone()));
+            detail = reports.iter().find_map(|report| report.detail.clone());
+            if is_attempt {
+                step = request.handle_attempt(&outcomes, get_cluster_time_us());
+                attempt_reports = reports;
+            } else if matches!(step, Step::LookUpKey(_)) {
+                step = request.handle_lookup(&outcomes, get_cluster_time_us());
             }
-            sleep_until(retry_time.min(submission.deadline)).await;
         }
-        let describe_member = |member: &Operation| OutcomeReport {
-            detail: Some(cause.to_string()),
-            ..OutcomeReport::new(member.id, Outcome::Pending(cause.clone()))
-        };
-        Ok(operations.iter().map(describe_member).collect())
+        Ok(attempt_reports)
     }
+}
+
+/// `detail` is the diagnosis of a submission that stayed pending.
+fn describe_answer(group: &[Operation], outcome: Outcome, detail: Option<String>) -> Vec<OutcomeReport> {
+    let detail = match &outcome {
+        Outcome::Pending(cause) => detail.or_else(|| Some(cause.to_string())),
+        _ => None,
+    };
+    let describe_member = |member: &Operation| OutcomeReport {
+        detail: detail.clone(),
+        ..OutcomeReport::new(member.id, outcome.clone())
+    };
+    group.iter().map(describe_member).collect()
 }
 
 fn describe_first_attempt(group: &[Operation], members: &[ProvenOutcome]) -> Vec<OutcomeReport> {

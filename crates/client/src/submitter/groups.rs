@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_types::{Operation, ResultCode};
+use attestlog_types::Operation;
 
+use super::keyed::request::is_decided_by_key;
 use crate::{Outcome, Receipt};
 
 /// Holds the outcomes of each linked group until every member has one.
@@ -63,11 +64,7 @@ impl GroupCollector {
 
 /// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
 pub(crate) fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
-    // None of these ids can move money, and the key alone decides whether the group may run under new ones.
-    let is_unused = |outcome: &Outcome| {
-        matches!(outcome, Outcome::Expired | Outcome::Rejected { reason: ResultCode::LinkedFailed, .. })
-    };
-    if group[0].idempotency_key.is_some() && outcomes.iter().all(is_unused) {
+    if is_decided_by_key(group, outcomes) {
         return;
     }
     let has_other_members = outcomes.iter().enumerate().any(|(index, outcome)| {

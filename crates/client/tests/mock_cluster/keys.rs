@@ -182,3 +182,64 @@ async fn retry_pays_after_an_interrupted_attempt_that_failed_only_for_a_stale_id
     assert_eq!(describe_outcomes(&outcomes), ["committed"; 3]);
     assert_eq!(count_payments(&cluster), 3);
 }
+
+/// A member that was logged beside an id outside its window has a rejection of its own, but bound no key.
+#[tokio::test]
+async fn rejection_that_bound_no_key_is_not_final() {
+    let cluster = MockCluster::start();
+    let unfunded = Operation { debit: 3, amount: 1_000_001, ..create_dated_transfer(-30_000) };
+    let group = vec![add_key(link(unfunded)), create_transfer(1)];
+    let early_time_us = unfunded.id.get_time_ms() * 1000;
+    cluster.lock_chain().append_block_at(early_time_us, &[cluster.keys.sign_envelope(group.clone())]);
+    cluster.commit_operations(group.clone());
+    cluster.commit_operations(vec![Operation::new_transfer(generate_id(), 4, 3, 1)]);
+    let outcomes = cluster.start_submitter().await.submit(group).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+}
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[tokio::test]
+async fn ids_beyond_half_a_key_period_only_look_their_key_up() {
+    let cluster = MockCluster::start();
+    let submitter = cluster.start_submitter().await;
+    let submit_at = async |hours: i64| {
+        let transfer = add_key(create_dated_transfer(hours * HOUR_MS));
+        let relayed = submitter.submit_envelope(cluster.keys.sign_envelope(vec![transfer])).await.unwrap();
+        describe_outcomes(&[relayed, submitter.submit(vec![transfer]).await.unwrap()].concat())
+    };
+    assert_eq!(submit_at(-13).await, ["id_too_old"; 2]);
+    assert_eq!(submit_at(12).await, ["pending"; 2]);
+    assert_eq!(count_payments(&cluster), 0);
+    assert_eq!(submit_at(-11).await, ["pending", "committed"]);
+    for hours in [-1000, -13, 11, 12] {
+        assert_eq!(submit_at(hours).await, ["committed"; 2], "{hours} hours");
+    }
+    assert_eq!(count_payments(&cluster), 1);
+}
+
+#[tokio::test]
+async fn every_id_of_a_group_bounds_the_replacement_ids() {
+    let cluster = MockCluster::start();
+    let submitter = cluster.start_submitter().await;
+    for (hours, expected) in [([0, -13], "id_too_old"), ([-13, 0], "id_too_old"), ([0, 13], "pending")] {
+        let [first, last] = hours.map(|hours| create_dated_transfer(hours * HOUR_MS));
+        let outcomes = submitter.submit(vec![add_key(link(first)), last]).await.unwrap();
+        assert_eq!(describe_outcomes(&outcomes), [expected; 2], "{hours:?} hours");
+    }
+    assert_eq!(count_payments(&cluster), 0);
+}
+
+/// Its first id has an outcome and its second has expired, so no entry of this attempt names the first attempt.
+#[tokio::test]
+async fn retry_with_some_other_ids_gets_the_first_outcomes_after_their_window() {
+    let cluster = MockCluster::start();
+    let create_member = || create_dated_transfer(-300_000);
+    let first = add_key(link(create_member()));
+    let envelope = cluster.keys.sign_envelope(vec![first, create_member()]);
+    cluster.lock_chain().append_block_at(first.id.get_time_ms() * 1000, &[envelope]);
+    cluster.commit_operations(vec![create_transfer(7)]);
+    let outcomes = cluster.start_submitter().await.submit(vec![first, create_member()]).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+    assert_eq!(list_positions(&outcomes), [0, 1]);
+}

@@ -68,7 +68,9 @@ impl OperationArguments {
 
     /// Prints the outcome, and fails unless it is `committed`.
     async fn submit_operation(&self, build_operation: impl FnOnce(TransferId) -> Operation) -> Result<()> {
-        let idempotency_key = self.idempotency.compute_hash()?;
+        let KeyArguments { idempotency_key: key, key_namespace } = &self.idempotency;
+        let idempotency_key =
+            key.as_ref().map(|key| KeyHash::for_submission(key_namespace, key)).transpose()?;
         let reader = self.submit.cluster.create_reader()?;
         let submitter = self.submit.start_submitter(&reader).await?;
         let id = self.id.unwrap_or_else(generate_id);

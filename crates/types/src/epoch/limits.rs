@@ -26,6 +26,9 @@ pub struct EpochLimits {
 }
 
 impl EpochLimits {
+    /// Clients bound their replacement ids by this period, so lowering it would let their retries pay twice.
+    pub const MIN_KEY_PERIOD_SECONDS: u32 = DAY_SECONDS;
+
     /// Returns the limits of epoch 0. Changing these constants would change how existing logs replay.
     pub fn from_genesis(genesis: &GenesisDocument) -> Self {
         Self {
@@ -51,7 +54,7 @@ impl EpochLimits {
             (
                 "key_period_seconds",
                 self.key_period_seconds.into(),
-                DAY_SECONDS.into()..=(90 * DAY_SECONDS).into(),
+                Self::MIN_KEY_PERIOD_SECONDS.into()..=(90 * DAY_SECONDS).into(),
             ),
         ];
         if let Some((name, value, range)) = bounded_values.iter().find(|it| !it.2.contains(&it.1)) {
