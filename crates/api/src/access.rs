@@ -11,6 +11,8 @@ use axum::http::{HeaderValue, StatusCode, header};
 use crate::server::Connection;
 use crate::{ApiState, Problem};
 
+/// Requires a token of any scope.
+pub struct TokenAccess(pub TokenGrant);
 /// Requires the `read` scope.
 pub struct ReadAccess;
 /// Requires the `monitor` or the `read` scope.
@@ -32,6 +34,14 @@ impl ReadGrant {
     pub fn check_validity(&self) -> Result<(), Problem> {
         require_scope(authenticate_header(self.authorization.as_ref(), &self.state)?, &[Scope::Read])
             .map(drop)
+    }
+}
+
+impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for TokenAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        authenticate_request(parts, state.as_ref()).map(Self)
     }
 }
 

@@ -36,6 +36,13 @@ pub trait QueryService: Send + Sync + 'static {
     /// Asks every node for its state, and returns the answers that arrive within `health::SURVEY_TIMEOUT`.
     async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary>;
 
+    /// Returns the cluster's time. A service whose status costs network requests overrides this.
+    async fn read_time_us(&self) -> Result<u64, QueryError> {
+        let reply = self.run_query(0, Query::Status).await?;
+        let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error()) };
+        Ok(status.clock_us)
+    }
+
     /// Called for each request to `/health/ready`.
     fn record_readiness_probe(&self) {}
 

@@ -49,6 +49,10 @@ async fn run_read(client: &Client, method: &str, arguments: Arguments<'_>) -> Re
                 arguments.decode::<Vec<_>>()?.into_iter().map(convert_item).collect::<Result<Vec<_>, _>>()?;
             respond_with(OutcomeList::new(client.look_up_outcomes(&items).await?))
         }
+        "synchronize_clock" => {
+            client.synchronize_clock().await;
+            respond_with(())
+        }
         "read_account" => {
             respond_with(client.read_account(arguments.decode()?).await?.map(AccountRecord::from_read))
         }

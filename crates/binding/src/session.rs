@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier, decode_proof};
 use attestlog_types::epoch::{EpochChain, EpochProof};
-use attestlog_types::{Genesis, SignerIndex, SigningKey};
+use attestlog_types::{Currency, Genesis, SignerIndex, SigningKey};
 use borsh::BorshDeserialize;
 
 use crate::CompletionQueue;
@@ -49,6 +49,7 @@ struct ServerSettings {
     node_token: String,
     signer: Option<(SignerIndex, [u8; 32])>,
     key_namespace: String,
+    allowed_currencies: Vec<String>,
     ca_file: Option<Vec<u8>>,
     /// In DER.
     ca_certificates: Option<Vec<Vec<u8>>>,
@@ -139,6 +140,7 @@ impl Connection {
                 records.push(encode_value(&(is_false_reply, description)));
             }
         };
+        let allowed_currencies = settings.allowed_currencies.iter().map(|code| code.parse::<Currency>());
         let config = ClientConfig {
             gateway_urls,
             gateway_token,
@@ -146,6 +148,7 @@ impl Connection {
             node_token,
             signer: settings.signer.map(|(index, seed)| (index, SigningKey::from_seed(seed))),
             key_namespace: Some(settings.key_namespace),
+            allowed_currencies: allowed_currencies.collect::<Result<_, _>>().map_err(create_invalid_error)?,
             verified_height,
             authorities,
             failure_logger: Some(Arc::new(log_failure)),

@@ -39,7 +39,8 @@ pub fn get_unix_time_us() -> u64 {
 }
 
 /// Returns the time of the cluster that last told this process its time, and before that the wall clock.
-/// [`Submitter::start`](crate::Submitter::start) asks for it.
+/// [`Submitter::start`](crate::Submitter::start) and [`Client::synchronize_clock`](crate::http::Client::synchronize_clock)
+/// ask for it.
 pub fn get_cluster_time_us() -> u64 {
     PROCESS_CLOCK.get_time_us()
 }

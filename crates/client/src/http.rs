@@ -10,6 +10,7 @@
 //! let gateway_urls = vec!["https://gateway.example:7000".into()];
 //! let config = ClientConfig { gateway_urls, gateway_token: "...".into(), ..ClientConfig::default() };
 //! let client = Client::new(genesis, config)?;
+//! client.synchronize_clock().await;
 //! let reports = client.submit(&[Operation::new_transfer(generate_id(), 1, 2, 250)]).await?;
 //! println!("{}", reports[0].outcome.get_status());
 //! # Ok(())
@@ -30,6 +31,7 @@ mod lookup;
 mod pool;
 mod server;
 mod submit;
+mod time;
 mod verifier;
 
 use std::sync::Arc;
@@ -37,9 +39,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::{Genesis, SignerIndex, SigningKey, TransferId};
+use attestlog_types::{Currency, Genesis, SignerIndex, SigningKey, TransferId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub use accounts::{AccountRead, ProvenAccount};
@@ -52,6 +55,7 @@ use pool::ServerPool;
 use server::Server;
 pub use verifier::{ProofVerifier, decode_proof};
 
+use crate::clock::ClusterClock;
 use crate::get_cluster_time_us;
 
 /// Takes a description of each failure of a server, and whether its reply was false. It must not block.
@@ -70,6 +74,8 @@ pub struct ClientConfig {
     pub signer: Option<(SignerIndex, SigningKey)>,
     /// That of `gateway_token`, for idempotency keys. Without one, it is `default`.
     pub key_namespace: Option<String>,
+    /// Codes outside ISO 4217 that a new account may have.
+    pub allowed_currencies: Vec<Currency>,
     /// The [`Client::get_verified_height`] of an earlier client.
     pub verified_height: u64,
     pub authorities: Authorities,
@@ -89,6 +95,8 @@ pub struct Client {
 struct Shared {
     trust: Arc<Trust>,
     key_namespace: String,
+    clock: ClusterClock,
+    clock_start: OnceCell<()>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.
@@ -100,6 +108,7 @@ struct Trust {
     verifier: Arc<ProofVerifier>,
     verified_height: AtomicU64,
     signer: Option<(SignerIndex, SigningKey)>,
+    allowed_currencies: Vec<Currency>,
     failure_logger: Option<FailureLogger>,
 }
 
@@ -134,6 +143,7 @@ impl Client {
             verifier: ProofVerifier::new(epochs).into(),
             verified_height: config.verified_height.into(),
             signer: config.signer,
+            allowed_currencies: config.allowed_currencies,
             failure_logger: config.failure_logger,
         });
         let create_servers = |urls: &[String], token: &str| -> Result<Vec<_>, _> {
@@ -146,6 +156,8 @@ impl Client {
             nodes: ServerPool::new(create_nodes()?),
             readers: ServerPool::new(create_gateways()?.into_iter().chain(create_nodes()?)),
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
+            clock: ClusterClock::new(),
+            clock_start: OnceCell::new(),
             trust,
         };
         Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT, min_height: None })

@@ -18,6 +18,7 @@ mod task;
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::operation::check_currencies;
 use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, SignerIndex, SigningKey};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -48,6 +49,8 @@ pub struct SubmitterConfig {
     pub max_in_flight_operations: u32,
     /// How long a submission is retried before its unresolved operations are reported as pending.
     pub timeout: Duration,
+    /// Whether a new account may have a currency outside ISO 4217.
+    pub allow_currency: bool,
 }
 
 impl Default for SubmitterConfig {
@@ -57,6 +60,7 @@ impl Default for SubmitterConfig {
             max_envelope_operations: 2048,
             max_in_flight_operations: 500_000,
             timeout: Duration::from_secs(10),
+            allow_currency: false,
         }
     }
 }
@@ -226,6 +230,10 @@ impl Submitter {
         content: Content,
         on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
     ) -> Result<(), SubmitError> {
+        if !self.shared.config.allow_currency {
+            check_currencies(content.get_operations(), &[], "set allow_currency in SubmitterConfig")
+                .map_err(|error| SubmitError::Invalid(error.0))?;
+        }
         if !self.resolves_keys
             || content.get_operations().iter().all(|operation| operation.idempotency_key.is_none())
         {

@@ -33,7 +33,7 @@ pub struct CurrencyArguments {
 impl CurrencyArguments {
     /// The error completes the sentence "the value ...".
     pub fn check_currency(&self, currency: Currency) -> Result<(), String> {
-        if is_iso_currency(currency) || self.allowed_currencies.contains(&currency) {
+        if currency.is_iso_4217() || self.allowed_currencies.contains(&currency) {
             return Ok(());
         }
         Err(format!(
@@ -48,10 +48,6 @@ impl CurrencyArguments {
         self.check_currency(currency).map_err(|cause| row.make_error(column, cause))?;
         Ok(currency)
     }
-}
-
-pub fn is_iso_currency(currency: Currency) -> bool {
-    str::from_utf8(&currency.0).is_ok_and(|code| iso_currency::Currency::from_code(code).is_some())
 }
 
 /// Yields the accounts of a CSV file in order. A repeated id is reported after the last account.

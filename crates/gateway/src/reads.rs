@@ -249,6 +249,10 @@ impl QueryService for VerifiedReads {
         self.reader.get_epochs()
     }
 
+    async fn read_time_us(&self) -> Result<u64, QueryError> {
+        Ok(self.reader.get_time_us())
+    }
+
     fn is_fresh_by_default(&self) -> bool {
         true
     }

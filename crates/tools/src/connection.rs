@@ -97,7 +97,13 @@ impl SubmitArguments {
         let key = self.load_key()?;
         // One call becomes one envelope, which keeps its operations in order.
         let max_envelope_operations = MAX_ENVELOPE_OPERATIONS;
-        let config = SubmitterConfig { timeout: self.timeout, max_envelope_operations, ..Default::default() };
+        // The commands have checked each currency against --allow-currency.
+        let config = SubmitterConfig {
+            timeout: self.timeout,
+            max_envelope_operations,
+            allow_currency: true,
+            ..Default::default()
+        };
         Ok(Submitter::start(reader, key, config).await?)
     }
 }

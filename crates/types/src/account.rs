@@ -33,6 +33,11 @@ impl Currency {
     pub fn is_valid(&self) -> bool {
         self.0.iter().all(u8::is_ascii_uppercase)
     }
+
+    /// The list changes between releases, so the ledger must not depend on it.
+    pub fn is_iso_4217(&self) -> bool {
+        str::from_utf8(&self.0).is_ok_and(|code| iso_currency::Currency::from_code(code).is_some())
+    }
 }
 
 impl std::fmt::Display for Currency {

@@ -230,6 +230,22 @@ pub fn check_signer_keys(operations: &[Operation]) -> Result<(), DecodeError> {
     operations.iter().try_for_each(Operation::check_signer_key)
 }
 
+/// Checks that each new account has a currency of ISO 4217 or of `allowed`. `consent` says how the caller allows another.
+pub fn check_currencies(
+    operations: &[Operation],
+    allowed: &[Currency],
+    consent: &str,
+) -> Result<(), DecodeError> {
+    let openings = operations.iter().filter(|operation| operation.kind == OperationKind::OpenAccount);
+    let mut currencies = openings.map(|operation| operation.get_account_settings().0);
+    match currencies.find(|currency| !currency.is_iso_4217() && !allowed.contains(currency)) {
+        Some(currency) => Err(DecodeError::new(format!(
+            "{currency} is not an ISO 4217 code, and an account's currency is permanent; correct it, or {consent}"
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Checks that `operations` form whole linked groups, and that only first members have an idempotency key.
 pub fn check_groups(operations: &[Operation]) -> Result<(), DecodeError> {
     let mut is_within_group = false;

@@ -34,6 +34,9 @@ class ClientCore:
     Submissions go to `gateway_urls`, signed by `signer` or else by the gateway. Reads go to `gateway_urls`, then
     `node_urls`. `timeout` is the duration of a call in seconds, retries included. `min_height` and
     `epoch_proofs` come from an earlier client. Of `ssl_context`, only the certificate authorities are used.
+    `allowed_currencies` are the codes outside ISO 4217 that a new account may have.
+
+    It waits up to 1 s for the gateways to tell the cluster's time, which the ids of this process have from then on.
 
     `node_token` must not have the `submit` scope: a faulty node could use it to have a gateway sign any transfer.
     """
@@ -48,6 +51,7 @@ class ClientCore:
         node_token: str = "",
         signer: Signer | None = None,
         key_namespace: str = "default",
+        allowed_currencies: Sequence[str] = (),
         timeout: float = 30.0,
         min_height: int = 0,
         epoch_proofs: bytes | None = None,
@@ -67,11 +71,13 @@ class ClientCore:
                 encode_list(list(gateway_urls), encode_text) + encode_text(gateway_token),
                 encode_list(list(node_urls), encode_text) + encode_text(node_token),
                 encode_option(signer, Signer._encode_key) + encode_text(key_namespace),
+                encode_list(list(allowed_currencies), encode_text),
                 encode_option(ca_file, lambda path: encode_bytes(os.fsencode(os.path.abspath(path)))),
                 encode_option(ssl_context, _encode_authorities),
             ]
         )
         self._open_session(min_height, epoch_proofs)
+        self._run_request(self._encode_request("synchronize_clock", b""))
 
     @property
     def verified_height(self) -> int:

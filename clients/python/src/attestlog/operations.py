@@ -81,7 +81,7 @@ def decode_id(raw_id: bytes) -> UUID:
 
 
 def generate_id() -> UUID:
-    """Returns a UUIDv7 with the current time. By default it can enter the log for 60 s."""
+    """Returns a UUIDv7 with the cluster's time, once a client exists. By default it can enter the log for 60 s."""
     return decode_id(_native.call_function(_GENERATE_ID_REQUEST)[1:])
 
 

@@ -9,6 +9,7 @@ mod log;
 mod nodes;
 mod query;
 mod status;
+mod time;
 mod transfers;
 
 use attestlog_types::FinalityProof;
@@ -42,6 +43,7 @@ pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
         .routes(routes!(status::get_status))
         .routes(routes!(nodes::get_nodes))
         .routes(routes!(status::get_genesis))
+        .routes(routes!(time::get_time))
         .routes(routes!(status::get_reports))
         .routes(routes!(status::get_metrics))
         .routes(routes!(blocks::find_height))

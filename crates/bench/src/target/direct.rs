@@ -36,6 +36,7 @@ impl DirectTarget {
             // The pacer enforces the limit for all clients together.
             max_in_flight_operations: u32::MAX,
             timeout: Duration::from_millis(reader.get_genesis().id_window_after_ms.into()) + EXPIRY_MARGIN,
+            ..SubmitterConfig::default()
         };
         let keys =
             load_signing_keys(directory, reader.get_genesis(), options.first_submitter.into(), client_count)?;

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use attestlog_config::accounts_file::is_iso_currency;
 use attestlog_config::{ClusterDirectory, read_genesis_accounts};
 use attestlog_types::{Committee, Currency};
 use serde::{Serialize, Serializer};
@@ -101,7 +100,7 @@ impl CurrencyTotals {
                 self.balance
             ));
         }
-        if !is_iso_currency(currency) {
+        if !currency.is_iso_4217() {
             warnings.push(format!("{currency} is not an ISO 4217 code"));
         }
         warnings

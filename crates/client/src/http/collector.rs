@@ -12,7 +12,7 @@ use super::server::Server;
 use super::verifier::is_blocking_set;
 use super::{ProofVerifier, Shared};
 use crate::submitter::reconcile_group;
-use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_cluster_time_us};
+use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_unix_time_us};
 
 /// An outcome with the proofs that a third party can check.
 #[derive(Clone, Debug)]
@@ -128,13 +128,15 @@ impl<'a> Collector<'a> {
     /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must claim it,
     /// among them a gateway, which speaks for all nodes, or else every node.
     pub fn accept_pruned_claims(&mut self) {
-        let Shared { gateways, nodes, readers, trust, .. } = self.shared;
+        let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
+        // The gateways that make the claim also set `clock`.
+        let now_us = clock.get_time_us().min(get_unix_time_us());
         self.update_members(|member| {
             let has_claimed = |server: &Arc<Server>| member.pruned_urls.contains(&server.url);
             let window_us = trust.verifier.get_genesis().get_id_window_us(&member.item.get_id());
             member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
                 && (gateways.servers.iter().any(has_claimed) || nodes.servers.iter().all(has_claimed))
-                && *window_us.end() < get_cluster_time_us();
+                && *window_us.end() < now_us;
         });
     }
 

@@ -1,7 +1,7 @@
 //! Runs the steps of a [`KeyedRequest`] through gateways, which must prove each of them.
 
 use attestlog_types::{KeyHash, Operation};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::collector::Collector;
 use super::evidence::ProvenOutcome;
@@ -9,7 +9,7 @@ use super::submit::{MIN_RETRY_DELAY, Submission};
 use super::{Client, ClientError, LookupItem, OutcomeReport};
 use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
 use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts};
-use crate::{Outcome, PendingCause, get_cluster_time_us};
+use crate::{Outcome, PendingCause};
 
 impl Client {
     /// Submits `operations` as one linked group, which takes effect once for `key`, whatever its ids. A retry returns
@@ -29,9 +29,11 @@ impl Client {
         group[0].idempotency_key = Some(key_hash);
         self.check_submission(&group)?;
         let mut submission = Submission::new(self, Some(key.into()));
+        let _ = timeout_at(submission.deadline, self.synchronize_clock()).await;
         let mut request = KeyedRequest::new(self.get_verifier().get_genesis(), &group, true);
-        let mut step =
-            request.avoid_future_ids(get_cluster_time_us()).unwrap_or_else(|| Step::Attempt(group.clone()));
+        let mut step = request
+            .avoid_future_ids(self.shared.clock.get_time_us())
+            .unwrap_or_else(|| Step::Attempt(group.clone()));
         let (mut attempt_reports, mut last_group, mut detail) = (Vec::new(), Vec::new(), None);
         for step_index in 0.. {
             let is_attempt = matches!(step, Step::Attempt(_));
@@ -65,10 +67,10 @@ impl Client {
             let outcomes = Vec::from_iter(reports.iter().map(|report| report.outcome.clone()));
             detail = reports.iter().find_map(|report| report.detail.clone());
             if is_attempt {
-                step = request.handle_attempt(&outcomes, get_cluster_time_us());
+                step = request.handle_attempt(&outcomes, self.shared.clock.get_time_us());
                 attempt_reports = reports;
             } else if matches!(step, Step::LookUpKey(_)) {
-                step = request.handle_lookup(&outcomes, get_cluster_time_us());
+                step = request.handle_lookup(&outcomes, self.shared.clock.get_time_us());
             }
         }
         Ok(attempt_reports)

@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
-use hyper::{Request, Uri};
+use hyper::{Method, Request, Uri};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::Instant;
@@ -100,7 +100,19 @@ impl Server {
 
     /// Returns the unverified reply to a POST of `body`. It has no timeout, and follows no redirect.
     pub async fn post_request<T: BorshDeserialize>(&self, path: &str, body: Bytes) -> Result<T, ServerError> {
-        let request = Request::post(format!("{}{path}", self.url))
+        let body = self.send_request(Method::POST, path, body).await?;
+        borsh::from_slice(&body).map_err(|error| ServerError::InvalidReply(error.to_string()))
+    }
+
+    /// Like [`Self::post_request`], for a GET.
+    pub async fn fetch_body(&self, path: &str) -> Result<Bytes, ServerError> {
+        self.send_request(Method::GET, path, Bytes::new()).await
+    }
+
+    async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, ServerError> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.url))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, "application/octet-stream")
             .body(Full::new(body))
@@ -112,7 +124,7 @@ impl Server {
         let body = body.map_err(|error| describe_transport_error(&*error))?.to_bytes();
         let status = parts.status.as_u16();
         if status == 200 {
-            return borsh::from_slice(&body).map_err(|error| ServerError::InvalidReply(error.to_string()));
+            return Ok(body);
         }
         let detail = quote_text(&String::from_utf8_lossy(&body));
         if REFUSAL_CODES.contains(&status) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::operation::check_currencies;
 use attestlog_types::wire::encode_frame;
 use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind};
 use tokio::time::{Instant, sleep_until};
@@ -82,6 +83,7 @@ impl Client {
             )));
         }
         let (items, mut submission) = (self.check_submission(operations)?, Submission::new(self, None));
+        self.start_clock_synchronization();
         let mut reports = Vec::with_capacity(items.len());
         for (items, groups) in split_batches(&items, BATCH_SIZE) {
             let mut collector = Collector::new(&self.shared, items, groups, true);
@@ -96,6 +98,12 @@ impl Client {
             return Err(ClientError::Invalid("a submission requires a client with gateway_urls".into()));
         }
         check_operations(operations)?;
+        check_currencies(
+            operations,
+            &self.shared.trust.allowed_currencies,
+            "add it to the client's allowed currencies",
+        )
+        .map_err(|error| ClientError::Invalid(error.0))?;
         for Operation { kind, .. } in operations {
             let requirement = match kind {
                 _ if kind.has_attachment() => "the command `attestlog epoch`",

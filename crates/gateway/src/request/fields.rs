@@ -3,7 +3,7 @@
 
 use attestlog_api::json::{Decimal, SignedDecimal};
 use attestlog_config::Scope;
-use attestlog_config::accounts_file::is_iso_currency;
+use attestlog_types::operation::check_currencies;
 use attestlog_types::{
     AccountKind, Action, Currency, FreezeDirection, Operation, TransferId, parse_reference,
 };
@@ -136,6 +136,10 @@ impl OperationFields {
         let checked_field = if kind == Kind::Hold { "timeout_seconds" } else { "min_balance" };
         action.check_values().map_err(|error| (checked_field, error.0))?;
         let mut operation = Operation::new(id, action);
+        if self.allow_currency != Some(true) {
+            check_currencies(&[operation], &[], "set allow_currency to true")
+                .map_err(|error| ("currency", error.0))?;
+        }
         if let Some(code) = self.code {
             operation.code = code;
         }
@@ -200,13 +204,6 @@ impl OperationFields {
             Kind::Void => Action::Void { hold_id: get_hold_id() },
             Kind::OpenAccount => {
                 let currency = self.currency.expect("the kind requires currency");
-                if !is_iso_currency(currency) && self.allow_currency != Some(true) {
-                    let cause = format!(
-                        "{currency} is not an ISO 4217 code, and an account's currency is permanent; \
-                         correct it, or set allow_currency to true"
-                    );
-                    return Err(("currency", cause));
-                }
                 Action::OpenAccount { account, currency, kind: AccountKind::Wallet }
             }
             Kind::SetLimits => Action::SetLimits {

@@ -16,6 +16,7 @@ public final class ClientBuilder {
     private String nodeToken = "";
     private Signer signer;
     private String keyNamespace = "default";
+    private List<String> allowedCurrencies = List.of();
     private Duration timeout = Duration.ofSeconds(30);
     private long verifiedHeight;
     private String caFile;
@@ -55,6 +56,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** The codes outside ISO 4217 that a new account may have. */
+    public ClientBuilder allowedCurrencies(List<String> codes) {
+        allowedCurrencies = List.copyOf(codes);
+        return this;
+    }
+
     /** The duration of a whole call, retries included. The default is 30 s. */
     public ClientBuilder timeout(Duration timeout) {
         this.timeout = Client.checkTimeout(timeout);
@@ -79,14 +86,22 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Connections open on first use. */
+    /** Waits up to 1 s for the gateways to tell the cluster's time, which the ids of this process have from then on. */
     public Client build() {
         RequestWriter settings = genesis.createSettings().writeBoolean(true).writeLong(verifiedHeight);
         settings.writeList(gatewayUrls, RequestWriter::writeText).writeText(gatewayToken);
         settings.writeList(nodeUrls, RequestWriter::writeText).writeText(nodeToken);
         settings.writeNullable(signer, Signer::writeSigner).writeText(keyNamespace);
+        settings.writeList(allowedCurrencies, RequestWriter::writeText);
         settings.writeNullable(caFile, RequestWriter::writeText);
         settings.writeBoolean(false); // No certificates apart from the file's
-        return new Client(new Dispatcher(new Session(settings), executor), timeout, null);
+        Client client = new Client(new Dispatcher(new Session(settings), executor), timeout, null);
+        try {
+            client.dispatcher.runCall(new Dispatcher.Call<>(client.createRequest("synchronize_clock"), reader -> null));
+        } catch (InterruptedException interruption) {
+            // The first submission asks again.
+            Thread.currentThread().interrupt();
+        }
+        return client;
     }
 }

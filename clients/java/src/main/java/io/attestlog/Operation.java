@@ -51,7 +51,7 @@ public record Operation(
         Objects.requireNonNull(argument, "argument");
     }
 
-    /** Returns a UUIDv7 with the current time. By default it can enter the log for 60 s. */
+    /** Returns a UUIDv7 with the cluster's time, once a client exists. By default it can enter the log for 60 s. */
     public static UUID generateId() {
         return ResponseReader.openResponse(Native.callFunction(GENERATE_ID_REQUEST)).readUuid();
     }

@@ -1,0 +1,79 @@
+//! Follows the cluster's time through the gateways, so that new ids do not depend on this machine's wall clock.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use attestlog_clock::MachineTime;
+use attestlog_types::Hash;
+use futures_util::future::join_all;
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use super::server::Server;
+use super::{Client, Shared};
+
+/// Also the largest error of an estimate, since a reply may have been made at any time during its round.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// The cluster's time slews by at most 100 ms in this interval.
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize)]
+struct TimeReply {
+    cluster_id: Hash,
+    time_us: u64,
+}
+
+impl Client {
+    /// Makes [`generate_id`](crate::generate_id) follow the cluster's time while this client or a clone exists. The
+    /// first call waits up to 1 s for the gateways. The first submission also starts it.
+    pub async fn synchronize_clock(&self) {
+        let start_following = async || {
+            let is_measured = self.shared.measure_time().await;
+            tokio::spawn(follow_time(Arc::downgrade(&self.shared), is_measured));
+        };
+        self.shared.clock_start.get_or_init(start_following).await;
+    }
+
+    pub(super) fn start_clock_synchronization(&self) {
+        if !self.shared.clock_start.initialized() {
+            let client = self.clone();
+            tokio::spawn(async move { client.synchronize_clock().await });
+        }
+    }
+}
+
+async fn follow_time(shared: Weak<Shared>, mut is_measured: bool) {
+    loop {
+        sleep(if is_measured { ROUND_INTERVAL } else { RETRY_INTERVAL }).await;
+        let Some(shared) = shared.upgrade() else { return };
+        is_measured = shared.measure_time().await;
+    }
+}
+
+impl Shared {
+    /// Takes the median of the gateways. Keeps the previous estimate, and returns false, if none answers.
+    async fn measure_time(&self) -> bool {
+        let wall_offset_us = MachineTime::read().get_wall_offset_us();
+        let requests = self.gateways.servers.iter().map(|server| server.measure_offset(wall_offset_us));
+        let mut offsets_us = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+        offsets_us.sort_unstable();
+        let Some(&upper_us) = offsets_us.get(offsets_us.len() / 2) else { return false };
+        // The wall clock breaks a tie, so one faulty gateway of two cannot move a correct clock.
+        self.clock.set_offset(wall_offset_us.clamp(offsets_us[(offsets_us.len() - 1) / 2], upper_us));
+        true
+    }
+}
+
+impl Server {
+    /// Returns the offset from the boot clock that agrees with the reply and is nearest to `wall_offset_us`.
+    async fn measure_offset(&self, wall_offset_us: i64) -> Option<i64> {
+        let sent_us = MachineTime::read_boot_us();
+        let body = timeout(ROUND_TIMEOUT, self.fetch_body("/v1/time")).await.ok()?.ok()?;
+        let reply: TimeReply = serde_json::from_slice(&body).ok()?;
+        let [min_us, max_us] = [MachineTime::read_boot_us(), sent_us]
+            .map(|boot_us| MachineTime { boot_us, wall_us: reply.time_us }.get_wall_offset_us());
+        (reply.cluster_id == self.trust.verifier.get_genesis().get_cluster_id())
+            .then(|| wall_offset_us.clamp(min_us, max_us))
+    }
+}
