@@ -131,12 +131,12 @@ class LocalCluster(Cluster, ExitStack):
         finally:
             os.kill(pid, signal.SIGCONT)
 
-    def send_raw_request(self, server, path, body=None, token=None):
+    def send_raw_request(self, server, path, body=None, token=None, headers=None):
         """Returns the status code, the headers and the body. `token` defaults to the cluster's, and "" sends none."""
         token = self.token if token is None else token
         with closing(http.client.HTTPConnection(self.get_http_address(server), timeout=60)) as connection:
             data = json.dumps(body).encode() if isinstance(body, dict) else body
-            headers = {"Authorization": f"Bearer {token}"} if token else {}
+            headers = ({"Authorization": f"Bearer {token}"} if token else {}) | (headers or {})
             # A server may refuse a request and close the connection before it has read the body.
             with suppress(BrokenPipeError, ConnectionResetError):
                 connection.request("GET" if body is None else "POST", path, data, headers)

@@ -63,6 +63,7 @@ def test_token_that_has_used_up_its_share_gets_429_on_every_route_while_another_
             for count in [TRANSFER_COUNT, 512, 32, 4, 1]
         ]
         envelope = sign_envelope(cluster, [make_transfer(1, 2, 1)])
+        package_headers = {"Attestlog-Cluster": cluster.fetch_json("/v1/time")["cluster_id"]}
         refused_bodies = {
             "/v1/transfers": {"transfers": [make_transfer(1, 2, 1)]},
             "/v1/operations": {"operations": [make_transfer(1, 2, 1, kind="transfer", idempotency_key="order-17")]},
@@ -78,7 +79,7 @@ def test_token_that_has_used_up_its_share_gets_429_on_every_route_while_another_
                     pass
             backlog_count = count_in_flight(cluster)
             for path, body in refused_bodies.items():
-                status_code, headers, _ = cluster.send_raw_request(GATEWAY, path, body, token)
+                status_code, headers, _ = cluster.send_raw_request(GATEWAY, path, body, token, package_headers)
                 assert (status_code, headers["Retry-After"]) == (429, "1"), path
             request = pool.submit(cluster.submit_transfers, *other_transfers)
             wait_until(lambda: request.done() or count_in_flight(cluster) > backlog_count, "the request is admitted")
@@ -88,6 +89,6 @@ def test_token_that_has_used_up_its_share_gets_429_on_every_route_while_another_
         wait_until(lambda: count_in_flight(cluster) == 0, "the backlog is final")
         assert cluster.fetch_json("/v1/accounts/2")["balance"] == str(INITIAL_BALANCE)
         for path, body in refused_bodies.items():
-            assert cluster.send_raw_request(GATEWAY, path, body, token)[0] == 200, path
+            assert cluster.send_raw_request(GATEWAY, path, body, token, package_headers)[0] == 200, path
         # Two of the five requests hold the same envelope.
         assert cluster.fetch_json("/v1/accounts/2")["balance"] == str(INITIAL_BALANCE + 4)

@@ -4,14 +4,16 @@ import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
+from harness_cluster import sign_envelope
 from local_cluster import start_cluster
 from operation_requests import make_operation, open_wallet, read_account, send_operations, submit_operations
 
 from harness.cluster import GATEWAY, SECOND_GATEWAY, wait_until
 from harness.second_gateway import run_second_gateway
-from harness.workload import generate_id
+from harness.workload import create_transfers, generate_id
 
 ISSUER = "900"
 HOUR_SECONDS = 3600
@@ -71,6 +73,49 @@ def test_other_content_is_a_conflict(cluster):
         assert {result["status"] for result in results} == {"conflict"}
         assert (results[0]["id"], results[0]["entry"]["amount"]) == (first_id, "100")
     assert read_account(cluster, payer, "balance") == ("899",)
+
+
+def test_other_spellings_of_a_key_are_refused(cluster):
+    payer = open_wallet(cluster, ISSUER, 1000)
+    transfer = make_payment(payer)[0]
+    pay(cluster, [transfer], "spelling")
+    for header in ['"spelling"', '"spelling";v=1', "spelling, spelling", "spelling,spelling,spelling", "a,b, a,b"]:
+        assert send_operations(cluster, transfer, key=header, route="transfers")[0] == 400, header
+    for text in [" spelling", "spelling\n"]:
+        assert send_operations(cluster, transfer | {"idempotency_key": text}, route="transfers")[0] == 422, text
+    assert read_account(cluster, payer, "balance") == ("900",)
+    body = {"envelope": sign_envelope(cluster, create_transfers([(1, 2, 1)])).hex()}
+    assert cluster.send_raw_request(GATEWAY, "/v1/envelopes", body, headers={"Idempotency-Key": "spelling"})[0] == 400
+
+
+@pytest.mark.parametrize(
+    ("scope", "fields"),
+    [
+        ("freeze", {"kind": "freeze", "account": "4"}),
+        ("limits", {"kind": "set_limits", "account": "3"}),
+        ("accounts", {"kind": "open_account", "account": "901", "currency": "XTS"}),
+    ],
+)
+def test_reply_discloses_nothing_beyond_the_scopes_of_the_token(cluster, scope, fields):
+    token, reader_token = (
+        cluster.run_json("token", "create", f"{scope}-{index}", "--scopes", scopes)["token"]
+        for index, scopes in enumerate([scope, f"{scope},read"])
+    )
+    payer = open_wallet(cluster, ISSUER, 1000)
+    payment, successor = make_operation("transfer", debit=payer, credit=1, amount=1), make_operation(**fields)
+    submit_operations(cluster, payment, successor, key=scope)
+    for operation, key, status in [
+        (make_operation(**fields), scope, "conflict"),
+        (fields | {"id": payment["id"]}, None, "conflict"),
+        (successor, None, "committed"),
+    ]:
+        send = partial(send_operations, cluster, operation, key=key, query="?receipts=true")
+        reply = send(token=token)[1]
+        [result] = reply["results"]
+        assert (result["id"], result["status"]) == (operation["id"], status)
+        assert "linked_entries" not in reply
+        assert status == "committed" or result.keys() == {"id", "status", "detail"}
+        assert payer in json.dumps(send(token=reader_token))
 
 
 def test_key_keeps_a_rejection(cluster):

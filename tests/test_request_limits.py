@@ -52,12 +52,15 @@ def expect_bounded_memory(cluster, server):
 
 
 def collect_refusals(cluster, server, path, body, request_count=CONNECTION_COUNT):
+    headers = {"Attestlog-Cluster": cluster.fetch_json("/v1/time")["cluster_id"]}
     with (
         expect_no_entries(cluster),
         expect_bounded_memory(cluster, server),
         ThreadPoolExecutor(CONNECTION_COUNT) as pool,
     ):
-        replies = list(pool.map(lambda _: cluster.send_raw_request(server, path, body), range(request_count)))
+        replies = list(
+            pool.map(lambda _: cluster.send_raw_request(server, path, body, headers=headers), range(request_count))
+        )
     assert all(len(reply) < 1000 for _, _, reply in replies)
     return [json.loads(reply) for _, _, reply in replies]
 

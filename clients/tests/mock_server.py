@@ -120,7 +120,9 @@ def create_client(*gateways, nodes=(), client_type=Client, **options):
 def forward_request(cluster, request, server="gateway"):
     """Returns the reply of a real server, as a mock's."""
     with closing(http.client.HTTPConnection(cluster.get_http_address(server), timeout=60)) as connection:
-        connection.request("POST", request.path, request.body, {"Authorization": f"Bearer {cluster.token}"})
+        cluster_id = cluster.client_genesis.cluster_id.hex()
+        headers = {"Authorization": f"Bearer {cluster.token}", "Attestlog-Cluster": cluster_id}
+        connection.request("POST", request.path, request.body, headers)
         response = connection.getresponse()
         return response.read() if response.status == 200 else response.status
 

@@ -56,7 +56,7 @@ impl ApiState {
         }))
     }
 
-    pub(crate) fn get_genesis(&self) -> &Genesis {
+    pub fn get_genesis(&self) -> &Genesis {
         &self.0.genesis
     }
 

@@ -58,6 +58,9 @@ pub use verifier::{ProofVerifier, decode_proof};
 use crate::clock::ClusterClock;
 use crate::get_cluster_time_us;
 
+/// Holds the cluster id of the genesis that a client trusts. A gateway of another cluster refuses its submissions.
+pub const CLUSTER_HEADER: &str = "attestlog-cluster";
+
 /// Takes a description of each failure of a server, and whether its reply was false. It must not block.
 pub type FailureLogger = Arc<dyn Fn(bool, String) + Send + Sync>;
 

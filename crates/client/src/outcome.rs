@@ -94,7 +94,7 @@ pub enum Outcome {
 
 impl Outcome {
     /// `receipt` holds the outcome of `operation.id`.
-    pub(crate) fn from_receipt(operation: &Operation, receipt: Receipt) -> Self {
+    pub fn from_receipt(operation: &Operation, receipt: Receipt) -> Self {
         let entry = receipt.get_entry();
         match entry.result {
             _ if !entry.operation.is_same_request(operation) => Self::Conflict(receipt),

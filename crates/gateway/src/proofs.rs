@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use attestlog_client::{LookupResult, Reader, Receipt, UnknownReason};
 use attestlog_types::wire::{MAX_LOOKUP_IDS, RelayedAnswer};
-use attestlog_types::{AbsenceStatement, BlockReceipt, TransferId};
+use attestlog_types::{AbsenceStatement, BlockReceipt, Operation, TransferId};
 
 pub(crate) async fn prove_lookup(
     reader: &Reader,
@@ -37,9 +37,7 @@ pub(crate) fn merge_receipts<'a>(receipts: impl Iterator<Item = &'a Receipt>) ->
     let mut selections = HashMap::<*const BlockReceipt, (&BlockReceipt, Vec<usize>)>::new();
     for (receipt, index) in receipts.map(Receipt::get_block_receipt) {
         let (_, indexes) = selections.entry(&**receipt).or_insert((receipt, Vec::new()));
-        indexes.extend(receipt.find_linked_predecessor(index));
-        indexes.push(index);
-        indexes.extend(receipt.find_linked_successor(index));
+        indexes.extend(iter_proven_indexes(receipt, index));
     }
     let select_entries = |(receipt, mut indexes): (&BlockReceipt, Vec<usize>)| {
         indexes.sort_unstable();
@@ -47,6 +45,18 @@ pub(crate) fn merge_receipts<'a>(receipts: impl Iterator<Item = &'a Receipt>) ->
         receipt.select_entries(&indexes).expect("the proof was verified")
     };
     selections.into_values().map(select_entries).collect()
+}
+
+/// Returns the operations that [`merge_receipts`] discloses for `receipt`.
+pub(crate) fn iter_proven_operations(receipt: &Receipt) -> impl Iterator<Item = &Operation> {
+    let (receipt, index) = receipt.get_block_receipt();
+    iter_proven_indexes(receipt, index).map(|index| &receipt.entries[index].operation)
+}
+
+fn iter_proven_indexes(receipt: &BlockReceipt, index: usize) -> impl Iterator<Item = usize> + use<> {
+    [receipt.find_linked_predecessor(index), Some(index), receipt.find_linked_successor(index)]
+        .into_iter()
+        .flatten()
 }
 
 /// Returns the verifiers' statements about `ids`. Without them the caller sees those ids as pending, and asks again.

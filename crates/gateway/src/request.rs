@@ -2,55 +2,29 @@
 
 mod binary;
 mod fields;
+mod headers;
 mod schema;
 
 use attestlog_api::Problem;
 use attestlog_api::extract::{JsonRequest, check_item_count};
 use attestlog_api::json::Hex;
 use attestlog_client::generate_id;
-use attestlog_config::TokenGrant;
+use attestlog_config::{Scope, TokenGrant};
 use attestlog_types::{
     AccountKind, Envelope, KeyHash, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, Operation,
 };
-use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
-use axum::http::request::Parts;
 use serde::Deserialize;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 pub(crate) use binary::decode_operations;
 use fields::{Kind, OperationFields};
+pub(crate) use headers::{CompatiblePackage, FirstPackageHint, KeyHeader};
+use headers::{KEY_HEADER, refuse_key_header};
 use schema::{AnyOperation, Transfer};
 
 /// A receipt is 4 kB or more of hex with 31 verifiers, so a reply holds a bounded number.
 const MAX_REQUESTED_RECEIPTS: usize = 1024;
-const KEY_HEADER: &str = "Idempotency-Key";
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-pub(crate) struct KeyHeader {
-    /// The caller's name for this request: 1 to 255 bytes. It makes the request one linked group whose ids may be
-    /// left out. A retry with the same key returns the first results.
-    #[param(rename = "Idempotency-Key", nullable = false, min_length = 1, max_length = 255)]
-    key: Option<String>,
-}
-
-impl<S: Sync> FromRequestParts<S> for KeyHeader {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let mut values = parts.headers.get_all(KEY_HEADER).iter();
-        let key = values.next().map(|value| String::from_utf8(value.as_bytes().into())).transpose();
-        if values.next().is_some() {
-            return Err(refuse_key_header("it appears more than once"));
-        }
-        Ok(Self { key: key.map_err(|_| refuse_key_header("it is not UTF-8"))? })
-    }
-}
-
-fn refuse_key_header(cause: &str) -> Problem {
-    Problem::bad_request(format!("header {KEY_HEADER}: {cause}"))
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -65,7 +39,13 @@ impl JsonRequest for TransferRequest {
 }
 
 impl TransferRequest {
-    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<Vec<Operation>, Problem> {
+    pub fn into_operations(
+        self,
+        grant: &TokenGrant,
+        header: KeyHeader,
+        hint: FirstPackageHint,
+    ) -> Result<Vec<Operation>, Problem> {
+        hint.check_body(|| self.transfers.iter().all(OperationFields::has_first_package_fields))?;
         let converter = Converter::new("transfers", Some(Kind::Transfer), grant, header)?;
         converter.convert_items(&self.transfers)
     }
@@ -106,7 +86,8 @@ impl<'a> Converter<'a> {
         grant: &'a TokenGrant,
         header: KeyHeader,
     ) -> Result<Self, Problem> {
-        let request_key = header.key.map(|text| KeyHash::new(&grant.key_namespace, &text)).transpose();
+        let request_key =
+            header.key.map(|text| KeyHash::for_submission(&grant.key_namespace, &text)).transpose();
         let request_key = request_key.map_err(|error| refuse_key_header(&error.0))?;
         Ok(Self { array_name, route_kind, grant, request_key })
     }
@@ -150,7 +131,8 @@ impl<'a> Converter<'a> {
 
     fn resolve_key(&self, item: &OperationFields, is_first: bool) -> Result<Option<KeyHash>, String> {
         let Some(text) = &item.idempotency_key else { return Ok(self.request_key.filter(|_| is_first)) };
-        let key = KeyHash::new(&self.grant.key_namespace, text).map_err(|error| error.to_string())?;
+        let key =
+            KeyHash::for_submission(&self.grant.key_namespace, text).map_err(|error| error.to_string())?;
         if self.request_key.is_some_and(|request_key| request_key != key) {
             return Err(format!("it differs from the header {KEY_HEADER}, which names the whole request"));
         }
@@ -191,6 +173,15 @@ fn check_access(
     Ok(())
 }
 
+fn find_kind(operation: &Operation) -> Option<Kind> {
+    Kind::ALL.into_iter().find(|kind| kind.get_fields().0 == operation.kind.get_name())
+}
+
+/// Returns whether the reply to a submission under `grant` may show the logged `operation`.
+pub(crate) fn can_disclose(grant: &TokenGrant, operation: &Operation) -> bool {
+    grant.has_scope(Scope::Read) || find_kind(operation).is_some_and(|kind| grant.has_scope(kind.get_scope()))
+}
+
 /// Sets the origin and the mask, which no request may choose.
 fn mark_operation(grant: &TokenGrant, operation: Operation) -> Operation {
     Operation { origin: grant.origin, mask: grant.get_mask(), ..operation }
@@ -206,12 +197,12 @@ fn authorize_operation(
     let refuse =
         |cause: String| Problem::new(StatusCode::FORBIDDEN, format!("operation {}: {cause}", operation.id));
     let name = operation.kind.get_name();
-    let kind = Kind::ALL.into_iter().find(|kind| kind.get_fields().0 == name);
-    let kind =
-        kind.ok_or_else(|| refuse(format!("no token scope allows {name}; sign it with a key of your own")))?;
+    let kind = find_kind(&operation)
+        .ok_or_else(|| refuse(format!("no token scope allows {name}; sign it with a key of your own")))?;
     check_access(grant, kind, Some(operation.get_account_settings().1))
         .map_err(|(_, cause)| refuse(cause))?;
-    if operation.idempotency_key != key.and_then(|key| KeyHash::new(&grant.key_namespace, key).ok()) {
+    let key = key.map(|key| KeyHash::for_submission(&grant.key_namespace, key)).transpose();
+    if operation.idempotency_key != key.map_err(|error| Problem::unprocessable(error.0))? {
         let namespace = &grant.key_namespace;
         return Err(refuse(format!(
             "its key is not in the token's namespace; set key_namespace to {namespace}"
@@ -234,9 +225,11 @@ impl JsonRequest for EnvelopeRequest {
 }
 
 impl EnvelopeRequest {
-    pub fn into_envelope(self) -> Result<Envelope, Problem> {
-        Envelope::decode_without_key_checks(self.envelope.0.into())
-            .map_err(|error| Problem::unprocessable(error.to_string()).with_field("envelope"))
+    pub fn into_envelope(self, hint: FirstPackageHint) -> Result<Envelope, Problem> {
+        let envelope = Envelope::decode_without_key_checks(self.envelope.0.into())
+            .map_err(|error| Problem::unprocessable(error.to_string()).with_field("envelope"))?;
+        hint.check_body(|| envelope.get_operations().iter().all(Operation::fits_format_1))?;
+        Ok(envelope)
     }
 }
 

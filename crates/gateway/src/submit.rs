@@ -12,6 +12,7 @@ use attestlog_api::json::SubmitResults;
 use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
 use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
+use attestlog_config::TokenGrant;
 use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -22,7 +23,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::metrics::Metrics;
-use crate::request::{EnvelopeRequest, KeyHeader, OperationRequest, TransferRequest, check_receipt_count};
+use crate::request::{
+    EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, TransferRequest, can_disclose,
+    check_receipt_count,
+};
 use admission::Admission;
 
 /// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
@@ -72,7 +76,7 @@ pub(crate) fn create_submit_routes(
 #[into_params(parameter_in = Query)]
 struct SubmitParameters {
     /// Whether each outcome carries `entry` and `receipt`. The default is false, except for an envelope.
-    /// A `conflict` always carries them.
+    /// A `conflict` carries them whenever the token's scopes cover its entry.
     receipts: Option<bool>,
 }
 
@@ -84,12 +88,13 @@ async fn submit_transfers(
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     key: KeyHeader,
+    hint: FirstPackageHint,
     body: RequestBody,
 ) -> Result<Response, Problem> {
-    let party = grant.origin;
-    let operations =
-        body.parse_json(move |request: TransferRequest| request.into_operations(&grant, key)).await?;
-    state.sign_and_submit(party, operations, parameters).await
+    let parser_grant = grant.clone();
+    let convert = move |request: TransferRequest| request.into_operations(&parser_grant, key, hint);
+    let operations = body.parse_json(convert).await?;
+    state.sign_and_submit(grant, operations, parameters).await
 }
 
 /// Like `POST /v1/transfers`, for operations of any kind. Each kind needs its token scope.
@@ -102,10 +107,10 @@ async fn submit_operations(
     key: KeyHeader,
     body: RequestBody,
 ) -> Result<Response, Problem> {
-    let party = grant.origin;
+    let parser_grant = grant.clone();
     let operations =
-        body.parse_json(move |request: OperationRequest| request.into_operations(&grant, key)).await?;
-    state.sign_and_submit(party, operations, parameters).await
+        body.parse_json(move |request: OperationRequest| request.into_operations(&parser_grant, key)).await?;
+    state.sign_and_submit(grant, operations, parameters).await
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
@@ -115,27 +120,32 @@ async fn submit_envelope(
     RelayAccess(grant): RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    key: KeyHeader,
+    hint: FirstPackageHint,
     body: RequestBody,
 ) -> Result<Response, Problem> {
+    key.check_absence()?;
     let with_receipts = parameters.receipts.unwrap_or(true);
-    let envelope = body.parse_json(EnvelopeRequest::into_envelope).await?;
+    let envelope = body.parse_json(move |request: EnvelopeRequest| request.into_envelope(hint)).await?;
     let operations = envelope.get_operations().to_vec();
     let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);
-    state.run_submission(operations, with_receipts, submission).await
+    state.run_submission(operations, with_receipts, |_| true, submission).await
 }
 
 impl SharedState {
     async fn sign_and_submit(
         self: Arc<Self>,
-        party: Party,
+        grant: TokenGrant,
         operations: Vec<Operation>,
         parameters: SubmitParameters,
     ) -> Result<Response, Problem> {
         let (is_old, with_receipts) = (self.is_old_retry(&operations), parameters.receipts.unwrap_or(false));
+        let party = grant.origin;
         run_request(party, is_old, async move {
             let submission =
                 self.submit_or_look_up(party, self.submitter.clone(), is_old, operations.clone());
-            self.run_submission(operations, with_receipts, submission).await
+            let filter = move |logged: &Operation| can_disclose(&grant, logged);
+            self.run_submission(operations, with_receipts, filter, submission).await
         })
         .await
     }
@@ -183,6 +193,7 @@ impl SharedState {
         &self,
         operations: Vec<Operation>,
         with_receipts: bool,
+        can_disclose: impl Fn(&Operation) -> bool + Send + 'static,
         submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
     ) -> Result<Response, Problem> {
         check_receipt_count(with_receipts, operations.len())?;
@@ -191,7 +202,7 @@ impl SharedState {
         self.metrics.record_submission(&outcomes, start_time.elapsed());
         let is_large = SubmitResults::count_receipts(&outcomes, with_receipts) > MAX_INLINE_RECEIPTS;
         Ok(render_submitted_reply(is_large, move || {
-            SubmitResults::new(&operations, &outcomes, with_receipts)
+            SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)
         })
         .await)
     }

@@ -9,7 +9,7 @@ mod text;
 
 pub use decimal::{Decimal, MAX_SAFE_INTEGER, SignedDecimal, Stake};
 pub use entry::LogEntry;
-pub use outcome::SubmitResults;
+pub use outcome::{SubmitResults, UNDISCLOSED_ENTRY_DETAIL};
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 pub use state::{AccountFields, OpenHold, StatementDocument};
 pub use text::{Hex, Time, encode_epoch_proofs};

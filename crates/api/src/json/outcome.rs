@@ -12,6 +12,8 @@ const GROUP_CONFLICT_DETAIL: &str = "an id of this linked group was logged in a 
     this request changed nothing; the logged group may have paid it, so check `entry` and `linked_entries` \
     before using a new id";
 const GROUP_SUFFIX_DETAIL: &str = "it committed earlier, in a linked group that also had members before it";
+pub const UNDISCLOSED_ENTRY_DETAIL: &str = "the id or the idempotency key belongs to a logged group with an \
+    operation that the token's scopes do not cover, so this request changed nothing";
 
 #[derive(Serialize, ToSchema)]
 pub struct SubmitResults {
@@ -25,6 +27,16 @@ pub struct SubmitResults {
 impl SubmitResults {
     /// `outcomes` are those of `operations`. A conflict has its receipt even without `with_receipts`.
     pub fn new(operations: &[Operation], outcomes: &[Outcome], with_receipts: bool) -> Self {
+        Self::with_filter(operations, outcomes, with_receipts, |_| true)
+    }
+
+    /// Like [`Self::new`], but shows nothing of another request's entry unless `can_disclose` its operation.
+    pub fn with_filter(
+        operations: &[Operation],
+        outcomes: &[Outcome],
+        with_receipts: bool,
+        can_disclose: impl Fn(&Operation) -> bool,
+    ) -> Self {
         let mut builder = ResultBuilder::default();
         let mut results = Vec::with_capacity(outcomes.len());
         let mut outcomes = outcomes.iter();
@@ -32,6 +44,12 @@ impl SubmitResults {
             let mut is_suffix = false;
             for (index, (operation, outcome)) in group.iter().zip(&mut outcomes).enumerate() {
                 is_suffix |= index == 0 && follows_linked_entry(outcome);
+                let conflicting = outcome.get_receipt().filter(|_| outcome.is_conflict());
+                if conflicting.is_some_and(|receipt| !can_disclose(&receipt.get_entry().operation)) {
+                    let result = TransferResult::without_outcome(operation.id, TransferStatus::Conflict);
+                    results.push(TransferResult { detail: Some(UNDISCLOSED_ENTRY_DETAIL.into()), ..result });
+                    continue;
+                }
                 let with_receipt = with_receipts || outcome.is_conflict();
                 let mut result = describe_outcome(&mut builder, operation, outcome, with_receipt);
                 if is_suffix && result.status == TransferStatus::Committed {
@@ -40,6 +58,7 @@ impl SubmitResults {
                 results.push(result);
             }
         }
+        builder.retain_neighbors(can_disclose);
         let linked_entries = builder.describe_linked_entries(results.iter().map(|result| result.id));
         Self { results, linked_entries }
     }

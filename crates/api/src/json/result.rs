@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use attestlog_types::receipt::UnknownReason;
-use attestlog_types::{BlockReceipt, Effect, Entry, ReceiptSplitter, ResultCode, TransferId};
+use attestlog_types::{BlockReceipt, Effect, Entry, Operation, ReceiptSplitter, ResultCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -158,6 +158,10 @@ impl<'a> ResultBuilder<'a> {
             self.neighbors.extend(neighbors.map(|index| (receipt.get_position(index), (receipt, index))));
         }
         result
+    }
+
+    pub(super) fn retain_neighbors(&mut self, predicate: impl Fn(&Operation) -> bool) {
+        self.neighbors.retain(|_, (receipt, index)| predicate(&receipt.entries[*index].operation));
     }
 
     /// Returns the group neighbors of the outcomes described with receipts, except those with `requested_ids`.

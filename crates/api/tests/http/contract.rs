@@ -35,7 +35,7 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
     let service = MockService::new(&[3, 1]);
     let description = service.send("GET", "/openapi.json", None, "").await.json;
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 16);
+    assert_eq!(paths.len(), 17);
     for (path, item) in paths {
         let (method, uri, body) = make_example_request(path);
         let responses = &item[method.to_lowercase()]["responses"];
@@ -58,6 +58,10 @@ async fn every_described_operation_matches_its_schema_and_needs_a_token() {
             assert_eq!(reply.headers["www-authenticate"], "Bearer");
             let schema = &responses["default"]["content"]["application/problem+json"]["schema"];
             assert_matches_schema(&description, schema, &reply.json);
+        }
+        if path == "/v1/time" {
+            assert_eq!(service.send(method, &uri, Some("submit"), body).await.status, 200);
+            continue;
         }
         service.send(method, &uri, Some("submit"), body.clone()).await.assert_problem(403, "scope");
         let expected_status =

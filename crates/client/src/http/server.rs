@@ -8,7 +8,7 @@ use attestlog_types::wire::{Answer, MAX_REPLY_BYTES, Query, QueryError, QueryRep
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, USER_AGENT};
 use hyper::{Method, Request, Uri};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -20,7 +20,7 @@ use super::connector::{Connector, create_connector};
 use super::error::{ServerError, quote_text};
 use super::lookup::LookupRequest;
 use super::submit::SubmitRequest;
-use super::{ClientError, Trust};
+use super::{CLUSTER_HEADER, ClientError, Trust};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -40,6 +40,7 @@ pub(super) struct Server {
     pub account_reads: [Batcher<AccountRequest>; 2],
     connections: legacy::Client<Connector, Full<Bytes>>,
     authorization: HeaderValue,
+    cluster_id: HeaderValue,
     health: Mutex<Health>,
 }
 
@@ -86,6 +87,7 @@ impl Server {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build(create_connector(&uri, tls_config)?);
+        let cluster_id = trust.verifier.get_genesis().get_cluster_id().to_string();
         Ok(Self {
             url: url.into(),
             trust,
@@ -94,6 +96,7 @@ impl Server {
             account_reads: Default::default(),
             connections,
             authorization,
+            cluster_id: cluster_id.try_into().expect("hexadecimal digits are a valid header value"),
             health: Mutex::default(),
         })
     }
@@ -114,6 +117,8 @@ impl Server {
             .method(method)
             .uri(format!("{}{path}", self.url))
             .header(AUTHORIZATION, &self.authorization)
+            .header(CLUSTER_HEADER, &self.cluster_id)
+            .header(USER_AGENT, concat!("attestlog/", env!("CARGO_PKG_VERSION")))
             .header(CONTENT_TYPE, "application/octet-stream")
             .body(Full::new(body))
             .map_err(|error| describe_transport_error(&error))?;

@@ -1,21 +1,24 @@
 //! The submissions of the client packages. One proof covers all entries of a block, where JSON repeats the
 //! certificate for each.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess};
 use attestlog_api::extract::RequestBody;
+use attestlog_api::json::UNDISCLOSED_ENTRY_DETAIL;
 use attestlog_api::{Problem, create_submitted_reply};
-use attestlog_client::{Outcome, Reader, Receipt, UnknownReason};
+use attestlog_client::{LookupResult, Outcome, Reader, Receipt, UnknownReason, find_first_position};
 use attestlog_types::wire::{RelayedAnswer, encode_frame};
-use attestlog_types::{Effect, Envelope, Operation};
+use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
 
 use super::{SharedState, SubmitState};
-use crate::proofs::{merge_receipts, prove_absence};
-use crate::request::decode_operations;
+use crate::proofs::{iter_proven_operations, merge_receipts, prove_absence};
+use crate::request::{CompatiblePackage, can_disclose, decode_operations};
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -25,15 +28,16 @@ const MAX_CONCURRENT_READS: usize = 32;
     responses((status = OK, description = "The canonical `RelayedAnswer`", content_type = "application/octet-stream")))]
 pub(super) async fn submit_binary_operations(
     SigningAccess(grant): SigningAccess,
+    _: CompatiblePackage,
     State(SubmitState(state)): State<SubmitState>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
-    let party = grant.origin;
-    let operations = body.parse_bytes(move |bytes| decode_operations(&grant, &bytes)).await?;
+    let (party, parser_grant) = (grant.origin, grant.clone());
+    let operations = body.parse_bytes(move |bytes| decode_operations(&parser_grant, &bytes)).await?;
     let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
     super::run_request(party, is_old, async move {
         let submission = state.submit_or_look_up(party, submitter, is_old, operations.clone());
-        state.prove_submission(&operations, submission).await
+        state.prove_submission(&operations, |logged| can_disclose(&grant, logged), submission).await
     })
     .await
 }
@@ -43,6 +47,7 @@ pub(super) async fn submit_binary_operations(
     responses((status = OK, description = "The canonical `RelayedAnswer`", content_type = "application/octet-stream")))]
 pub(super) async fn submit_binary_envelope(
     RelayAccess(grant): RelayAccess,
+    _: CompatiblePackage,
     State(SubmitState(state)): State<SubmitState>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
@@ -52,18 +57,21 @@ pub(super) async fn submit_binary_envelope(
     let envelope = body.parse_bytes(decode).await?;
     let submission =
         state.relay_envelope(grant.origin, state.submitter.without_key_resolution(), envelope.clone());
-    state.prove_submission(envelope.get_operations(), submission).await
+    state.prove_submission(envelope.get_operations(), |_| true, submission).await
 }
 
 impl SharedState {
     async fn prove_submission(
         &self,
         operations: &[Operation],
+        can_disclose: impl Fn(&Operation) -> bool,
         submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
     ) -> Result<Response, Problem> {
         let start_time = Instant::now();
-        let outcomes = submission.await?;
+        let mut outcomes = submission.await?;
         self.metrics.record_submission(&outcomes, start_time.elapsed());
+        let reader = self.submitter.get_reader().with_min_height(0);
+        restore_member_receipts(&reader, operations, &mut outcomes).await;
         let (mut reply, mut absent_ids) = (RelayedAnswer::default(), Vec::new());
         for (operation, outcome) in operations.iter().zip(&outcomes) {
             match outcome {
@@ -74,38 +82,63 @@ impl SharedState {
                 _ => {}
             }
         }
-        let reader = self.submitter.get_reader().with_min_height(0);
-        let first_attempts = read_first_attempts(&reader, operations, &outcomes).await;
-        reply.answer.receipts =
-            merge_receipts(outcomes.iter().filter_map(Outcome::get_receipt).chain(&first_attempts));
+        let groups = split_groups(operations, &outcomes);
+        let first_attempts = read_first_attempts(&reader, &groups).await;
+        let (mut receipts, mut undisclosed_count) = (Vec::new(), 0);
+        for (index, group) in groups.iter().enumerate() {
+            let first_attempt = first_attempts.get(&index).into_iter().flatten();
+            let group_receipts = group.iter().filter_map(Outcome::get_receipt).chain(first_attempt);
+            if group_receipts.clone().flat_map(iter_proven_operations).all(&can_disclose) {
+                receipts.extend(group_receipts);
+            } else {
+                undisclosed_count += 1;
+                reply.detail = UNDISCLOSED_ENTRY_DETAIL.into();
+            }
+        }
+        // A package believes no conflict without its entry, and would retry until its timeout.
+        if undisclosed_count == groups.len() {
+            return Err(Problem::new(StatusCode::FORBIDDEN, reply.detail));
+        }
+        reply.answer.receipts = merge_receipts(receipts.into_iter());
         reply.expiry_proof = prove_absence(&reader, &absent_ids).await;
         Ok(create_submitted_reply(encode_frame(&reply)))
     }
 }
 
-/// Returns the entries of the groups that first used the keys of `operations`, with no more members than the retry.
-/// Without them the caller asks again.
-async fn read_first_attempts(
-    reader: &Reader,
-    operations: &[Operation],
-    mut outcomes: &[Outcome],
-) -> Vec<Receipt> {
-    let get_first_position = |outcome: &Outcome| match outcome.get_receipt()?.get_entry().effect {
-        // The entry of a `Conflict` is another request's, whose first attempt the caller may not read.
-        Some(Effect::DuplicateKey { first_position }) if !matches!(outcome, Outcome::Conflict(_)) => {
-            Some(first_position)
+/// One unknown member makes a whole group unknown, but the caller derives that from a proof for each member.
+async fn restore_member_receipts(reader: &Reader, operations: &[Operation], outcomes: &mut [Outcome]) {
+    let is_member = |index: usize| operations[index.saturating_sub(1)].linked || operations[index].linked;
+    let is_unknown_member =
+        |&index: &usize| matches!(outcomes[index], Outcome::Unknown(_)) && is_member(index);
+    let indexes = Vec::from_iter((0..outcomes.len()).filter(is_unknown_member));
+    if indexes.is_empty() {
+        return;
+    }
+    let ids = Vec::from_iter(indexes.iter().map(|&index| operations[index].id));
+    let results = Box::pin(reader.lookup_ids(&ids)).await.unwrap_or_default();
+    for (index, result) in indexes.into_iter().zip(results) {
+        if let LookupResult::Found(receipt) = result {
+            outcomes[index] = Outcome::from_receipt(&operations[index], receipt);
         }
-        _ => None,
-    };
+    }
+}
+
+fn split_groups<'a>(operations: &[Operation], mut outcomes: &'a [Outcome]) -> Vec<&'a [Outcome]> {
+    let groups = operations.split_inclusive(|operation| !operation.linked);
+    groups.filter_map(|group| outcomes.split_off(..group.len())).collect()
+}
+
+/// Returns, by index in `groups`, the entries of the group that first used its key, with no more members than the
+/// retry. Without them the caller asks again.
+async fn read_first_attempts(reader: &Reader, groups: &[&[Outcome]]) -> HashMap<usize, Vec<Receipt>> {
     let mut reads = Vec::new();
-    for group in operations.split_inclusive(|operation| !operation.linked) {
-        let position = outcomes.split_off(..group.len()).into_iter().flatten().find_map(get_first_position);
-        reads.extend(position.map(|position| async move {
+    for (index, group) in groups.iter().enumerate() {
+        reads.extend(find_first_position(group).map(|position| async move {
             // One more entry, which is the successor of the last member if the first attempt was longer.
             let entries = reader.read_entries(position, group.len() + 1).await.ok().flatten();
             let first = entries.and_then(|entries| entries.into_iter().next());
-            Vec::from_iter(std::iter::successors(first, Receipt::get_linked_successor).take(group.len()))
+            (index, std::iter::successors(first, Receipt::get_linked_successor).take(group.len()).collect())
         }));
     }
-    stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).concat().await
+    stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).collect().await
 }

@@ -1,0 +1,113 @@
+//! The headers of a submission: its idempotency key, and which client sent it.
+
+use attestlog_api::{ApiState, Problem};
+use attestlog_types::KeyHash;
+use axum::extract::FromRequestParts;
+use axum::http::header::USER_AGENT;
+use axum::http::request::Parts;
+use utoipa::IntoParams;
+
+pub(super) const KEY_HEADER: &str = "Idempotency-Key";
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub(crate) struct KeyHeader {
+    /// The caller's name for this request: 1 to 255 bytes, without quotation marks around them. It makes
+    /// the request one linked group whose ids may be left out. A retry with the same key returns the first results.
+    #[param(rename = "Idempotency-Key", nullable = false, min_length = 1, max_length = 255)]
+    pub(super) key: Option<String>,
+}
+
+impl KeyHeader {
+    /// For a route whose body holds the keys. Ignoring the header would let a retry with new ids pay again.
+    pub fn check_absence(&self) -> Result<(), Problem> {
+        let cause = "it cannot apply to a signed envelope; set the key in the group's first operation";
+        self.key.as_ref().map_or(Ok(()), |_| Err(refuse_key_header(cause)))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for KeyHeader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let mut values = parts.headers.get_all(KEY_HEADER).iter();
+        let Some(value) = values.next() else { return Ok(Self { key: None }) };
+        let key = str::from_utf8(value.as_bytes()).map_err(|_| refuse_key_header("it is not UTF-8"))?;
+        // Neither spelling is normalized, because the ledger may hold it as a key of its own.
+        let cause = if values.next().is_some() {
+            "it appears more than once"
+        } else if is_repeated_value(key) {
+            "it repeats one value, as when a proxy joins two headers; send it once, or send a key of this form in \
+             the field idempotency_key"
+        } else if key.starts_with('"') {
+            "it is quoted; send it without quotation marks, or send a key that includes them in the field \
+             idempotency_key"
+        } else {
+            return Ok(Self { key: Some(key.into()) });
+        };
+        Err(refuse_key_header(cause))
+    }
+}
+
+/// HTTP lets a proxy join repeated headers with commas. The value may have commas of its own.
+fn is_repeated_value(value: &str) -> bool {
+    let parts = Vec::from_iter(value.splitn(KeyHash::MAX_KEY_BYTES, ',').map(str::trim_ascii));
+    (1..=parts.len() / 2).any(|length| parts.chunks(length).all(|chunk| chunk == &parts[..length]))
+}
+
+pub(super) fn refuse_key_header(cause: &str) -> Problem {
+    Problem::bad_request(format!("header {KEY_HEADER}: {cause}"))
+}
+
+/// Requires a client package that trusts this cluster's genesis. Any other could pay, but not verify the receipt.
+pub(crate) struct CompatiblePackage;
+
+impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for CompatiblePackage {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let expected = state.as_ref().get_genesis().get_cluster_id().to_string();
+        match parts.headers.get(attestlog_client::http::CLUSTER_HEADER) {
+            Some(actual) if *actual == *expected => Ok(Self),
+            Some(_) => Err(Problem::bad_request(format!(
+                "the client has the genesis of another cluster than this gateway's, {expected}; check the genesis \
+                 file and the gateway's URL"
+            ))),
+            None => Err(refuse_old_package("the request lacks the header Attestlog-Cluster")),
+        }
+    }
+}
+
+/// Whether the headers and the query are those of the first Python package, which names no version and cannot decode
+/// a receipt of format 2.
+pub(crate) struct FirstPackageHint(bool);
+
+impl FirstPackageHint {
+    /// `has_package_body` is whether the body also has exactly the fields which that package sends.
+    pub fn check_body(&self, has_package_body: impl FnOnce() -> bool) -> Result<(), Problem> {
+        if self.0 && has_package_body() {
+            return Err(refuse_old_package("any other program must send a User-Agent other than urllib3's"));
+        }
+        Ok(())
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for FirstPackageHint {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let user_agent = parts.headers.get(USER_AGENT);
+        Ok(Self(
+            user_agent.is_some_and(|value| value.as_bytes().starts_with(b"python-urllib3/"))
+                && parts.uri.query() == Some("receipts=true")
+                && !parts.headers.contains_key(KEY_HEADER),
+        ))
+    }
+}
+
+fn refuse_old_package(note: &str) -> Problem {
+    let version = env!("CARGO_PKG_VERSION");
+    Problem::bad_request(format!(
+        "the attestlog client package is too old for this gateway; install version {version} ({note})"
+    ))
+}
