@@ -20,14 +20,23 @@ def _log_record(record: bytes) -> None:
     _logger.log(logging.WARNING if reader.read_bool() else logging.INFO, "%s", reader.read_text())
 
 
+def _wait_until_readable(queue: CompletionQueue) -> None:
+    # The system's `select` fails for descriptors from 1,024 on. eventlet removes `poll`, and has a `select` of its own.
+    if hasattr(select, "poll"):
+        poller = select.poll()
+        poller.register(queue, select.POLLIN)
+        poller.poll(_SIGNAL_CHECK_INTERVAL_MS)
+    else:
+        select.select([queue], [], [], _SIGNAL_CHECK_INTERVAL_MS / 1000)
+
+
 def run_call(session: Session, request: bytes) -> Reader:
     """Blocks in `select`, so that signal handlers run."""
-    queue, poller = CompletionQueue(), select.poll()
-    poller.register(queue, select.POLLIN)
+    queue = CompletionQueue()
     try:
         session.start_call(queue, 1, request)
         while True:
-            poller.poll(_SIGNAL_CHECK_INTERVAL_MS)
+            _wait_until_readable(queue)
             for call_id, response in queue.take_completions():
                 if call_id != _LOG_RECORD_ID:
                     return open_response(response)
