@@ -21,6 +21,13 @@ nothing and binds no key, but still answers `duplicate_key`. That costs two entr
 `KeyedRequest` holds the rule without I/O, and both clients run it. The price is that a request which is first sent more than 12 hours after its ids
 were made is `unknown`. The ledger cannot tell it from one that paid 11 hours before its ids' time and whose key is forgotten.
 
+## The capacity of later attempts
+
+Each later attempt was a submission with a permit and a timeout of its own, while the first one kept its permit until every member had an outcome.
+A call of two operations then held three, and one token could fill the submitter from a share of half of it. An attempt also outlived its call by up to 10 s.
+Counting a keyed request three times in the gateway would have cut every keyed token's share to a third. Instead the call owns one permit, and its attempts have its
+deadline. That also removed the retry of an attempt that was refused as `Overloaded`.
+
 ## Spellings of the header
 
 `"order-17"` and a header that a proxy had repeated and joined were keys of their own. Normalizing them would make a retry across the upgrade pay

@@ -23,7 +23,7 @@ use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, Sign
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::{Outcome, ReadError, Reader, SubmitError};
@@ -234,12 +234,17 @@ impl Submitter {
             check_currencies(content.get_operations(), &[], "set allow_currency in SubmitterConfig")
                 .map_err(|error| SubmitError::Invalid(error.0))?;
         }
-        if !self.resolves_keys
-            || content.get_operations().iter().all(|operation| operation.idempotency_key.is_none())
+        self.shared.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
+        let permit = self.shared.reserve_capacity(content.get_operations().len())?;
+        let deadline = Instant::now() + self.shared.config.timeout;
+        if self.resolves_keys
+            && content.get_operations().iter().any(|operation| operation.idempotency_key.is_some())
         {
-            return self.shared.queue_content(content, Box::new(on_outcome));
+            keyed::queue_keyed_content(&self.shared, content, deadline, Box::new(on_outcome), permit);
+        } else {
+            self.shared.queue_content(content, deadline, Box::new(on_outcome), Some(permit));
         }
-        keyed::queue_keyed_content(&self.shared, content, on_outcome)
+        Ok(())
     }
 
     /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since
@@ -256,22 +261,28 @@ impl Submitter {
 type OutcomeCallback = Box<dyn FnMut(usize, Outcome) + Send>;
 
 impl Shared {
-    fn queue_content(&self, content: Content, on_outcome: OutcomeCallback) -> Result<(), SubmitError> {
-        self.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
-        let SubmitterConfig { max_in_flight_operations: limit, timeout, .. } = self.config;
-        let operation_count = content.get_operations().len();
+    fn reserve_capacity(&self, operation_count: usize) -> Result<OwnedSemaphorePermit, SubmitError> {
+        let limit = self.config.max_in_flight_operations;
         if operation_count > limit as usize {
             let message = format!("{operation_count} operations exceed max_in_flight_operations of {limit}");
             return Err(SubmitError::Invalid(message));
         }
         let permit = self.in_flight.clone().try_acquire_many_owned(operation_count as u32);
-        let permit = permit.map_err(|_| SubmitError::Overloaded { limit })?;
-        if operation_count > 0 {
-            let submission = Submission::new(content, Instant::now() + timeout, on_outcome, Some(permit));
+        permit.map_err(|_| SubmitError::Overloaded { limit })
+    }
+
+    /// Without `permit`, the caller holds the capacity for `content` until `deadline` or its outcomes.
+    fn queue_content(
+        &self,
+        content: Content,
+        deadline: Instant,
+        on_outcome: OutcomeCallback,
+        permit: Option<OwnedSemaphorePermit>,
+    ) {
+        if !content.get_operations().is_empty() {
             // If the runtime has shut down, dropping the submission reports it as pending.
-            let _ = self.submissions.send(submission);
+            let _ = self.submissions.send(Submission::new(content, deadline, on_outcome, permit));
         }
-        Ok(())
     }
 }
 

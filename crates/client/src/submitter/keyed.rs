@@ -10,31 +10,58 @@ use std::time::Duration;
 
 use attestlog_types::Operation;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::submission::Content;
-use super::{Shared, collect_outcomes};
-use crate::{Outcome, PendingCause, Reader, SubmitError, UnknownReason};
+use super::{OutcomeCallback, Shared, collect_outcomes};
+use crate::{Outcome, PendingCause, Reader, UnknownReason};
 use request::{KeyedRequest, Step, compare_attempts, is_answer};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A request sends one group with new ids and one lookup of its key at once. Each later group waits for `RETRY_DELAY`.
 pub(crate) const UNDELAYED_STEP_COUNT: usize = 2;
 
-type Callback = Arc<Mutex<dyn FnMut(usize, Outcome) + Send>>;
+/// The later attempts of a call have its `deadline`, and use its capacity. They can therefore neither be refused as
+/// `Overloaded`, nor take capacity from other calls.
+struct KeyedCall {
+    deadline: Instant,
+    reporter: Mutex<Reporter>,
+}
+
+struct Reporter {
+    on_outcome: OutcomeCallback,
+    unreported_count: usize,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl KeyedCall {
+    fn report_outcomes(&self, range: Range<usize>, outcomes: impl Iterator<Item = Outcome>) {
+        let Reporter { on_outcome, unreported_count, permit } = &mut *self.reporter.lock();
+        *unreported_count -= range.len();
+        // A caller that has all its outcomes must find the capacity free again.
+        permit.take_if(|_| *unreported_count == 0);
+        range.zip(outcomes).for_each(|(index, outcome)| on_outcome(index, outcome));
+    }
+}
 
 /// Queues `content`, which has a keyed group.
 pub(super) fn queue_keyed_content(
     shared: &Arc<Shared>,
     content: Content,
-    on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
-) -> Result<(), SubmitError> {
+    deadline: Instant,
+    on_outcome: OutcomeCallback,
+    permit: OwnedSemaphorePermit,
+) {
     let first_attempt = match &content {
         Content::Unsigned(operations) => replace_future_ids(&shared.reader, operations),
         Content::Signed(_) => None,
     };
     let first_attempt = first_attempt.map_or_else(|| content.clone(), |it| Content::Unsigned(it.into()));
-    shared.queue_content(first_attempt, Box::new(intercept_outcomes(shared, content, on_outcome)))
+    let reporter =
+        Reporter { on_outcome, unreported_count: content.get_operations().len(), permit: Some(permit) };
+    let call = Arc::new(KeyedCall { deadline, reporter: Mutex::new(reporter) });
+    shared.queue_content(first_attempt, deadline, Box::new(intercept_outcomes(shared, content, call)), None);
 }
 
 /// Returns `operations` with new ids for the keyed groups that the engine would hold back, if any can have them.
@@ -57,11 +84,9 @@ fn replace_future_ids(reader: &Reader, operations: &[Operation]) -> Option<Vec<O
 fn intercept_outcomes(
     shared: &Arc<Shared>,
     content: Content,
-    on_outcome: impl FnMut(usize, Outcome) + Send + 'static,
+    call: Arc<KeyedCall>,
 ) -> impl FnMut(usize, Outcome) + Send + 'static {
-    let deadline = Instant::now() + shared.config.timeout;
     let (runtime, shared) = (shared.runtime.clone(), Arc::downgrade(shared));
-    let on_outcome: Callback = Arc::new(Mutex::new(on_outcome));
     let mut outcomes = Vec::new();
     move |index, outcome| {
         let operations = content.get_operations();
@@ -71,20 +96,15 @@ fn intercept_outcomes(
         }
         let range = index + 1 - outcomes.len()..index + 1;
         if operations[range.start].idempotency_key.is_none() || is_answer(&outcomes) {
-            return report_outcomes(&on_outcome, range, outcomes.drain(..));
+            return call.report_outcomes(range, outcomes.drain(..));
         }
         let cause = match &outcomes[0] {
             Outcome::Pending(cause) => cause.clone(),
             _ => PendingCause::NoReceipt,
         };
-        let group = OpenGroup { content: content.clone(), range, cause, on_outcome: on_outcome.clone() };
-        runtime.spawn(group.resolve_outcomes(shared.clone(), mem::take(&mut outcomes), deadline));
+        let group = OpenGroup { content: content.clone(), range, cause, call: call.clone() };
+        runtime.spawn(group.resolve_outcomes(shared.clone(), mem::take(&mut outcomes)));
     }
-}
-
-fn report_outcomes(on_outcome: &Callback, range: Range<usize>, outcomes: impl Iterator<Item = Outcome>) {
-    let mut on_outcome = on_outcome.lock();
-    range.zip(outcomes).for_each(|(index, outcome)| on_outcome(index, outcome));
 }
 
 /// A keyed group without an answer. Dropping it reports it as pending, so each member gets exactly one outcome.
@@ -93,14 +113,14 @@ struct OpenGroup {
     /// Its indexes in `content`. Empty once it has been reported.
     range: Range<usize>,
     cause: PendingCause,
-    on_outcome: Callback,
+    call: Arc<KeyedCall>,
 }
 
 impl OpenGroup {
-    async fn resolve_outcomes(mut self, shared: Weak<Shared>, outcomes: Vec<Outcome>, deadline: Instant) {
+    async fn resolve_outcomes(mut self, shared: Weak<Shared>, outcomes: Vec<Outcome>) {
         let Some(shared) = shared.upgrade() else { return };
-        if let Ok(Some(outcomes)) = timeout_at(deadline, self.run_steps(&shared, outcomes)).await {
-            report_outcomes(&self.on_outcome, mem::take(&mut self.range), outcomes.into_iter());
+        if let Ok(Some(outcomes)) = timeout_at(self.call.deadline, self.run_steps(&shared, outcomes)).await {
+            self.call.report_outcomes(mem::take(&mut self.range), outcomes.into_iter());
         }
     }
 
@@ -115,11 +135,11 @@ impl OpenGroup {
             let is_delayed = step_count > UNDELAYED_STEP_COUNT;
             step = match step {
                 Step::Attempt(attempt) => {
-                    outcomes = submit_group(shared, attempt, is_delayed).await?;
+                    outcomes = submit_group(shared, attempt, self.call.deadline, is_delayed).await?;
                     request.handle_attempt(&outcomes, reader.get_time_us())
                 }
                 Step::LookUpKey(lookup) => {
-                    let outcomes = submit_group(shared, lookup, is_delayed).await?;
+                    let outcomes = submit_group(shared, lookup, self.call.deadline, is_delayed).await?;
                     request.handle_lookup(&outcomes, reader.get_time_us())
                 }
                 Step::ReadFirstAttempt(position) => {
@@ -137,25 +157,27 @@ impl Drop for OpenGroup {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             let outcomes = std::iter::repeat(Outcome::Pending(self.cause.clone()));
-            report_outcomes(&self.on_outcome, self.range.clone(), outcomes);
+            self.call.report_outcomes(self.range.clone(), outcomes);
         }
     }
 }
 
 /// Returns `None` if the submitter takes no more operations.
-async fn submit_group(shared: &Shared, group: Vec<Operation>, mut is_delayed: bool) -> Option<Vec<Outcome>> {
-    let (member_count, content) = (group.len(), Content::Unsigned(group.into()));
-    loop {
-        if is_delayed {
-            sleep(RETRY_DELAY).await;
-        }
-        match collect_outcomes(member_count, |on_outcome| shared.queue_content(content.clone(), on_outcome))
-            .await
-        {
-            Err(SubmitError::Overloaded { .. }) => is_delayed = true,
-            result => return result.ok(),
-        }
+async fn submit_group(
+    shared: &Shared,
+    group: Vec<Operation>,
+    deadline: Instant,
+    is_delayed: bool,
+) -> Option<Vec<Outcome>> {
+    if is_delayed {
+        sleep(RETRY_DELAY).await;
     }
+    shared.reader.check_log_unchanged().ok()?;
+    let outcomes = collect_outcomes(group.len(), |on_outcome| {
+        shared.queue_content(Content::Unsigned(group.into()), deadline, on_outcome, None);
+        Ok(())
+    });
+    outcomes.await.ok()
 }
 
 async fn read_first_attempt(shared: &Shared, group: &[Operation], position: u64) -> Vec<Outcome> {

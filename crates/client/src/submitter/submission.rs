@@ -1,6 +1,6 @@
 //! The operations of unfinished calls, and the delivery of their outcomes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -125,10 +125,11 @@ pub(super) fn push_part(parts: &mut Vec<Part>, part: Part) {
     }
 }
 
-/// Ids rise with arrival and all submissions have one timeout, so the first is the next to time out.
 #[derive(Default)]
 pub(super) struct SubmissionTable {
     submissions: BTreeMap<u64, Submission>,
+    /// With the id of each submission. A later attempt of a keyed group has the deadline of its call.
+    deadlines: BTreeSet<(Instant, u64)>,
     next_id: u64,
 }
 
@@ -137,6 +138,7 @@ impl SubmissionTable {
     pub fn insert(&mut self, submission: Submission) -> Part {
         let part =
             Part { submission_id: self.next_id, range: 0..submission.unresolved_count, lookup_count: 0 };
+        self.deadlines.insert((submission.deadline, self.next_id));
         self.submissions.insert(self.next_id, submission);
         self.next_id += 1;
         part
@@ -154,6 +156,7 @@ impl SubmissionTable {
         let Some(submission) = self.submissions.get_mut(&submission_id) else { return };
         change(submission);
         if submission.unresolved_count == 0 {
+            self.deadlines.remove(&(submission.deadline, submission_id));
             self.submissions.remove(&submission_id);
         }
     }
@@ -169,15 +172,46 @@ impl SubmissionTable {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.submissions.first_key_value().map(|(_, submission)| submission.deadline)
+        self.deadlines.first().map(|(deadline, _)| *deadline)
     }
 
     /// Returns whether any submission timed out.
     pub fn remove_timed_out(&mut self, now: Instant) -> bool {
         let initial_count = self.submissions.len();
-        while self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
-            self.submissions.pop_first();
+        while let Some(&(deadline, submission_id)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.deadlines.pop_first();
+            self.submissions.remove(&submission_id);
         }
         self.submissions.len() < initial_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::generate_id;
+
+    #[test]
+    fn submissions_time_out_in_the_order_of_their_deadlines() {
+        let (sender, receiver) = mpsc::channel();
+        let mut table = SubmissionTable::default();
+        let start_time = Instant::now();
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        let parts = [10, 3, 2].map(|seconds| {
+            let content = Content::Unsigned(vec![Operation::new_transfer(generate_id(), 1, 2, 5)].into());
+            let sender = sender.clone();
+            let on_outcome = Box::new(move |_, _| sender.send(seconds).unwrap());
+            table.insert(Submission::new(content, get_time(seconds), on_outcome, None))
+        });
+        table.update(parts[2].submission_id, |submission| submission.resolve_operation(0, Outcome::Expired));
+        assert_eq!(table.get_next_deadline(), Some(get_time(3)));
+        assert!(table.remove_timed_out(get_time(3)));
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [2, 3]);
+        assert_eq!(table.get_next_deadline(), Some(get_time(10)));
     }
 }

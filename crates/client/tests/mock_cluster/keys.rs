@@ -1,10 +1,13 @@
 //! Groups with an idempotency key.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id};
 use attestlog_types::wire::{Answer, Query, QueryError};
 use attestlog_types::{Action, KeyHash, Operation, ResultCode, TransferId};
+use parking_lot::Mutex;
 
 use crate::cluster::*;
 
@@ -242,4 +245,46 @@ async fn retry_with_some_other_ids_gets_the_first_outcomes_after_their_window() 
     let outcomes = cluster.start_submitter().await.submit(vec![first, create_member()]).await.unwrap();
     assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
     assert_eq!(list_positions(&outcomes), [0, 1]);
+}
+
+/// A gateway's share for each token counts the operations of the requests, so later attempts must fit in them.
+#[tokio::test]
+async fn replacement_ids_use_the_capacity_of_their_call() {
+    let cluster = MockCluster::start();
+    let sent_ids = Arc::new(Mutex::new(HashSet::new()));
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        let sent_ids = sent_ids.clone();
+        cluster.set_submit_handler(sequencer, move |_, _, envelope| {
+            sent_ids.lock().extend(envelope.get_operations().iter().map(|operation| operation.id));
+            Vec::new()
+        });
+    }
+    let config = SubmitterConfig { max_in_flight_operations: 3, timeout: LONG_TIMEOUT, ..Default::default() };
+    let submitter = cluster.start_submitter_with(config).await;
+    let operations = vec![create_transfer(1), add_key(create_dated_transfer(-1_800_000))];
+    submitter.submit_with_callback(operations, |_, _| {}).unwrap();
+    wait_until(|| sent_ids.lock().len() == 2).await;
+    assert_eq!(submitter.get_in_flight_count(), 2);
+    submitter.submit_with_callback(vec![create_transfer(2)], |_, _| {}).unwrap();
+}
+
+#[tokio::test]
+async fn keyed_call_holds_its_capacity_until_it_has_its_outcomes() {
+    let cluster = MockCluster::start();
+    cluster.commit_operations(create_attempt());
+    let read_count = Arc::new(Mutex::new(0));
+    let handler_read_count = read_count.clone();
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
+        let Query::Entries { .. } = query else { return Some(chain.answer_query(node, query)) };
+        *handler_read_count.lock() += 1;
+        Some(Err(QueryError::Unavailable("a gap".into())))
+    });
+    let submitter = cluster.start_submitter().await;
+    let (outcomes, ()) = tokio::join!(submitter.submit(create_attempt()), async {
+        wait_until(|| *read_count.lock() > 0).await;
+        assert_eq!(submitter.get_in_flight_count(), 2);
+        cluster.tamper_with_replies(|_, _, _| {});
+    });
+    assert_eq!(describe_outcomes(&outcomes.unwrap()), ["committed"; 2]);
+    assert_eq!(submitter.get_in_flight_count(), 0);
 }
