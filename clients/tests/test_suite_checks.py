@@ -47,6 +47,15 @@ def test_allowed_currency_opens_an_account(cluster):
         client.submit_operation(create_open_account(2002, "KSH"))
 
 
+def test_signer_refuses_a_currency_outside_iso_4217(cluster):
+    operations = [create_open_account(2003, "KSH")]
+    with pytest.raises(ValueError, match="KSH is not an ISO 4217 code"):
+        cluster.operator.sign_envelope(operations)
+    envelope = cluster.operator.sign_envelope(operations, allowed_currencies=["KSH"])
+    assert cluster.send_raw_request("gateway", "/v1/envelopes", {"envelope": envelope.hex()})[0] == 200
+    assert create_client(cluster).read_account(2003).currency == "KSH"
+
+
 def test_conflict_beyond_the_scopes_of_the_token_is_refused_without_its_entry(cluster):
     token = cluster.run_json("token", "create", "freezer", "--scopes=freeze")["token"]
     payment = create_client(cluster).submit_operation(create_transfer(5, 6, 777), idempotency_key="order-3")

@@ -5,6 +5,7 @@ use std::time::Duration;
 use attestlog_client::http::{
     Client, ClientError, Cursor, FollowerState, LookupItem, ProofVerifier, decode_proof,
 };
+use attestlog_types::operation::check_currencies;
 use attestlog_types::{AbsenceStatement, Envelope, SignerIndex, SigningKey, TransferId};
 use bytes::Bytes;
 
@@ -14,7 +15,7 @@ use crate::message::{
 };
 use crate::records::{
     AccountRecord, BlockRecord, EntryRecord, HeaderRecord, OperationRecord, OutcomeList, StatementRecord,
-    convert_id, convert_operations,
+    convert_id, convert_operations, parse_currencies,
 };
 
 /// Before the arguments, `request` has the call's timeout in seconds and an optional `min_height`.
@@ -119,8 +120,11 @@ pub(crate) fn run_verification(verifier: &ProofVerifier, method: &str, arguments
             })
         }
         "sign_envelope" => {
-            let (index, seed, records): (SignerIndex, [u8; 32], _) = arguments.decode()?;
+            let (index, seed, records, allowed): (SignerIndex, [u8; 32], _, Vec<String>) =
+                arguments.decode()?;
             let (key, operations) = (SigningKey::from_seed(seed), convert_operations(records)?);
+            check_currencies(&operations, &parse_currencies(&allowed)?, "add it to allowed_currencies")
+                .map_err(create_invalid_error)?;
             let envelope = Envelope::sign(verifier.get_genesis(), index, &key, operations);
             respond_with(envelope.map_err(create_invalid_error)?.as_bytes())
         }

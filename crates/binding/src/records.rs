@@ -52,6 +52,10 @@ pub(crate) fn convert_operations(records: Vec<OperationRecord>) -> Result<Vec<Op
     records.into_iter().map(OperationRecord::into_operation).collect()
 }
 
+pub(crate) fn parse_currencies(codes: &[String]) -> Result<Vec<Currency>, ClientError> {
+    codes.iter().map(|code| code.parse().map_err(create_invalid_error)).collect()
+}
+
 /// Has a fixed size, so that Python unpacks a list of them in one call. An absent value is false and zeros.
 #[derive(BorshSerialize)]
 pub(crate) struct EntryRecord {

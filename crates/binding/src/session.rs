@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 
 use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier, decode_proof};
 use attestlog_types::epoch::{EpochChain, EpochProof};
-use attestlog_types::{Currency, Genesis, SignerIndex, SigningKey};
+use attestlog_types::{Genesis, SignerIndex, SigningKey};
 use borsh::BorshDeserialize;
 
 use crate::CompletionQueue;
 use crate::calls::run_verification;
 use crate::intake::Intake;
 use crate::message::{catch_errors, create_invalid_error, encode_value, respond_with, split_request};
+use crate::records::parse_currencies;
 use crate::runtime::get_runtime;
 
 /// Further log records are dropped until a call ends.
@@ -140,7 +141,6 @@ impl Connection {
                 records.push(encode_value(&(is_false_reply, description)));
             }
         };
-        let allowed_currencies = settings.allowed_currencies.iter().map(|code| code.parse::<Currency>());
         let config = ClientConfig {
             gateway_urls,
             gateway_token,
@@ -148,7 +148,7 @@ impl Connection {
             node_token,
             signer: settings.signer.map(|(index, seed)| (index, SigningKey::from_seed(seed))),
             key_namespace: Some(settings.key_namespace),
-            allowed_currencies: allowed_currencies.collect::<Result<_, _>>().map_err(create_invalid_error)?,
+            allowed_currencies: parse_currencies(&settings.allowed_currencies)?,
             verified_height,
             authorities,
             failure_logger: Some(Arc::new(log_failure)),

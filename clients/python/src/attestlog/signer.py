@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
-from ._messages import call_function, call_method, check_integer, encode_integer, encode_list
+from ._messages import call_function, call_method, check_integer, encode_integer, encode_list, encode_text
 from .genesis import Genesis
 from .operations import Operation, encode_operation
 from .proofs import ProofVerifier
@@ -38,9 +38,13 @@ class Signer:
         except ValueError as error:
             raise ValueError(f"key file {path}: {error}") from error
 
-    def sign_envelope(self, operations: Sequence[Operation]) -> bytes:
-        """Returns the canonical envelope of 1 to 8,192 valid operations that form whole groups."""
+    def sign_envelope(self, operations: Sequence[Operation], *, allowed_currencies: Sequence[str] = ()) -> bytes:
+        """Returns the canonical envelope of 1 to 8,192 valid operations that form whole groups.
+
+        `allowed_currencies` are the codes outside ISO 4217 that a new account may have.
+        """
         arguments = self._encode_key() + encode_list(operations, encode_operation)
+        arguments += encode_list(list(allowed_currencies), encode_text)
         return call_method(ProofVerifier(self._genesis)._session, "sign_envelope", arguments).read_bytes()
 
     def _encode_key(self) -> bytes:
