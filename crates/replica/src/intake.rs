@@ -211,17 +211,14 @@ impl Intake {
         self.answer_envelope(hash, || Answer::Refusal(refusal.clone()));
     }
 
-    /// Only these sequencers are sent the stream.
+    /// Only these sequencers are sent the stream. The leader comes first.
     pub fn set_builders(&mut self, mut builders: Vec<NodeIndex>) {
         builders.dedup();
         if builders != self.builders {
             if builders.contains(&self.node) && !self.is_builder() {
                 self.streams.rewind_streams();
-                // Leaders that stall the stream also shrink its window, and this term must clear the backlog.
-                if self.review.has_priority(self.now_us) {
-                    self.own_stream.reset_window();
-                }
             }
+            self.own_stream.set_leading(builders.first() == Some(&self.node));
             self.builders = builders;
             self.request_step();
         }

@@ -10,9 +10,9 @@ pub(super) const BATCH_INTERVAL_US: u64 = 1_000;
 pub(super) const REPAIR_INTERVAL_US: u64 = 100_000;
 /// A stream is dropped if its origin is silent for this long, and ignored for this long after a forgery.
 pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
-/// How long envelopes wait in a full window, beyond the latency of an idle cluster. It keeps blocks full through a
-/// handover.
-pub(super) const TARGET_QUEUEING_US: u64 = 80_000;
+/// How long an envelope takes through a full window, unless sites or a block interval add to that. It keeps blocks full
+/// through a handover.
+pub(super) const TARGET_LATENCY_US: u64 = 120_000;
 /// A stream is reported once it is this far behind, even if every block has served it.
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.

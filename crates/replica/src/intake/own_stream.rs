@@ -18,6 +18,8 @@ struct OpenBatch {
     /// The weight of the stream with this batch.
     stream_weight: usize,
     append_us: u64,
+    /// `OwnStream::final_share` at that time.
+    final_share: u64,
 }
 
 #[derive(Default)]
@@ -36,8 +38,11 @@ pub(super) struct OwnStream {
     batches: VecDeque<OpenBatch>,
     weight: usize,
     pub window: Window,
-    /// Earlier batches do not change `window`.
-    first_sampled_number: u64,
+    /// The weight of all final blocks so far, divided by the number of sequencers.
+    pub final_share: u64,
+    is_leading: bool,
+    /// The time of the first step of this sequencer's current term.
+    term_start_us: Option<u64>,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
     pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
@@ -52,7 +57,9 @@ impl OwnStream {
             batches: VecDeque::new(),
             weight: 0,
             window: Window::new(limits),
-            first_sampled_number: 0,
+            final_share: 0,
+            is_leading: false,
+            term_start_us: None,
             deficit_us: 0,
             recipients: BTreeMap::new(),
         }
@@ -62,10 +69,8 @@ impl OwnStream {
         self.weight
     }
 
-    /// Discards what the latencies so far have said about the capacity.
-    pub fn reset_window(&mut self) {
-        self.window.size = self.limits.get_max_window();
-        self.first_sampled_number = self.get_position().end_number;
+    pub fn set_leading(&mut self, is_leading: bool) {
+        (self.is_leading, self.term_start_us) = (is_leading, self.term_start_us.filter(|_| is_leading));
     }
 
     pub fn get_room(&self) -> usize {
@@ -100,6 +105,7 @@ impl OwnStream {
             weight,
             stream_weight,
             append_us: now_us,
+            final_share: self.final_share,
         });
     }
 
@@ -117,6 +123,7 @@ impl OwnStream {
         is_included: impl Fn(&Hash) -> bool,
         (now_us, block_interval_us): (u64, u64),
     ) {
+        let term_start_us = if self.is_leading { *self.term_start_us.get_or_insert(now_us) } else { now_us };
         while let Some(batch) = self.batches.front_mut() {
             let remaining = &batch.envelopes[batch.first_open_index..];
             batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();
@@ -124,9 +131,11 @@ impl OwnStream {
                 return;
             }
             // A refusal takes no block, so its latency says nothing about the capacity.
-            if self.first_open_number >= self.first_sampled_number && is_included(&batch.envelopes[0].hash) {
-                let OpenBatch { weight, stream_weight, append_us, .. } = *batch;
-                let sample = Sample { weight, stream_weight, latency_us: now_us - append_us };
+            if is_included(&batch.envelopes[0].hash) {
+                let OpenBatch { weight, stream_weight, append_us, final_share, .. } = *batch;
+                let equal_share = (self.final_share - final_share) as usize;
+                let (latency_us, own_term_us) = (now_us - append_us, now_us - append_us.max(term_start_us));
+                let sample = Sample { weight, stream_weight, equal_share, latency_us, own_term_us };
                 self.window.record_sample(sample, block_interval_us);
             }
             let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();

@@ -5,8 +5,8 @@ use std::mem;
 use std::sync::Arc;
 
 use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
+use attestlog_types::Hash;
 use attestlog_types::wire::Refusal;
-use attestlog_types::{ENVELOPE_WEIGHT, Hash};
 
 use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
 use super::{HashedEnvelope, Intake, RecentBlock};
@@ -95,7 +95,7 @@ impl Intake {
         let own_envelopes = tip.hashes.iter().filter_map(|hash| self.open_envelopes.get(hash));
         let own_weight: usize = own_envelopes.map(|open| open.hashed.get_weight()).sum();
         let ReviewState { tip_weight, recent_weights: (own_sum, total_sum), .. } = &mut self.review;
-        *tip_weight = ENVELOPE_WEIGHT * tip.hashes.len() + tip.get_block().get_results().len();
+        *tip_weight = tip.get_weight();
         (*own_sum, *total_sum) = (*own_sum * 3 / 4 + own_weight, *total_sum * 3 / 4 + *tip_weight);
     }
 }

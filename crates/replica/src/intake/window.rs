@@ -1,49 +1,58 @@
 //! How much of its own stream a sequencer may have in flight. See `journal/intake-credits.md`.
 //!
-//! The window holds what the cluster finalizes in its idle latency and `TARGET_QUEUEING_US`. Light traffic says nothing
-//! about that, and leaves it unchanged.
+//! The window holds what the cluster finalizes of the stream in the target latency, or an equal share of all streams if
+//! that is more. Light traffic says nothing about that, and leaves it unchanged. Only this sequencer's own terms shrink
+//! it, because a liar can delay anything in its.
 
-use super::limits::{IntakeLimits, TARGET_QUEUEING_US};
+use super::limits::{IntakeLimits, TARGET_LATENCY_US};
+
+/// For each batch of a nearly empty stream. A mean would follow the queues of the other streams, and raise the target.
+const IDLE_LATENCY_RISE_US: u64 = 10;
 
 /// One batch that has become final.
 pub(super) struct Sample {
     pub weight: usize,
     /// What the stream held once the batch was appended.
     pub stream_weight: usize,
+    /// An equal share of what all streams had finalized during `latency_us`.
+    pub equal_share: usize,
     pub latency_us: u64,
+    /// The part of `latency_us` in which this sequencer led.
+    pub own_term_us: u64,
 }
 
 pub(super) struct Window {
     limits: IntakeLimits,
     pub size: usize,
-    idle_latency_us: Option<u64>,
+    idle_latency_us: u64,
 }
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: None }
+        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: TARGET_LATENCY_US * 2 / 3 }
     }
 
     pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
         let (min_size, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
-        let idle_latency_us = self.idle_latency_us.get_or_insert(sample.latency_us.min(TARGET_QUEUEING_US));
-        if sample.stream_weight <= min_size / 2 || self.size == min_size {
-            *idle_latency_us = (15 * *idle_latency_us + sample.latency_us) / 16;
-        }
-        let target_us = *idle_latency_us + TARGET_QUEUEING_US + block_interval_us;
-        // By Little's law, this much would have taken the target.
-        let estimate = (sample.stream_weight as u64 * target_us / sample.latency_us.max(1)) as usize;
-        let estimate = estimate.clamp(min_size, max_size);
-        // A whole window of samples moves the size most of the way up, but a quarter of the way down, so that a pause
-        // costs little.
+        let is_idle = sample.stream_weight <= min_size / 2 || self.size == min_size;
+        self.idle_latency_us =
+            sample.latency_us.min(self.idle_latency_us + u64::from(is_idle) * IDLE_LATENCY_RISE_US);
+        let target_us = TARGET_LATENCY_US.max(self.idle_latency_us * 3 / 2) + block_interval_us;
+        // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
+        // equal share a small window would keep shrinking beside a large one.
+        let served_weight = sample.stream_weight.max(sample.equal_share) as u64;
+        let estimate_size = |latency_us: u64| {
+            ((served_weight * target_us / latency_us.max(1)) as usize).clamp(min_size, max_size)
+        };
+        // A whole window of samples moves the size most of the way up, but half as far down, so that a pause costs little.
         let scale_step = |distance: usize| (distance * sample.weight).div_ceil(self.size).min(distance);
-        if sample.stream_weight < self.size / 4 {
+        if sample.stream_weight < self.size / 2 {
             return;
         }
-        if sample.latency_us <= target_us {
-            self.size += scale_step(estimate.saturating_sub(self.size));
-        } else if sample.stream_weight >= self.size / 2 {
-            self.size -= scale_step(self.size.saturating_sub(estimate) / 4);
+        if sample.own_term_us > target_us && estimate_size(sample.own_term_us) < self.size {
+            self.size -= scale_step((self.size - estimate_size(sample.own_term_us)) / 2);
+        } else {
+            self.size += scale_step(estimate_size(sample.latency_us).saturating_sub(self.size));
         }
     }
 }
@@ -54,23 +63,47 @@ mod tests {
 
     const LIMITS: IntakeLimits = IntakeLimits { block_operations: 32_768 };
 
+    fn record_own_sample(window: &mut Window, weight: usize, stream_weight: usize, latency_us: u64) {
+        window.record_sample(
+            Sample { weight, stream_weight, equal_share: 0, latency_us, own_term_us: latency_us },
+            0,
+        );
+    }
+
     /// Returns the size after a long overload of a cluster that finalizes `weight_per_second` of this stream.
     fn run_overload(window: &mut Window, idle_latency_us: u64, weight_per_second: u64) -> usize {
-        (0..100).for_each(|_| {
-            window.record_sample(Sample { weight: 8, stream_weight: 8, latency_us: idle_latency_us }, 0)
-        });
+        (0..20_000).for_each(|_| record_own_sample(window, 8, 8, idle_latency_us));
         for _ in 0..2_000 {
             let latency_us = idle_latency_us.max(window.size as u64 * 1_000_000 / weight_per_second);
-            window.record_sample(Sample { weight: 1_000, stream_weight: window.size, latency_us }, 0);
+            record_own_sample(window, 1_000, window.size, latency_us);
         }
         window.size
+    }
+
+    #[test]
+    fn other_leaders_cannot_shrink_it() {
+        let mut window = Window::new(LIMITS);
+        let size = window.size;
+        for own_term_us in [0, 30_000].repeat(1000) {
+            window.record_sample(
+                Sample {
+                    weight: 1_000,
+                    stream_weight: size,
+                    equal_share: 0,
+                    latency_us: 3_000_000,
+                    own_term_us,
+                },
+                0,
+            );
+        }
+        assert_eq!(window.size, size);
     }
 
     #[test]
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = Window::new(LIMITS);
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 25_000), (20, 80_000, 8_000), (120, 250_000, 50_000), (20, 5_000_000, 98_304)]
+            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 45_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");
@@ -78,10 +111,27 @@ mod tests {
     }
 
     #[test]
+    fn small_window_keeps_an_equal_share_while_other_streams_raise_the_latency() {
+        let mut window = Window::new(LIMITS);
+        for _ in 0..2_000 {
+            let (stream_weight, latency_us) = (window.size, 240_000);
+            let sample = Sample {
+                weight: 1_000,
+                stream_weight,
+                equal_share: 50_000,
+                latency_us,
+                own_term_us: latency_us,
+            };
+            window.record_sample(sample, 0);
+        }
+        assert!(window.size.abs_diff(25_000) <= 500, "{}", window.size);
+    }
+
+    #[test]
     fn light_traffic_changes_nothing_however_slowly_it_is_served() {
         let mut window = Window::new(LIMITS);
         for latency_us in [20_000, 3_000_000].repeat(1000) {
-            window.record_sample(Sample { weight: 100, stream_weight: 3_000, latency_us }, 0);
+            record_own_sample(&mut window, 100, 3_000, latency_us);
         }
         assert_eq!(window.size, 32_768);
     }
