@@ -19,3 +19,10 @@ A write updates the checksum by the difference between the old and the new cell,
 probe. Execution does not, because the other verifiers check its result. Removal and growth move cells, after which a probe may no longer
 reach the damaged line, so both check the lines that they scan and mark the whole index. `damage_stays_detectable_through_removals_and_growth`
 covers that.
+
+## Cost
+
+Holds write to an index most often. `ledger_benchmark --accounts 1000000 --block-sizes 5000 --transfers 2000000 --threads 1 --keys
+--hold-percent 100 --open-holds 1000000 --preload 2000000`, run alternately, gave totals of 1,423, 1,117 and 1,594 ns an operation on 4fc387a,
+and 1,289, 1,290 and 1,607 with the checksums. The machine had 32 cores and a load average of about 70, so the noise exceeds any difference.
+A plain transfer writes to no index.
