@@ -16,6 +16,10 @@ const MAX_INTERVAL_FACTOR: u32 = 16;
 /// With fewer unresolved envelopes, the next operation is unlikely to arrive within the interval.
 const MIN_BUSY_ENVELOPE_COUNT: usize = 4;
 
+/// Once no receipt has come for this long, the interval grows by half of the further time, up to half of this. Liars can
+/// grant any credit, and the honest sequencer must later carry every envelope that was signed meanwhile.
+const STALL_TIME: Duration = Duration::from_millis(500);
+
 pub(super) struct Linger {
     min_interval: Duration,
     block_interval: Duration,
@@ -23,6 +27,8 @@ pub(super) struct Linger {
     /// The lowest recent latency.
     base_latency: Option<Duration>,
     last_send_time: Option<Instant>,
+    /// The first send since the last receipt.
+    stall_start_time: Option<Instant>,
 }
 
 impl Linger {
@@ -33,13 +39,16 @@ impl Linger {
             busy_interval: min_interval,
             base_latency: None,
             last_send_time: None,
+            stall_start_time: None,
         }
     }
 
     /// Returns when an operation that arrives `now` must leave. `is_full` says that its envelope can take no other.
     pub fn get_send_time(&self, now: Instant, unresolved_envelope_count: usize, is_full: bool) -> Instant {
+        let stall = self.stall_start_time.map_or(Duration::ZERO, |time| now - time);
+        let stall_interval = stall.saturating_sub(STALL_TIME + self.block_interval).min(STALL_TIME) / 2;
         let interval = match (unresolved_envelope_count >= MIN_BUSY_ENVELOPE_COUNT, is_full) {
-            (true, _) => self.busy_interval,
+            (true, _) => self.busy_interval.max(stall_interval),
             (false, false) => self.min_interval,
             (false, true) => Duration::ZERO,
         };
@@ -48,9 +57,11 @@ impl Linger {
 
     pub fn record_send(&mut self, now: Instant) {
         self.last_send_time = Some(now);
+        self.stall_start_time.get_or_insert(now);
     }
 
     pub fn record_receipt(&mut self, latency: Duration) {
+        self.stall_start_time = None;
         // It rises slowly, so that a longer path stops counting as a queue.
         let base_latency = self.base_latency.map_or(latency, |base| latency.min(base + base / 4096));
         self.base_latency = Some(base_latency);
@@ -83,5 +94,18 @@ mod tests {
         let mut distant = Linger::new(MILLISECOND, Duration::ZERO);
         distant.record_receipt(96 * MILLISECOND);
         assert_eq!(distant.busy_interval, 6 * MILLISECOND);
+    }
+
+    #[test]
+    fn interval_grows_in_a_stall_until_the_next_receipt() {
+        let (start, mut linger) = (Instant::now(), Linger::new(MILLISECOND, Duration::ZERO));
+        for (elapsed_ms, expected_ms) in [(0, 1), (500, 1), (700, 100), (9_000, 250)] {
+            let now = start + elapsed_ms * MILLISECOND;
+            linger.record_send(now);
+            assert_eq!(linger.get_send_time(now, 4, false) - now, expected_ms * MILLISECOND);
+        }
+        linger.record_receipt(8 * MILLISECOND);
+        let now = start + 9_000 * MILLISECOND;
+        assert_eq!(linger.get_send_time(now, 4, false) - now, MILLISECOND);
     }
 }
