@@ -56,6 +56,8 @@ pub struct OverdueSearch {
     /// An envelope may wait for both of these together.
     pub timeout_us: u64,
     pub block_interval_us: u64,
+    /// `CoreConfig::starvation_us`. A lag is reported by then, because a short id window may end soon after.
+    pub starvation_us: u64,
     /// The leader is not to blame for the wait before this time.
     pub view_start_us: u64,
     pub sequencer_count: usize,

@@ -76,7 +76,7 @@ impl Intake {
             omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
         // A short wait proves little while a small window holds the rest back.
         let lag_us = wait_us.max(self.own_stream.deficit_us);
-        if omitted.is_none() && lag_us < MAX_LAG_US + search.block_interval_us {
+        if omitted.is_none() && lag_us < search.starvation_us.min(MAX_LAG_US + search.block_interval_us) {
             return None;
         }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();

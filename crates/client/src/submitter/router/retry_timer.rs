@@ -23,10 +23,11 @@ pub(super) struct RetryTimer {
 }
 
 impl RetryTimer {
-    pub fn new(block_interval: Duration) -> Self {
+    /// `id_window` is how long after its time an id is valid. A copy must arrive well within it.
+    pub fn new(block_interval: Duration, id_window: Duration) -> Self {
         Self {
             block_interval,
-            max_timeout: MAX_TIMEOUT + block_interval,
+            max_timeout: (MAX_TIMEOUT + block_interval).min(id_window / 2),
             peak_latency: MAX_TIMEOUT / 2 + block_interval,
             next_decay_time: None,
             baseline_latency: MAX_TIMEOUT / 2 + block_interval,

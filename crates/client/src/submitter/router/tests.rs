@@ -12,7 +12,7 @@ struct Client {
 impl Client {
     /// Four sequencers each grant credit for `envelope_count` envelopes.
     fn connect(envelope_count: usize) -> Self {
-        let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO);
+        let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO, 60_000 * MS);
         for index in 0..4 {
             router.handle_credit(index, (envelope_count * WEIGHT) as u64);
             router.handle_accepting(index, true);

@@ -30,6 +30,7 @@ impl OverdueState {
             min_timestamp_us: get_earliest_leader_time_us(context),
             timeout_us: self.get_relay_timeout_us(context),
             block_interval_us: context.get_block_interval_us(),
+            starvation_us: context.config.starvation_us,
             view_start_us: protocol.view.entered_us,
             sequencer_count: context.get_cycle_length() as usize,
             quarantined_envelopes: divergence.list_quarantined_envelopes(now_us),

@@ -184,6 +184,7 @@ impl Cluster {
     pub fn review_envelopes(&mut self) {
         for executor in &mut self.executors {
             executor.find_overdue_envelope(OverdueSearch {
+                starvation_us: 1_000_000,
                 now_us: self.now_us,
                 min_timestamp_us: 0,
                 timeout_us: 0,
