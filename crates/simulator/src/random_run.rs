@@ -33,6 +33,8 @@ const TIMED_ID_WINDOW_MS: u32 = 8_000;
 const RECOVERY_TIMEOUT_US: u64 = 30 * SECOND;
 /// Successive wipes end if other faults keep a wiped node from being ready for this long.
 const WIPE_TIMEOUT_US: u64 = 5 * SECOND;
+/// A node replays for at most this long before a state sync is cheaper, as with the default threshold on real hardware.
+const MAX_REPLAY_US: u64 = 3 * SECOND;
 /// About three times the peaks of honest work, which include catching up.
 const MAX_USAGE: Usage = Usage {
     retained_blocks: 160,
@@ -117,8 +119,10 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
-    let state_sync_threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
-    setup.core.state_sync_threshold = choose(rng, &[None, Some(state_sync_threshold)]);
+    let eager = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
+    let scaled =
+        StateSyncThreshold { cost_per_block: setup.max_execution_delay_us, fixed_cost: MAX_REPLAY_US };
+    setup.core.state_sync_threshold = Some(choose(rng, &[scaled, eager]));
     setup.retention_us =
         choose(rng, &[None, None, None, Some(2 * 1000 * u64::from(setup.id_window_after_ms))]);
     if rng.random_ratio(1, 4) {
