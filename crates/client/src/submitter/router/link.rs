@@ -24,8 +24,8 @@ pub(super) struct Link {
     pub is_accepting: bool,
     pub credit: u64,
     sent_weight: u64,
-    /// By request, the weight of what the sequencer has not answered, even if another one has.
-    unanswered: BTreeMap<RequestId, usize>,
+    /// By request, the weight and the send time of what the sequencer has not answered, even if another one has.
+    unanswered: BTreeMap<RequestId, (usize, Instant)>,
     unanswered_weight: usize,
     /// The envelopes that only this sequencer has, each with the time of sending.
     pub uncopied: BTreeMap<RequestId, Instant>,
@@ -52,19 +52,19 @@ impl Link {
         self.unanswered.contains_key(&request_id)
     }
 
-    pub fn holds_late_envelope(&self) -> bool {
-        self.unanswered.keys().next().is_some_and(|request_id| !self.uncopied.contains_key(request_id))
+    pub fn holds_late_envelope(&self, timeout: Duration, now: Instant) -> bool {
+        self.unanswered.values().next().is_some_and(|(_, send_time)| *send_time + timeout <= now)
     }
 
-    pub fn record_send(&mut self, request_id: RequestId, weight: usize) {
-        self.unanswered.insert(request_id, weight);
+    pub fn record_send(&mut self, request_id: RequestId, weight: usize, send_time: Instant) {
+        self.unanswered.insert(request_id, (weight, send_time));
         self.unanswered_weight += weight;
         self.sent_weight += weight as u64;
     }
 
     /// Returns false if the sequencer did not hold the envelope.
     pub fn record_answer(&mut self, request_id: RequestId) -> bool {
-        self.unanswered.remove(&request_id).inspect(|weight| self.unanswered_weight -= weight).is_some()
+        self.unanswered.remove(&request_id).inspect(|(weight, _)| self.unanswered_weight -= weight).is_some()
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {

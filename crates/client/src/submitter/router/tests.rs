@@ -143,3 +143,15 @@ fn sequencer_that_slows_down_gradually_is_replaced_without_a_copy() {
     });
     assert!(matches!(first_moved, Some((30..=34, _))), "{first_moved:?}");
 }
+
+#[test]
+fn fresh_copies_at_the_others_do_not_bring_an_avoided_sequencer_back() {
+    let mut client = Client::connect(10);
+    for (index, round_trip_ms) in [2, 32, 32, 32].into_iter().enumerate() {
+        client.router.handle_round_trip(index, round_trip_ms * MS);
+    }
+    client.send_envelopes(2);
+    client.advance_time(500 * MS);
+    client.deliver_receipt(1, 0);
+    assert_eq!(client.send_envelopes(1), [1]);
+}
