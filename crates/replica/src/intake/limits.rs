@@ -13,6 +13,8 @@ pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long an envelope takes through a full window, unless sites or a block interval add to that. It keeps blocks full
 /// through a handover.
 pub(super) const TARGET_LATENCY_US: u64 = 120_000;
+/// Sites raise the target to this, which stays below `MAX_LAG_US`.
+pub(super) const MAX_TARGET_LATENCY_US: u64 = 300_000;
 /// A stream is reported once it is this far behind, even if every block has served it.
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.

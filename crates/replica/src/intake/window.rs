@@ -4,7 +4,7 @@
 //! that is more. Light traffic says nothing about that, and leaves it unchanged. Only this sequencer's own terms shrink
 //! it, because a liar can delay anything in its.
 
-use super::limits::{IntakeLimits, TARGET_LATENCY_US};
+use super::limits::{IntakeLimits, MAX_TARGET_LATENCY_US, TARGET_LATENCY_US};
 
 /// For each batch of a nearly empty stream. A mean would follow the queues of the other streams, and raise the target.
 const IDLE_LATENCY_RISE_US: u64 = 10;
@@ -29,7 +29,7 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: TARGET_LATENCY_US * 2 / 3 }
+        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: MAX_TARGET_LATENCY_US / 3 }
     }
 
     pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
@@ -37,7 +37,9 @@ impl Window {
         let is_idle = sample.stream_weight <= min_size / 2 || self.size == min_size;
         self.idle_latency_us =
             sample.latency_us.min(self.idle_latency_us + u64::from(is_idle) * IDLE_LATENCY_RISE_US);
-        let target_us = TARGET_LATENCY_US.max(self.idle_latency_us * 3 / 2) + block_interval_us;
+        // Across sites, the wait for a block and jitter can double the lowest latency. A smaller window would not help.
+        let target_us = (3 * self.idle_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
+        let target_us = target_us.max(self.idle_latency_us * 3 / 2) + block_interval_us;
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
         let served_weight = sample.stream_weight.max(sample.equal_share) as u64;
@@ -100,10 +102,20 @@ mod tests {
     }
 
     #[test]
+    fn latency_of_distant_sites_does_not_shrink_it() {
+        let mut window = Window::new(LIMITS);
+        for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(500) {
+            let stream_weight = window.size;
+            record_own_sample(&mut window, 1_000, stream_weight, latency_us);
+        }
+        assert_eq!(window.size, LIMITS.get_max_window());
+    }
+
+    #[test]
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = Window::new(LIMITS);
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 45_000), (20, 5_000_000, 98_304)]
+            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");
@@ -113,6 +125,7 @@ mod tests {
     #[test]
     fn small_window_keeps_an_equal_share_while_other_streams_raise_the_latency() {
         let mut window = Window::new(LIMITS);
+        record_own_sample(&mut window, 8, 8, 20_000);
         for _ in 0..2_000 {
             let (stream_weight, latency_us) = (window.size, 240_000);
             let sample = Sample {
