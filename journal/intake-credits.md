@@ -1,0 +1,63 @@
+# Credits and the window
+
+## Problem
+
+Release 4fc387a had no bound on the work in flight. Above its capacity, sequencers refused what did not fit, clients sent it again, and
+every handover moved all of it. On the reference cluster, 400 submitters that offered 1,200,000/s for 12 s sent 12.4 million transfers again
+and got 560,000/s. [simulated-overload.md](simulated-overload.md) reproduces that.
+
+## Decision
+
+The sequencer grants credit, and everything else waits in the client, unsigned. The sum of the credits is 1.25 windows, and the window is what
+the cluster finalizes in 120 ms. [docs/intake.md](../docs/intake.md) describes the result. This entry has what was tried on the way.
+
+All runs below used 31 verifiers and 4 sequencers on virtual machines of 4 cores, and four load hosts. Each is one run unless several values are
+given. The hosts withheld up to 2.7 cores of a machine, so only large differences mean anything. "Small" is the p99 of one more submitter of 500/s.
+
+## The queue
+
+| Version | Batched overload | Single signatures |
+| --- | --- | --- |
+| 4fc387a (4 million accounts) | 560,000/s, 12.4 million resent | 52,000/s |
+| A fair queue by connection, credits of 1.5 windows, envelope weight 7, signatures checked on the receiving thread | 900,000/s, 1.8 million resent, small 6.7 s | 46,000/s, 283,000 resent |
+| A queue by token, in order within it; credits of 1.25 windows, granted in bulk; weight 15; no check on arrival (other machines) | 1,081,000/s, small 436 ms | 125,000/s, none resent, small 268 ms |
+
+A fair queue by connection looked like the obvious reading of "divide by token and then by connection", and was wrong. Credit cannot be taken
+back, so the first clients of a burst hold too much. Fair queueing then makes exactly their envelopes wait for seconds, and their retry timers fire.
+In arrival order every envelope waits about one window. The credits alone divide a token's share.
+
+Arrival order makes a small submitter wait behind the whole window. So an envelope of a client without a backlog overtakes the others, in the
+queue and at the leader. With 40 million accounts, small fell from 703 ms to between 200 and 300 ms in calm periods.
+
+Credit that returned in the size of each receipt made every grant a small envelope and a packet. Grants now wait until they are worth a packet.
+
+## The window
+
+| Rule | Result |
+| --- | --- |
+| Little's law on each stream's own latency, towards the mean idle latency and 80 ms | 1,081,000/s and small 436 ms. With 40 ms: 889,000/s and 255 ms. |
+| The same, against liars in the simulator | Three stalling leaders shrank the window to its minimum, and payments waited 31 s. |
+| Reset the window to its maximum when a starved origin starts to lead | That fixed the liars. But four largest windows take over 500 ms on slow machines, which counts as starved, so an honest overload stayed there: 531,000/s, 0.38 resent for each final transfer, two views a second. |
+| Shrink only by the time in the origin's own terms | No reset is needed. Windows still stayed near the maximum: a stream that was briefly empty measured the other streams' queues as its idle latency. |
+| The lowest latency in place of the mean | The windows drifted apart, to 6,000 and 70,000. Streams share the blocks in flight, so the one with the lowest target shrinks and gains nothing. It then reported a deficit, and every term was short. |
+| One fixed target of 120 ms, and at least an equal share of what all streams finalized (chosen) | 686,000/s, 0.07 resent, on the machines of the 531,000. Windows stay between 26,000 and 72,000. |
+
+The reset was a second mechanism that corrected the first. The cause was that the window trusted latencies which a liar controls.
+
+Targets on one set of machines, 25 s at 1,600,000/s:
+
+| Target | Final/s | Small, ms |
+| --- | --- | --- |
+| 120 ms | 669,000; 792,000 | 738; 717 |
+| 100 ms, with blocks of 20,000 | 649,000 | 840 |
+| 80 ms | 628,000; 603,000 | 359; 782 |
+
+The tail does not follow the target. It comes from periods in which one sequencer's machine could not execute as fast as the verifiers, so
+120 ms stays. In the seconds between those periods small was 200 to 300 ms. A median of about 170 ms is the pipeline itself with blocks of 30,000: a wait
+for room in the window, the next cut, 25 ms of building and 55 ms to finality.
+
+## A sequencer that trails the log
+
+An origin sends a receipt only after it has executed the block. One that took 18.8 s of 25 s for execution sent late receipts, reported its own
+lag, and then wasted its turns. It now asks its clients to go elsewhere once it is 200 ms behind, where the limit was 32 blocks. The gain was
+not separable from the machines' noise. Giving such a sequencer fewer turns is the real fix, and is not built.
