@@ -1,5 +1,7 @@
 # Timing an overdue envelope
 
+Release 0.2.0 replaced most of this design. Commit 4fc387a holds it, and [intake-streams.md](intake-streams.md) says why it went.
+
 ## The problem
 
 A censor finalizes empty blocks on time, and verifiers never see what it drops. It cost 2.5 s in every rotation, and three of them 8 s.

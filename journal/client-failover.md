@@ -1,5 +1,7 @@
 # Client failover, batching and load generation
 
+Release 0.2.0 replaced most of this design. Commit 4fc387a holds it, and [intake-streams.md](intake-streams.md) says why it went.
+
 All figures are from one 32-core AMD EPYC machine that was shared with other load (load average 30 to 60), with 4
 sequencers, 4 verifiers and 1 million accounts, in runs of 3 to 4 s of `attestlog bench`. Variants alternated, and each
 cell lists all three runs. The noise is large, so small differences mean nothing. Each variant is a

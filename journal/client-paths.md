@@ -1,5 +1,7 @@
 # How a client chooses a path, and when it hedges
 
+Release 0.2.0 replaced most of this design. Commit 4fc387a holds it, and [intake-streams.md](intake-streams.md) says why it went.
+
 ## The problem
 
 Release 0.1.0 tied an envelope to one path. A standby that offered forwarding and dropped everything cost 800 ms on every small payment,

@@ -1,5 +1,7 @@
 # Forwarding through standby sequencers
 
+Release 0.2.0 replaced most of this design. Commit 4fc387a holds it, and [intake-streams.md](intake-streams.md) says why it went.
+
 Unless a section says otherwise, figures are from 8 cores of a 32-core AMD EPYC machine that was shared with other load
 (load average 35 to 80): 4 sequencers, 4 verifiers, 1 million accounts, and 10 s of
 `attestlog bench --clients 500 --envelope-size 1 --unlinked` on loopback. Packet counts there are repeatable. Latencies are not.

@@ -1,5 +1,7 @@
 # Overload without collapse
 
+Release 0.2.0 replaced most of this design. Commit 4fc387a holds it, and [intake-streams.md](intake-streams.md) says why it went.
+
 ## The problem
 
 With 400 to 500 busy submitters, hedging made the cluster slower than 0.1.0: rates that 0.1.0 held ended in a collapse from which the
