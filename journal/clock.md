@@ -114,5 +114,8 @@ can be dated back.
   node without an anchor now waits up to 2 s for one before it joins consensus.
 - `clock_skew` used to fail the readiness probe. A step of every clock would then have removed every gateway from its load balancer while
   all of them could pay.
+- The step budget was only in memory. A simulated cluster followed a step of 3.4 s, its only verifier restarted, and it followed 2.3 s more, with a
+  limit of 4 s. The spent amount is now stored with the anchor. Storing the time of the refill instead would trust the wall clock after a reboot,
+  and starting with an empty budget would ignore a right step for 50 minutes after each start. A new node still starts with a whole budget.
 - A node whose wall clock is far off anchors at the near end of the range, up to one round trip from its peers. That adds up over successive reboots
   (20 ms after two), until the wall clocks are right again.

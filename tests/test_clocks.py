@@ -210,6 +210,12 @@ def test_new_ids_pay_at_once_after_a_small_forward_step_of_all_clocks(private_cl
         # A backend whose clock has not stepped.
         assert cluster.submit_transfers(make_transfer(1, 2, 1))[0]["status"] == "committed"
 
+    # The two steps have spent the budget, and a restart does not refill it.
+    cluster.restart_servers(SERVERS)
+    cluster.shift_clocks(SERVERS, offset + 20)
+    time.sleep(MAX_STEP_DELAY_SECONDS)
+    cluster.wait_for_clock_problem("verifier-0", "accept-clock")
+
 
 def test_operator_accepts_a_forward_step_but_no_backward_one(cluster):
     cluster.shift_clocks([*SERVERS, CLIENT], -HOUR)

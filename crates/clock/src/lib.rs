@@ -10,4 +10,6 @@ mod node_clock;
 
 pub use machine::{MachineTime, read_boot_id};
 pub use median::{OffsetRange, Samples, Tie, get_tolerance_us};
-pub use node_clock::{ClockMessage, NodeClock, STEP_INTERVAL_US, find_wall_clock_problem, get_max_step_us};
+pub use node_clock::{
+    ClockMessage, DurableClockState, NodeClock, STEP_INTERVAL_US, find_wall_clock_problem, get_max_step_us,
+};

@@ -52,6 +52,15 @@ struct Reading {
     wall: OffsetRange,
 }
 
+/// What a host persists for the next start of the node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DurableClockState {
+    /// The host clears it when the machine reboots.
+    pub anchor_us: Option<i64>,
+    /// Outlasts a reboot too, or each start would permit another step of `get_max_step_us`.
+    pub spent_step_budget_us: i64,
+}
+
 pub struct NodeClock {
     committee: Arc<Committee>,
     node: NodeIndex,
@@ -78,23 +87,23 @@ pub struct NodeClock {
 }
 
 impl NodeClock {
-    /// `anchor_us` is the last result of `get_anchor_us` on this node since the machine booted.
+    /// `state` is the last result of `get_durable_state` on this node.
     pub fn new(
         genesis: &Genesis,
         committee: Arc<Committee>,
         node: NodeIndex,
-        anchor_us: Option<i64>,
+        state: DurableClockState,
         now: MachineTime,
     ) -> Self {
         let max_step_us = get_max_step_us(genesis) as i64;
         Self {
             committee,
             node,
-            offset_us: anchor_us.unwrap_or(now.get_wall_offset_us()),
-            is_anchored: anchor_us.is_some(),
+            offset_us: state.anchor_us.unwrap_or(now.get_wall_offset_us()),
+            is_anchored: state.anchor_us.is_some(),
             accepted_offset_us: None,
             stepped_offset_us: None,
-            step_budget_us: max_step_us,
+            step_budget_us: max_step_us - state.spent_step_budget_us.clamp(0, max_step_us),
             max_step_us,
             readings: BTreeMap::new(),
             min_time_us: 0,
@@ -116,9 +125,13 @@ impl NodeClock {
         self.offset_us
     }
 
-    /// Returns the offset to persist with the boot id.
     pub fn get_anchor_us(&self) -> Option<i64> {
         self.is_anchored.then_some(self.offset_us)
+    }
+
+    pub fn get_durable_state(&self) -> DurableClockState {
+        let spent_step_budget_us = self.max_step_us - self.step_budget_us;
+        DurableClockState { anchor_us: self.get_anchor_us(), spent_step_budget_us }
     }
 
     /// This node's replies then vouch for that time. The cluster steps forward once half of the stake does.

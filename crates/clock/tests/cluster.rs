@@ -1,6 +1,6 @@
 //! Clusters of `NodeClock`s on virtual machines, for up to hours.
 
-use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
+use attestlog_clock::{ClockMessage, DurableClockState, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_types::NodeIndex;
 use attestlog_types::testing::TestCluster;
 
@@ -38,7 +38,7 @@ impl Cluster {
                 &keys.genesis,
                 keys.committee.clone(),
                 node,
-                None,
+                DurableClockState::default(),
                 MachineTime { boot_us: 0, wall_us: 0 },
             ),
             boot_us: 0,
@@ -66,13 +66,14 @@ impl Cluster {
     }
 
     fn restart_node(&mut self, node: usize, is_reboot: bool) {
-        let anchor_us = self.machines[node].clock.get_anchor_us().filter(|_| !is_reboot);
+        let mut state = self.machines[node].clock.get_durable_state();
+        state.anchor_us.take_if(|_| is_reboot);
         self.machines[node].boot_us *= i64::from(!is_reboot);
         self.machines[node].clock = NodeClock::new(
             &self.keys.genesis,
             self.keys.committee.clone(),
             node as NodeIndex,
-            anchor_us,
+            state,
             self.read_clocks(node),
         );
     }
@@ -360,4 +361,20 @@ fn successive_steps_do_not_add_up_to_more_than_half_of_the_id_window() {
     }
     assert!(cluster.get_error_us(0) > 29 * SECOND);
     assert!(cluster.find_message(0).unwrap().contains("accept-clock"));
+}
+
+#[test]
+fn restarts_and_reboots_do_not_refill_the_step_budget() {
+    for is_reboot in [false, true] {
+        let mut cluster = Cluster::start(&[1; 7]);
+        for step_count in 1..=4 {
+            cluster.set_wall_errors(0..8, step_count * 20 * SECOND);
+            cluster.expect_errors_below(5 * SECOND, 21 * SECOND);
+            for node in 0..8 {
+                cluster.restart_node(node, is_reboot);
+                cluster.run_for(SECOND);
+            }
+        }
+        assert!((19 * SECOND..21 * SECOND).contains(&cluster.get_error_us(0)));
+    }
 }

@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US, read_boot_id};
+use attestlog_clock::{
+    ClockMessage, DurableClockState, MachineTime, NodeClock, STEP_INTERVAL_US, read_boot_id,
+};
 use attestlog_config::files::{read_optional_toml, write_toml};
 use attestlog_driver::PeerFrame;
 use attestlog_network::PeerNetwork;
@@ -25,7 +27,7 @@ pub const CLOCK_ACCEPTANCE_DURATION: Duration = Duration::from_secs(30 * 60);
 /// How long a node without an anchor delays its part in consensus. Afterwards it uses its estimate.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(2);
 const UNANCHORED_STEP_INTERVAL: Duration = Duration::from_millis(20);
-/// The anchor is written again once it has changed by this much.
+/// The anchor's file is written again once one of its values has changed by this much.
 const MAX_UNSTORED_CHANGE_US: i64 = 50_000;
 
 /// An offset from the boot clock, which means nothing after a reboot or on another machine.
@@ -35,17 +37,26 @@ struct StoredOffset {
     /// The boot clock when the file was written.
     boot_us: u64,
     offset_us: i64,
+    /// In the anchor's file, where it is valid in any boot.
+    #[serde(default)]
+    spent_step_budget_us: i64,
 }
 
 impl StoredOffset {
     fn load(path: &Path) -> Result<Option<Self>> {
-        let stored: Self = read_optional_toml(path)?;
-        Ok(Some(stored).filter(|it| !it.boot_id.is_empty() && read_boot_id().as_ref() == Some(&it.boot_id)))
+        Ok(Some(read_optional_toml(path)?).filter(Self::is_from_this_boot))
     }
 
-    fn store(path: &Path, offset_us: i64) -> Result<()> {
+    fn is_from_this_boot(&self) -> bool {
+        !self.boot_id.is_empty() && read_boot_id().as_ref() == Some(&self.boot_id)
+    }
+
+    fn store(path: &Path, offset_us: i64, spent_step_budget_us: i64) -> Result<()> {
         let boot_id = read_boot_id().context("cannot read /proc/sys/kernel/random/boot_id")?;
-        write_toml(path, &Self { boot_id, boot_us: MachineTime::read_boot_us(), offset_us })
+        write_toml(
+            path,
+            &Self { boot_id, boot_us: MachineTime::read_boot_us(), offset_us, spent_step_budget_us },
+        )
     }
 }
 
@@ -58,7 +69,7 @@ pub fn accept_wall_clock(node_directory: &Path) -> Result<i64> {
     })?;
     let wall_offset_us = MachineTime::read().get_wall_offset_us();
     if wall_offset_us > anchor.offset_us {
-        StoredOffset::store(&node_directory.join(ACCEPTANCE_FILE_NAME), wall_offset_us)?;
+        StoredOffset::store(&node_directory.join(ACCEPTANCE_FILE_NAME), wall_offset_us, 0)?;
     }
     Ok(wall_offset_us - anchor.offset_us)
 }
@@ -74,18 +85,16 @@ pub struct SharedClock {
 
 impl SharedClock {
     pub fn open(membership: &Membership, node_directory: PathBuf) -> Self {
-        let anchor = StoredOffset::load(&node_directory.join(ANCHOR_FILE_NAME)).unwrap_or_else(|error| {
+        let stored = read_optional_toml(&node_directory.join(ANCHOR_FILE_NAME)).unwrap_or_else(|error| {
             tracing::warn!("taking the time from the verifiers: {error:#}");
-            None
+            StoredOffset::default()
         });
+        let state = DurableClockState {
+            anchor_us: stored.is_from_this_boot().then_some(stored.offset_us),
+            spent_step_budget_us: stored.spent_step_budget_us,
+        };
         let (genesis, committee) = (membership.epochs.get_genesis(), membership.committee.clone());
-        let clock = NodeClock::new(
-            genesis,
-            committee,
-            membership.own.id,
-            anchor.map(|it| it.offset_us),
-            MachineTime::read(),
-        );
+        let clock = NodeClock::new(genesis, committee, membership.own.id, state, MachineTime::read());
         let offset_us = clock.get_offset_us().into();
         Self { clock: Mutex::new(clock), offset_us, node_directory, network: OnceLock::new() }
     }
@@ -128,16 +137,17 @@ impl SharedClock {
 pub fn start_clock(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Result<()> {
     shared.clock.network.get_or_init(|| network.clone());
     shared.spawn_thread("clock", move |shared| {
-        let mut stored_anchor_us = None;
+        let mut stored = DurableClockState::default();
         loop {
-            let anchor_us = run_step(shared, &network);
-            let is_changed = |new_us: &i64| {
-                stored_anchor_us.is_none_or(|it: i64| (new_us - it).abs() > MAX_UNSTORED_CHANGE_US)
-            };
-            if let Some(anchor_us) = anchor_us.filter(is_changed) {
-                stored_anchor_us = Some(anchor_us);
+            let state @ DurableClockState { anchor_us, spent_step_budget_us } = run_step(shared, &network);
+            let is_changed = |old_us: i64, new_us: i64| (new_us - old_us).abs() > MAX_UNSTORED_CHANGE_US;
+            if let Some(anchor_us) = anchor_us
+                && (stored.anchor_us.is_none_or(|old_us| is_changed(old_us, anchor_us))
+                    || is_changed(stored.spent_step_budget_us, spent_step_budget_us))
+            {
+                stored = state;
                 let path = shared.clock.node_directory.join(ANCHOR_FILE_NAME);
-                if let Err(error) = StoredOffset::store(&path, anchor_us) {
+                if let Err(error) = StoredOffset::store(&path, anchor_us, spent_step_budget_us) {
                     tracing::warn!("a restart will take the time from the verifiers: {error:#}");
                 }
             }
@@ -148,16 +158,15 @@ pub fn start_clock(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Resul
     })
 }
 
-/// Returns the anchor.
-fn run_step(shared: &Shared, network: &PeerNetwork) -> Option<i64> {
+fn run_step(shared: &Shared, network: &PeerNetwork) -> DurableClockState {
     let (replica, accepted_offset_us) = (&shared.replica, shared.clock.load_accepted_offset());
     let final_timestamp_us = replica.chain.get_head().timestamp_us;
-    let (request, step_us, anchor_us) = {
+    let (request, step_us, state) = {
         let mut clock = shared.clock.clock.lock();
         clock.set_accepted_offset(accepted_offset_us);
         let request = clock.run_step(MachineTime::read(), final_timestamp_us);
         let previous_offset_us = shared.clock.offset_us.swap(clock.get_offset_us(), Ordering::Relaxed);
-        (request, clock.get_offset_us() - previous_offset_us, clock.get_anchor_us())
+        (request, clock.get_offset_us() - previous_offset_us, clock.get_durable_state())
     };
     if step_us.unsigned_abs() > STEP_INTERVAL_US {
         tracing::warn!(step_seconds = step_us as f64 / 1e6, "stepped to the verifiers' time");
@@ -166,5 +175,5 @@ fn run_step(shared: &Shared, network: &PeerNetwork) -> Option<i64> {
         let verifiers = replica.get_committee().get_verifiers().filter(|verifier| *verifier != replica.node);
         send_frame(network, verifiers, &PeerFrame::Clock(request));
     }
-    anchor_us
+    state
 }

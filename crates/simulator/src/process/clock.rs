@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use attestlog_clock::{ClockMessage, MachineTime, NodeClock, STEP_INTERVAL_US};
+use attestlog_clock::{ClockMessage, DurableClockState, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_driver::PeerFrame;
 use attestlog_replica::Replica;
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
@@ -22,8 +22,7 @@ pub(crate) struct MachineClock {
     pub has_boot_clock_stopped: bool,
     /// The periods of the simulation that the boot clock does not count, in order.
     uncounted_periods_us: Vec<Range<u64>>,
-    /// What the node has persisted during this boot.
-    anchor_us: Option<i64>,
+    durable_state: DurableClockState,
     /// `None` before the first start.
     pub node_clock: Option<NodeClock>,
     next_step_us: u64,
@@ -38,7 +37,7 @@ impl MachineClock {
             has_rebooted: false,
             has_boot_clock_stopped: false,
             uncounted_periods_us: Vec::new(),
-            anchor_us,
+            durable_state: DurableClockState { anchor_us, spent_step_budget_us: 0 },
             node_clock: None,
             next_step_us: 0,
         }
@@ -61,13 +60,15 @@ impl MachineClock {
     pub fn start_node_clock(&mut self, world: &World, membership: &Membership) {
         let (committee, node, now) =
             (membership.committee.clone(), membership.own.id, self.read_machine_time(world));
-        (self.node_clock, self.next_step_us) =
-            (Some(NodeClock::new(membership.epochs.get_genesis(), committee, node, self.anchor_us, now)), 0);
+        (self.node_clock, self.next_step_us) = (
+            Some(NodeClock::new(membership.epochs.get_genesis(), committee, node, self.durable_state, now)),
+            0,
+        );
     }
 
     pub fn reboot(&mut self, world: &World) {
         self.uncounted_periods_us = Vec::from_iter(Some(0..world.now_us));
-        (self.anchor_us, self.node_clock, self.has_rebooted) = (None, None, true);
+        (self.durable_state.anchor_us, self.node_clock, self.has_rebooted) = (None, None, true);
     }
 
     pub fn stop_boot_clock(&mut self, world: &World, duration_us: u64) {
@@ -86,7 +87,8 @@ impl Machine {
             return;
         };
         let request = node_clock.run_step(now, replica.chain.get_head().timestamp_us);
-        (clock.anchor_us, clock.next_step_us) = (node_clock.get_anchor_us(), world.now_us + STEP_INTERVAL_US);
+        (clock.durable_state, clock.next_step_us) =
+            (node_clock.get_durable_state(), world.now_us + STEP_INTERVAL_US);
         let Some(request) = request else { return };
         for verifier in replica.get_committee().get_verifiers().filter(|verifier| *verifier != self.node) {
             world.send_frame(self.index, verifier, PeerFrame::Clock(request), 0);
