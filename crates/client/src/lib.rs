@@ -52,5 +52,7 @@ pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
 /// The submitter without I/O or clocks, for a program that supplies its own, such as the simulator.
 pub mod engine {
     pub use crate::reader::iter_outcomes;
-    pub use crate::submitter::{Engine, Event, EventDecoder, LookupReport, LookupRequest, Now};
+    pub use crate::submitter::{
+        Engine, Event, EventDecoder, LookupReport, LookupRequest, Now, REMOVAL_GRACE,
+    };
 }

@@ -27,6 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::{Outcome, ReadError, Reader, SubmitError};
+pub use connection::REMOVAL_GRACE;
 pub use engine::{Engine, Now};
 pub use event::{Event, EventDecoder};
 pub(crate) use groups::reconcile_group;

@@ -22,7 +22,7 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// Short, because a restarted sequencer can lead soon after it listens.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// How long a removed sequencer may still send the receipts of its last blocks.
-const REMOVAL_GRACE: Duration = Duration::from_secs(2);
+pub const REMOVAL_GRACE: Duration = Duration::from_secs(2);
 
 pub(super) enum ConnectionEvent {
     Connected(FrameSender),

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_client::engine::{
-    Engine, Event as EngineEvent, EventDecoder, LookupReport, LookupRequest, Now, iter_outcomes,
+    Engine, Event as EngineEvent, EventDecoder, LookupReport, LookupRequest, Now, REMOVAL_GRACE,
+    iter_outcomes,
 };
 use attestlog_client::{LookupResult, NodeError};
 use attestlog_replica::{ClientId, ClientSink, HashedEnvelope, TokenId};
@@ -57,6 +58,8 @@ pub(crate) struct Submitters {
     pub payments: Payments,
     /// The sequencers that no submitter can reach.
     pub unreachable_nodes: BTreeSet<NodeIndex>,
+    /// When the submitters close their links to each removed sequencer.
+    closing_times_us: BTreeMap<NodeIndex, u64>,
     submitters: Vec<Submitter>,
     outbox: Outbox,
     link_count: u64,
@@ -85,6 +88,7 @@ impl Submitters {
             is_paying: true,
             payments: Payments::default(),
             unreachable_nodes: BTreeSet::new(),
+            closing_times_us: BTreeMap::new(),
             submitters: (0..count).map(create_submitter).collect(),
             outbox: Outbox::default(),
             link_count: 0,
@@ -148,7 +152,7 @@ impl Submitters {
         }
     }
 
-    /// Closes the links to sequencers that have stopped or are reachable again, and opens the missing ones.
+    /// Closes the links to sequencers that have stopped, have left or are reachable again, and opens the missing ones.
     fn update_links(&mut self, world: &mut World, processes: &[Process], index: usize) {
         let Submitter { engine, links, .. } = &mut self.submitters[index];
         // A real submitter learns an epoch from any node that it is connected to, or else polls for proofs.
@@ -159,8 +163,11 @@ impl Submitters {
             let process = &processes[usize::from(node)];
             let boot = world.network.get_boot(process.machine.index);
             let is_reachable = !self.unreachable_nodes.contains(&process.machine.node);
+            let closing_us = world.now_us + REMOVAL_GRACE.as_micros() as u64;
+            let has_left = !world.checker.get_committee().is_sequencer(node)
+                && world.now_us >= *self.closing_times_us.entry(node).or_insert(closing_us);
             if let Some(link) =
-                slot.take_if(|link| is_reachable && (link.is_broken || Some(link.boot) != boot))
+                slot.take_if(|link| has_left || (is_reachable && (link.is_broken || Some(link.boot) != boot)))
             {
                 if let Some(runtime) = process.runtime.as_ref().filter(|_| Some(link.boot) == boot) {
                     runtime.replica.intake.lock().remove_client(link.client);
@@ -169,7 +176,9 @@ impl Submitters {
             }
             match (slot.as_mut(), process.runtime.as_ref().zip(boot)) {
                 (Some(link), _) => link.is_broken |= !is_reachable,
-                (None, Some((runtime, boot))) if is_reachable && process.paused_tasks.is_none() => {
+                (None, Some((runtime, boot)))
+                    if is_reachable && !has_left && process.paused_tasks.is_none() =>
+                {
                     self.link_count += 1;
                     let id = LinkId { submitter: index, sequencer, node, serial: self.link_count };
                     let sink = Arc::new(LinkSink { id, outbox: self.outbox.clone() });
