@@ -84,6 +84,11 @@ impl Simulation {
         self.world.setup.core.has_history_gate = true;
     }
 
+    /// Applies to each node from its next start.
+    pub fn set_snapshot_interval(&mut self, entry_count: u64) {
+        self.world.setup.snapshot_interval_entries = entry_count;
+    }
+
     /// Returns 0 while `node` is down.
     pub fn count_missing_blocks(&self, node: NodeIndex) -> u64 {
         let runtime = self.processes[usize::from(node)].runtime.as_ref();

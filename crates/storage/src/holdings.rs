@@ -47,6 +47,16 @@ impl LogState {
         let max_age_us = u64::try_from(self.policy.max_age?.as_micros()).unwrap_or(u64::MAX);
         Some(self.chain.get_tip().header.timestamp_us.saturating_sub(max_age_us))
     }
+
+    /// Returns the heights that were pruned, precede an expired range, or were accepted as lost. A new or wiped node
+    /// cannot fetch the blocks that its peers have pruned, and may not prune for a long time itself.
+    fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let (ranges, expiry_us) = (self.compute_ranges(), self.compute_expiry_us().unwrap_or(0));
+        let expired_range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us);
+        let expired_height = expired_range.map_or(0, |range| range.first_height.saturating_sub(1));
+        let old_heights = 0..=self.pruned_height.max(expired_height);
+        subtract_ranges(self.policy.accepted_losses.iter().cloned().chain([old_heights]), [])
+    }
 }
 
 /// Keeps the longest ranges. An omitted range only makes a node claim less.
@@ -86,28 +96,19 @@ impl LogReader {
         Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
     }
 
-    /// Counts the final blocks that are missing or damaged, except those that were pruned or accepted as lost.
+    /// Counts the final blocks that are missing or damaged, except those of `is_permanent_absence`.
     pub fn count_missing_blocks(&self) -> u64 {
         let ranges = self.list_missing_ranges().into_iter().chain(self.list_damaged_ranges());
-        count_heights(&subtract_ranges(ranges, self.log.state.read().policy.accepted_losses.clone()))
+        count_heights(&subtract_ranges(ranges, self.log.state.read().list_abandoned_ranges()))
     }
 
     /// Returns whether `error` is for a block that was pruned, has expired or was accepted as lost, so that no retry
-    /// will succeed. A wiped node never fetches the expired blocks, and so may never have pruned.
+    /// will succeed.
     pub fn is_permanent_absence(&self, error: &StorageError) -> bool {
         let (StorageError::NotHeld { height } | StorageError::Damaged { height, .. }) = *error else {
             return false;
         };
-        let state = self.log.state.read();
-        let is_expired = |expiry_us| {
-            state
-                .compute_ranges()
-                .iter()
-                .any(|range| range.first_height > height && range.first_timestamp_us < expiry_us)
-        };
-        height <= state.pruned_height
-            || state.compute_expiry_us().is_some_and(is_expired)
-            || has_overlap(&state.policy.accepted_losses, &(height..=height))
+        has_overlap(&self.log.state.read().list_abandoned_ranges(), &(height..=height))
     }
 
     /// Replaces the heights whose loss the operator has accepted. The log does not store them, because they
