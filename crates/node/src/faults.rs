@@ -8,6 +8,7 @@ mod consensus;
 mod disk;
 mod execution;
 mod flood;
+mod intake;
 mod relay;
 mod sequencer;
 
@@ -23,10 +24,12 @@ use attestlog_types::SignerIndex;
 use parking_lot::RwLock;
 use serde::Deserialize;
 
-pub use self::clients::{LyingService, alter_client_frame, is_censored};
+use self::clients::is_censored;
+pub use self::clients::{LyingService, alter_client_frame};
 pub use self::consensus::{alter_actions, intercept_frame};
 pub use self::execution::alter_ledger;
 pub use self::flood::start_flooding;
+pub use self::intake::{alter_stream_messages, intercept_envelope};
 pub use self::relay::alter_relayed_shard;
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(50);

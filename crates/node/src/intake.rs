@@ -31,7 +31,10 @@ pub fn start_intake(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Resu
             if step.has_new_weight {
                 shared.send_event(Event::StreamsGrew);
             }
-            for (peer, message) in step.messages {
+            let messages = step.messages;
+            #[cfg(feature = "fault-injection")]
+            let messages = crate::faults::alter_stream_messages(messages);
+            for (peer, message) in messages {
                 send_frame(&network, [peer], &PeerFrame::Stream(message));
             }
             thread::park_timeout(Duration::from_micros(

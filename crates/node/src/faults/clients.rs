@@ -15,6 +15,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::get_settings;
+use super::intake::FALSE_CREDIT;
+use super::sequencer::SequencerFault;
 use crate::service::NodeService;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -46,6 +48,9 @@ pub fn alter_client_frame(frame: Bytes) -> Bytes {
     match &mut message {
         ServerMessage::Receipt { results, .. } if settings.client_lie == Some(ClientLie::Result) => {
             results.iter_mut().for_each(falsify_result);
+        }
+        ServerMessage::Credit(credit) if settings.sequencer == Some(SequencerFault::FalseCredit) => {
+            *credit = FALSE_CREDIT
         }
         _ => return frame,
     }

@@ -16,11 +16,15 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::get_settings;
+use super::sequencer::{SequencerFault, list_logged_envelopes};
 use crate::shared::Shared;
 
 /// Frames that name the head, the view or the time are made again at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_QUEUED_BYTES: usize = 256 << 10;
+/// `Flood::Batches` forges for one second in this many. A leader ignores the stream for 5 s after a forgery, so it
+/// examines replays in the rest.
+const FORGERY_PERIOD_SECONDS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,13 +35,19 @@ pub enum Flood {
     Empty,
     /// 8 MiB of `AddSigner` operations on the Control lane.
     Oversized,
+    /// Selected by `SequencerFault::FloodBatches`.
+    #[serde(skip)]
+    Batches,
 }
 
 pub fn start_flooding(shared: &Arc<Shared>, network: PeerNetwork) {
     let run = move |shared: &Shared| {
         let mut blocks = None;
         loop {
-            let Some(flood) = get_settings().flood else {
+            let settings = get_settings();
+            let batches =
+                (settings.sequencer == Some(SequencerFault::FloodBatches)).then_some(Flood::Batches);
+            let Some(flood) = settings.flood.or(batches) else {
                 std::thread::sleep(REFRESH_INTERVAL);
                 continue;
             };
@@ -45,7 +55,7 @@ pub fn start_flooding(shared: &Arc<Shared>, network: PeerNetwork) {
                 blocks.get_or_insert_with(|| [1, 64].map(|count| build_costly_block(&shared.replica, count)));
             let (frames, start) = (create_frames(shared, flood, blocks), Instant::now());
             while start.elapsed() < REFRESH_INTERVAL {
-                fill_queues(&shared.replica, &network, &frames);
+                fill_queues(&shared.replica, &network, flood, &frames);
                 std::thread::sleep(Duration::from_millis(2));
             }
         }
@@ -53,8 +63,11 @@ pub fn start_flooding(shared: &Arc<Shared>, network: PeerNetwork) {
     shared.spawn_thread("flood", run).expect("a test machine can start a thread");
 }
 
-fn fill_queues(replica: &Replica, network: &PeerNetwork, frames: &[(Lane, Bytes)]) {
-    for peer in replica.get_committee().get_nodes().filter(|peer| *peer != replica.node) {
+fn fill_queues(replica: &Replica, network: &PeerNetwork, flood: Flood, frames: &[(Lane, Bytes)]) {
+    let committee = replica.get_committee();
+    let is_recipient =
+        |peer: &_| *peer != replica.node && (flood != Flood::Batches || committee.is_sequencer(*peer));
+    for peer in committee.get_nodes().filter(is_recipient) {
         for lane in Lane::ALL {
             let lane_frames = frames.iter().filter(|frame| frame.0 == lane);
             let send_frames =
@@ -87,13 +100,14 @@ fn create_frames(
     [small_block, large_block]: &[Arc<Block>; 2],
 ) -> Vec<(Lane, Bytes)> {
     let (replica, committee) = (&shared.replica, &shared.replica.get_committee());
-    let head = replica.chain.get_head();
+    let (head, time_ms) = (replica.chain.get_head(), shared.read_clocks().wall_us / 1000);
     let proof = Box::new(FinalityProof { header: head, descendants: Vec::new(), certificate: None });
     let final_blocks =
         PeerFrame::Consensus(Message::FinalBlocks { blocks: vec![large_block.clone(); 2], proof });
     match flood {
         Flood::Empty => return Lane::ALL.map(|lane| (lane, Bytes::new())).into(),
         Flood::Oversized => return vec![(Lane::Control, final_blocks.encode())],
+        Flood::Batches => return create_batch_frames(replica, time_ms),
         Flood::Costly => {}
     }
     // A certificate of a later view is verified each time. Its signatures are well formed, and wrong.
@@ -126,17 +140,34 @@ fn create_frames(
             ),
             block: Some(block.clone()),
         }));
-        frames.push(PeerFrame::Stream(forge_batch(replica, shared.read_clocks().wall_us / 1000)));
+        frames.push(create_update(time_ms, forge_batch(replica, time_ms)));
     }
     frames.extend(messages.into_iter().map(PeerFrame::Consensus));
     frames.iter().map(|frame| (frame.select_lane(), frame.encode())).collect()
 }
 
-fn forge_batch(replica: &Replica, time_ms: u64) -> StreamMessage {
+fn create_batch_frames(replica: &Replica, time_ms: u64) -> Vec<(Lane, Bytes)> {
+    let mut envelopes = Vec::from(list_logged_envelopes());
+    if (time_ms / 1000).is_multiple_of(FORGERY_PERIOD_SECONDS) || envelopes.is_empty() {
+        envelopes = forge_batch(replica, time_ms);
+    } else {
+        tracing::warn!("replayed a batch of {} logged envelopes", envelopes.len());
+    }
+    // The sessions alternate, so that the recipient drops no frame as a duplicate.
+    let frames = [0, 1].map(|session| create_update(session, envelopes.clone()));
+    frames.map(|frame| (frame.select_lane(), frame.encode())).into()
+}
+
+fn create_update(session: u64, envelopes: Vec<Envelope>) -> PeerFrame {
+    let position = StreamPosition { session, first_open_number: 0, end_number: 1 };
+    let batch = Some(Arc::new(envelopes.into_iter().map(HashedEnvelope::new).collect()));
+    PeerFrame::Stream(StreamMessage::Update { position, batch })
+}
+
+fn forge_batch(replica: &Replica, time_ms: u64) -> Vec<Envelope> {
     let forge_transfer = |_| {
         let transfer = Operation::new_transfer(TransferId::new(time_ms, rand::random()), 1, 2, 1);
-        HashedEnvelope::new(forge_envelope(replica, vec![transfer]))
+        forge_envelope(replica, vec![transfer])
     };
-    let position = StreamPosition { session: time_ms, first_open_number: 0, end_number: 1 };
-    StreamMessage::Update { position, batch: Some(Arc::new((0..1024).map(forge_transfer).collect())) }
+    (0..1024).map(forge_transfer).collect()
 }

@@ -13,11 +13,16 @@ use attestlog_types::{
 use parking_lot::Mutex;
 use serde::Deserialize;
 
+use super::intake::create_accusation;
+
 /// More than a verifier keeps in memory.
 const RIVAL_COUNT: usize = 40;
 /// Just under the progress timeout.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(400);
 const REPLAYED_ENVELOPE_COUNT: usize = 4_000;
+/// With these limits, one batch of all recorded envelopes fits into a recipient's window.
+const MAX_LOGGED_ENVELOPES: usize = 1024;
+const MAX_LOGGED_ENVELOPE_OPERATIONS: usize = 64;
 
 static STATE: Mutex<Option<LiarState>> = Mutex::new(None);
 
@@ -40,6 +45,16 @@ pub enum SequencerFault {
     HoardCertificates,
     /// Replaces each block with thousands of copies of an envelope that is in the log.
     ReplayEnvelopes,
+    /// Announces the numbers of its batches, and sends none of them.
+    WithholdBatches,
+    /// Sends two batches under each number, in an order that depends on the recipient, and keeps changing its session.
+    EquivocateBatches,
+    /// Sends the other sequencers batches of logged and of forged envelopes, as fast as they read.
+    FloodBatches,
+    /// Grants unlimited credit, and answers no envelope.
+    FalseCredit,
+    /// Withholds its batches, and blames every other leader for their envelopes without a delay.
+    AccuseLeaders,
 }
 
 #[derive(Default)]
@@ -51,11 +66,16 @@ struct LiarState {
     release_time: Option<Instant>,
     attestations: BTreeMap<Vote, BTreeMap<NodeIndex, Signature>>,
     hidden_locks: Vec<Certificate>,
-    logged_envelope: Option<Envelope>,
+    /// The first envelope of each recent final block, the latest last.
+    logged_envelopes: VecDeque<Envelope>,
 }
 
 fn send_message(to: Recipients, message: Message) -> Action {
     Action::Send { to, message }
+}
+
+pub(super) fn list_logged_envelopes() -> VecDeque<Envelope> {
+    STATE.lock().get_or_insert_default().logged_envelopes.clone()
 }
 
 impl SequencerFault {
@@ -99,6 +119,7 @@ impl SequencerFault {
         let state = state.get_or_insert_default();
         let is_leading = replica.get_committee().get_view_sequencer(view) == replica.node;
         for action in std::mem::take(actions) {
+            state.record_logged_envelopes(&action);
             match self {
                 Self::DelayMs(_) | Self::DelayCertificatesMs(_) => state.delay_action(self, action, actions),
                 Self::StarveStandbys | Self::ClaimPruning => {
@@ -106,8 +127,11 @@ impl SequencerFault {
                 }
                 Self::HoardCertificates => actions.extend(state.hoard_certificate(action)),
                 Self::ReplayEnvelopes => actions.push(state.replace_block(replica, action)),
-                Self::Censor | Self::HideLock => actions.push(action),
+                _ => actions.push(action),
             }
+        }
+        if self == Self::AccuseLeaders && !is_leading {
+            actions.extend(create_accusation(view));
         }
         let now = Instant::now();
         while let Some((_, action)) = state.delayed_actions.pop_front_if(|(time, _)| *time <= now) {
@@ -229,21 +253,27 @@ impl LiarState {
         }
     }
 
-    fn replace_block(&mut self, replica: &Replica, action: Action) -> Action {
-        if let Action::Finalize { blocks, .. } = &action {
+    fn record_logged_envelopes(&mut self, action: &Action) {
+        if let Action::Finalize { blocks, .. } = action {
             for body in blocks.iter().map(|block| block.get_body()) {
                 let bytes =
                     body.get_envelopes().first().map(|span| body.as_bytes().slice(span.bytes.clone()));
                 let envelope = bytes.and_then(|bytes| Envelope::decode(bytes).ok());
-                self.logged_envelope =
-                    envelope.filter(|it| it.get_operations().len() == 1).or(self.logged_envelope.take());
+                self.logged_envelopes.extend(
+                    envelope.filter(|it| it.get_operations().len() <= MAX_LOGGED_ENVELOPE_OPERATIONS),
+                );
             }
+            self.logged_envelopes.drain(..self.logged_envelopes.len().saturating_sub(MAX_LOGGED_ENVELOPES));
         }
+    }
+
+    fn replace_block(&self, replica: &Replica, action: Action) -> Action {
         let Action::Disseminate(Message::Proposal { proposal, block: Some(block) }) = &action else {
             return action;
         };
         let parent = replica.ledger.read().as_ref().and_then(|ledger| ledger.get_header(proposal.height - 1));
-        let Some((parent, envelope)) = parent.zip(self.logged_envelope.clone()) else { return action };
+        let envelope = self.logged_envelopes.iter().rfind(|it| it.get_operations().len() == 1);
+        let Some((parent, envelope)) = parent.zip(envelope.cloned()) else { return action };
         let body = BlockBody::from_envelopes(&vec![envelope; REPLAYED_ENVELOPE_COUNT])
             .expect("the body is within the limits");
         let (results, header) = (vec![ResultCode::Duplicate; REPLAYED_ENVELOPE_COUNT], block.get_header());
