@@ -16,9 +16,9 @@ const MAX_INTERVAL_FACTOR: u32 = 16;
 /// With fewer unresolved envelopes, the next operation is unlikely to arrive within the interval.
 const MIN_BUSY_ENVELOPE_COUNT: usize = 4;
 
-/// Once no receipt has come for this long, the interval grows by half of the further time, up to half of this. Liars can
+/// The interval grows by the time for which the middle unresolved envelope has waited beyond this, up to this. Liars can
 /// grant any credit, and the honest sequencer must later carry every envelope that was signed meanwhile.
-const STALL_TIME: Duration = Duration::from_millis(500);
+const STALL_TIME: Duration = Duration::from_millis(250);
 
 pub(super) struct Linger {
     min_interval: Duration,
@@ -27,8 +27,6 @@ pub(super) struct Linger {
     /// The lowest recent latency.
     base_latency: Option<Duration>,
     last_send_time: Option<Instant>,
-    /// The first send since the last receipt.
-    stall_start_time: Option<Instant>,
 }
 
 impl Linger {
@@ -39,14 +37,17 @@ impl Linger {
             busy_interval: min_interval,
             base_latency: None,
             last_send_time: None,
-            stall_start_time: None,
         }
     }
 
     /// Returns when an operation that arrives `now` must leave. `is_full` says that its envelope can take no other.
-    pub fn get_send_time(&self, now: Instant, unresolved_envelope_count: usize, is_full: bool) -> Instant {
-        let stall = self.stall_start_time.map_or(Duration::ZERO, |time| now - time);
-        let stall_interval = stall.saturating_sub(STALL_TIME + self.block_interval).min(STALL_TIME) / 2;
+    pub fn get_send_time(
+        &self,
+        now: Instant,
+        (unresolved_envelope_count, middle_age): (usize, Duration),
+        is_full: bool,
+    ) -> Instant {
+        let stall_interval = middle_age.saturating_sub(STALL_TIME + self.block_interval).min(STALL_TIME);
         let interval = match (unresolved_envelope_count >= MIN_BUSY_ENVELOPE_COUNT, is_full) {
             (true, _) => self.busy_interval.max(stall_interval),
             (false, false) => self.min_interval,
@@ -57,11 +58,9 @@ impl Linger {
 
     pub fn record_send(&mut self, now: Instant) {
         self.last_send_time = Some(now);
-        self.stall_start_time.get_or_insert(now);
     }
 
     pub fn record_receipt(&mut self, latency: Duration) {
-        self.stall_start_time = None;
         // It rises slowly, so that a longer path stops counting as a queue.
         let base_latency = self.base_latency.map_or(latency, |base| latency.min(base + base / 4096));
         self.base_latency = Some(base_latency);
@@ -81,12 +80,13 @@ mod tests {
     #[test]
     fn only_a_busy_client_waits_longer_and_only_for_queueing() {
         let (now, mut linger) = (Instant::now(), Linger::new(MILLISECOND, Duration::ZERO));
-        assert_eq!(linger.get_send_time(now, 100, false), now);
+        assert_eq!(linger.get_send_time(now, (100, Duration::ZERO), false), now);
         linger.record_send(now);
         for (latency_ms, expected_ms) in [(8, 1), (48, 10), (5_000, 16), (16, 2)] {
             linger.record_receipt(latency_ms * MILLISECOND);
             let get_wait_ms = |count, is_full| {
-                ((linger.get_send_time(now, count, is_full) - now).as_secs_f64() * 1e3).round()
+                ((linger.get_send_time(now, (count, Duration::ZERO), is_full) - now).as_secs_f64() * 1e3)
+                    .round()
             };
             let waits_ms = [get_wait_ms(4, true), get_wait_ms(3, false), get_wait_ms(3, true)];
             assert_eq!(waits_ms, [expected_ms.into(), 1.0, 0.0], "latency {latency_ms} ms");
@@ -97,15 +97,14 @@ mod tests {
     }
 
     #[test]
-    fn interval_grows_in_a_stall_until_the_next_receipt() {
-        let (start, mut linger) = (Instant::now(), Linger::new(MILLISECOND, Duration::ZERO));
-        for (elapsed_ms, expected_ms) in [(0, 1), (500, 1), (700, 100), (9_000, 250)] {
-            let now = start + elapsed_ms * MILLISECOND;
-            linger.record_send(now);
-            assert_eq!(linger.get_send_time(now, 4, false) - now, expected_ms * MILLISECOND);
+    fn interval_grows_in_a_stall() {
+        let (now, mut linger) = (Instant::now(), Linger::new(MILLISECOND, Duration::ZERO));
+        linger.record_send(now);
+        for (age_ms, expected_ms) in [(0, 1), (250, 1), (350, 100), (9_000, 250)] {
+            assert_eq!(
+                linger.get_send_time(now, (4, age_ms * MILLISECOND), false) - now,
+                expected_ms * MILLISECOND
+            );
         }
-        linger.record_receipt(8 * MILLISECOND);
-        let now = start + 9_000 * MILLISECOND;
-        assert_eq!(linger.get_send_time(now, 4, false) - now, MILLISECOND);
     }
 }
