@@ -412,11 +412,14 @@ impl Core {
     fn is_timeout_due(&mut self) -> bool {
         let Self { context, protocol, .. } = self;
         let (view, sequencer) = (protocol.rules.get_view(), protocol.get_view_sequencer(context));
+        // The complaints of a skip certificate can precede a starvation.
+        let is_skipped = protocol.skips.contains(view)
+            && (self.monitor.has_objection() || !self.overdue.has_starved_stream(context, sequencer));
         let is_view_hopeless = protocol.rules.is_fenced()
             || protocol.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
             || protocol.has_sequencer_ended(context, view)
-            || protocol.skips.contains(view)
+            || is_skipped
             || self.equivocation.has_equivocated(sequencer, view)
             || (!context.is_sequencer_live(sequencer) && context.has_live_sequencer());
         if is_view_hopeless {

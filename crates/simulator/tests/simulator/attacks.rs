@@ -192,3 +192,12 @@ fn sequencer_that_slows_down_gradually_loses_its_clients() {
     let outcome = require_max_delay(create_attack(1, "receipt_delay=480 ramps_delay=yes"), SECOND);
     assert!(outcome.p99_us <= healthy.p99_us * 3 / 2, "{outcome:?}, healthy {healthy:?}");
 }
+
+/// The liars get the honest sequencer listed, and its skip certificate is complete just before its stream is starved.
+#[test]
+fn skip_certificate_from_before_a_starvation_costs_the_honest_sequencer_no_turn() {
+    let strategy = "short_term=never first_proposal=1400 reply_delay=never false_term_ending=yes false_proposals=yes \
+        heartbeat_claim=behind overdue_delay=190 receipt_delay=never accepting_claim=alternating false_reports=distinct \
+        batch_delay=never equivocates_batches=yes stream_flood=forged client_flood=no_backlog false_relays=yes";
+    require_max_delay(Attack { has_sites: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+}
