@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use attestlog_types::Membership;
 use attestlog_types::epoch::EpochProof;
 use attestlog_types::record::Record;
+use attestlog_types::{Membership, NodeIndex};
 
 use super::{Core, LeaderMonitor, ProtocolState, view};
 use crate::Recipients;
@@ -47,6 +47,7 @@ impl Core {
         }
         // Every signature waits for the syncs before it, so none of the new epoch precedes its proof.
         self.context.outbox.sync_records(proofs.iter().cloned().map(Record::Epoch).collect());
+        let last_leader = previous.get_view_sequencer(self.protocol.rules.get_view());
         proofs.iter().for_each(|proof| self.protocol.adopt_boundary(proof));
         if self.protocol.rules.get_fence().is_none() {
             self.handshake.restart(&mut self.protocol);
@@ -54,14 +55,23 @@ impl Core {
         self.context
             .config
             .rescale_timers(previous.get_verifiers().len(), self.context.committee.get_verifiers().len());
-        self.reset_epoch_state();
+        self.reset_epoch_state(last_leader);
+    }
+
+    /// Every epoch starts at the same sequencer, so liars could lead twice in a row. While a stream is starved, the
+    /// rotation therefore continues at `last_leader`. Returns its first view then.
+    fn find_resumed_view(&self, last_leader: NodeIndex) -> Option<u64> {
+        let committee = &self.context.committee;
+        committee.get_sequencers().find(|origin| self.overdue.has_starved_stream(&self.context, *origin))?;
+        let mut views = (self.protocol.rules.get_view()..).take(committee.get_sequencers().len());
+        views.find(|view| committee.get_view_sequencer(*view) == last_leader)
     }
 
     /// Replaces every part that counts views or stakes. The blocks, the executor and the peers continue (E4).
-    fn reset_epoch_state(&mut self) {
+    fn reset_epoch_state(&mut self, last_leader: NodeIndex) {
         self.protocol.view = view::ViewState::new(self.context.clock.get_now_us());
         self.protocol.record_lock_progress(&self.context);
-        self.verifier.reset_epoch();
+        self.verifier.reset_epoch(self.find_resumed_view(last_leader).unwrap_or(0));
         self.protocol.proposals = ProposalStore::default();
         self.heartbeats = Default::default();
         self.timeouts = Default::default();

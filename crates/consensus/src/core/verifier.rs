@@ -31,6 +31,8 @@ pub(super) struct VerifierState {
     /// The sequence and the start of one sync that is running.
     timed_sync: Option<(u64, u64)>,
     last_sync_duration_us: u64,
+    /// This verifier times out of the earlier views at once.
+    first_usable_view: u64,
 }
 
 impl VerifierState {
@@ -45,6 +47,7 @@ impl VerifierState {
             requested_report_view: None,
             timed_sync: None,
             last_sync_duration_us: 0,
+            first_usable_view: 0,
         }
     }
 
@@ -52,7 +55,8 @@ impl VerifierState {
         &self.tips
     }
 
-    pub fn reset_epoch(&mut self) {
+    pub fn reset_epoch(&mut self, first_usable_view: u64) {
+        self.first_usable_view = first_usable_view;
         self.reset_view();
         self.tips.clear();
     }
@@ -420,6 +424,7 @@ impl Core {
             || self.verifier.has_blocking_timeouts
             || protocol.has_sequencer_ended(context, view)
             || is_skipped
+            || view < self.verifier.first_usable_view
             || self.equivocation.has_equivocated(sequencer, view)
             || (!context.is_sequencer_live(sequencer) && context.has_live_sequencer());
         if is_view_hopeless {

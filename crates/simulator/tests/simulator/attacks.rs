@@ -201,3 +201,11 @@ fn skip_certificate_from_before_a_starvation_costs_the_honest_sequencer_no_turn(
         batch_delay=never equivocates_batches=yes stream_flood=forged client_flood=no_backlog false_relays=yes";
     require_max_delay(Attack { has_sites: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
 }
+
+#[test]
+fn end_of_an_epoch_gives_the_liars_no_second_rotation() {
+    let strategy = "term=never short_term=never first_proposal=1400 false_proposals=yes envelope_delay=never \
+        credit_claim=unlimited false_reports=own stream_flood=valid client_flood=no_backlog vote_delay=never";
+    let outcome = require_max_delay(Attack { changes_epoch: true, ..create_attack(3, strategy) }, 4 * SECOND);
+    assert_eq!(outcome.epoch, 1);
+}
