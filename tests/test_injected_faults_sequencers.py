@@ -1,4 +1,4 @@
-"""Sequencers that are slow, that censor, or that lie in order to stall the log."""
+"""Sequencers that are slow, that censor, or that lie about their blocks, streams or credits."""
 
 import re
 
@@ -8,10 +8,15 @@ from faulty_cluster import SEQUENCERS, VERIFIERS, check_gap
 from harness.cluster import wait_until
 
 LIAR = SEQUENCERS[1]
+HONEST_SEQUENCERS = [name for name in SEQUENCERS if name != LIAR]
 
 
 def start_cluster(cluster):
     return cluster.start_cluster(stakes=[1] * 4)
+
+
+def read_metrics_text(cluster, name):
+    return cluster.send_raw_request(name, "/metrics")[2].decode()
 
 
 def wait_for_skip(cluster, reason):
@@ -19,7 +24,7 @@ def wait_for_skip(cluster, reason):
     series = re.compile(rf'attestlog_sequencer_skipped{{sequencer="{LIAR}",reason="({reason})"}} 1')
 
     def is_skipped():
-        return series.search(cluster.send_raw_request(VERIFIERS[0], "/metrics")[2].decode())
+        return series.search(read_metrics_text(cluster, VERIFIERS[0]))
 
     wait_until(is_skipped, f"{LIAR} is skipped as {reason}")
     status = cluster.fetch_status(VERIFIERS[0])
@@ -55,6 +60,49 @@ def test_faulty_sequencer_loses_its_turns_while_payments_continue(faulty_cluster
     assert not any("starting a state sync" in cluster.read_output(name) for name in SEQUENCERS)
     if fault == "replay_envelopes":
         assert "is logged already" in cluster.list_reports(VERIFIERS[:1], "invalid_block")[0]["reason"]
+    cluster.check_recovery()
+
+
+def list_blamed_sequencers(cluster):
+    """Returns the sequencers that any verifier skips for a reason that a slow machine cannot cause."""
+    text = "".join(read_metrics_text(cluster, name) for name in VERIFIERS[:4])
+    return set(re.findall(r'attestlog_sequencer_skipped{sequencer="([^"]+)",reason="(?:censoring|lying)"} 1', text))
+
+
+def has_fault_acted(cluster, fault):
+    """Returns whether the liar has logged `fault`, and the honest nodes show its effect, if it leaves one."""
+    output = cluster.read_output(LIAR)
+    has_relayed_report = 'consensus_sent_bytes_total{kind="overdue"}' in read_metrics_text(cluster, VERIFIERS[0])
+    accused_leaders = {int(view) % len(SEQUENCERS) for view in re.findall(r"accused the leader of view (\d+)", output)}
+    has_forged = all("sent a forged envelope" in cluster.read_output(name) for name in HONEST_SEQUENCERS)
+    return {
+        "withhold_batches": "withheld a batch" in output and has_relayed_report,
+        "equivocate_batches": "sent two batches under one number" in output,
+        "flood_batches": "replayed a batch" in output and has_forged,
+        "false_credit": "granted false credit" in output,
+        "accuse_leaders": len(accused_leaders) == len(HONEST_SEQUENCERS) and has_relayed_report,
+    }[fault]
+
+
+@pytest.mark.parametrize(
+    "fault", ["withhold_batches", "equivocate_batches", "flood_batches", "false_credit", "accuse_leaders"]
+)
+def test_lying_origin_keeps_latency_bounded_and_gets_no_honest_leader_listed(faulty_cluster, fault):
+    cluster = start_cluster(faulty_cluster)
+    stop_trickle = cluster.start_trickle()
+    cluster.set_faults([LIAR], sequencer=fault)
+
+    def run_load():
+        # Each client starts with a random origin, so new clients reach the liar after the old ones have left it.
+        report = cluster.start_load(5, "--clients=64", "--envelope-size=1", "--unlinked")()
+        assert report["unresolved_count"] == report["expired_count"] == 0
+        check_gap("longest latency of the load", report["max_ms"] / 1000)
+        assert list_blamed_sequencers(cluster) <= {LIAR}
+        return has_fault_acted(cluster, fault)
+
+    wait_until(run_load, f"{fault} has acted")
+    check_gap("longest latency", stop_trickle())
+    assert not any("starting a state sync" in cluster.read_output(name) for name in SEQUENCERS)
     cluster.check_recovery()
 
 
