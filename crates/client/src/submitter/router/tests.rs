@@ -155,3 +155,16 @@ fn fresh_copies_at_the_others_do_not_bring_an_avoided_sequencer_back() {
     client.deliver_receipt(1, 0);
     assert_eq!(client.send_envelopes(1), [1]);
 }
+
+#[test]
+fn new_envelopes_do_not_take_the_credit_that_a_larger_copy_waits_for() {
+    let mut client = Client::connect(3);
+    client.router.add_envelope(1_000, 10 * WEIGHT, client.now);
+    client.router.record_first_send(3, 1_000);
+    client.now += 400 * MS;
+    assert_eq!(client.send_envelopes(1), [0]);
+    assert_eq!(client.advance_time(100 * MS), [(1, 1_000), (2, 1_000)]);
+    assert!(client.send_envelopes(1).is_empty());
+    client.deliver_receipt(0, 0);
+    assert_eq!(client.advance_time(MS), [(0, 1_000)]);
+}
