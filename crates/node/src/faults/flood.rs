@@ -23,8 +23,8 @@ use crate::shared::Shared;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_QUEUED_BYTES: usize = 256 << 10;
 /// `Flood::Batches` forges for one second in this many. A leader ignores the stream for 5 s after a forgery, so it
-/// examines replays in the rest.
-const FORGERY_PERIOD_SECONDS: u64 = 8;
+/// examines replays in the rest. A multiple of the rotation of four terms would always hit the same leader.
+const FORGERY_PERIOD_SECONDS: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
