@@ -168,3 +168,19 @@ fn new_envelopes_do_not_take_the_credit_that_a_larger_copy_waits_for() {
     client.deliver_receipt(0, 0);
     assert_eq!(client.advance_time(MS), [(0, 1_000)]);
 }
+
+#[test]
+fn one_stall_raises_the_timeout_fourfold() {
+    let mut client = Client::connect(1000);
+    for (request_id, latency_ms) in (0..).zip([10; 400]) {
+        client.send_envelopes(1);
+        client.advance_time(latency_ms * MS);
+        client.deliver_receipt(0, request_id);
+    }
+    client.send_envelopes(1);
+    assert_eq!(client.advance_time(35 * MS).len(), 3);
+    client.advance_time(700 * MS);
+    (0..4).for_each(|index| client.deliver_receipt(index, 400));
+    client.send_envelopes(1);
+    assert_eq!([client.advance_time(149 * MS).len(), client.advance_time(MS).len()], [0, 3]);
+}
