@@ -209,3 +209,31 @@ fn end_of_an_epoch_gives_the_liars_no_second_rotation() {
     let outcome = require_max_delay(Attack { changes_epoch: true, ..create_attack(3, strategy) }, 4 * SECOND);
     assert_eq!(outcome.epoch, 1);
 }
+
+#[test]
+fn lies_about_streams_and_credits_cost_little_and_list_no_honest_sequencer() {
+    let floods = ["forged", "supersets", "sessions", "gaps", "copies", "requests", "expired"];
+    let others = [
+        "batch_delay=never credit_claim=unlimited",
+        "equivocates_batches=yes credit_claim=alternating",
+        "stream_flood=valid bulk_claim=clients",
+        "client_flood=no_backlog false_reports=distinct",
+    ];
+    let strategies =
+        floods.map(|flood| format!("stream_flood={flood}")).into_iter().chain(others.map(String::from));
+    for strategy in strategies {
+        let attack = Attack { duration_us: 11 * SECOND, ..create_attack(1, &strategy) };
+        assert_eq!(require_max_delay(attack, SECOND / 4).deposed_percent, 0, "{strategy}");
+    }
+}
+
+#[test]
+fn liar_cannot_add_the_longest_retry_timeout_to_its_term() {
+    let strategy = "lie_period=8000 probation_terms=1 idle_spacing=480 first_proposal=90 \
+        proposal_targets=blocking_set omits_bodies=yes lock_delay=90 finality_delay=never \
+        handover_delay=never end_term_delay=never reply_delay=40 false_term_ending=yes padding=own \
+        ramps_delay=yes refusal=partly_logged false_reports=distinct batch_delay=10 \
+        equivocates_batches=yes stream_flood=valid bulk_claim=clients client_flood=no_backlog \
+        timeout_delay=290";
+    require_max_delay(Attack { seed: 3, ..create_attack(1, strategy) }, SECOND);
+}
