@@ -13,6 +13,7 @@ use attestlog_types::wire::CatchUpProgress;
 use crate::backfill::Backfill;
 use crate::coverage::RangeAtRisk;
 use crate::history_guard::HistoryGuard;
+use crate::readiness::HoldingsSurvey;
 use crate::requests::Requests;
 use crate::state_sync::StateSync;
 use crate::{SyncReply, SyncRequest};
@@ -171,6 +172,11 @@ impl CatchUp {
     /// Returns the final heights that too few nodes hold, or `None` while that is unknown.
     pub fn get_ranges_at_risk(&self) -> Option<&[RangeAtRisk]> {
         self.guard.get_ranges_at_risk()
+    }
+
+    /// Returns what the nodes have stated about their logs, or `None` while that is unknown.
+    pub fn get_holdings_survey(&self) -> Option<Arc<HoldingsSurvey>> {
+        self.guard.get_survey()
     }
 
     /// Returns `None` while nothing is being downloaded.

@@ -21,6 +21,8 @@ pub(crate) struct Coverage {
     archive_count: u64,
     /// The nodes that are meant to store the heights even after the verifiers have pruned them.
     keeper_count: u64,
+    /// The holders that `list_kept_ranges` expects to keep the heights.
+    lasting_count: u64,
 }
 
 type SelectCounter = fn(&mut Coverage) -> &mut u64;
@@ -45,6 +47,16 @@ impl Coverage {
         self.archive_count > 0 || self.holder_count >= MIN_PRUNED_COPY_COUNT
     }
 
+    /// Whether the heights need no copy outside the committee. With `is_permanent`, one that is about to be pruned
+    /// does not replace such a copy.
+    pub fn is_self_sufficient(&self, committee: &Committee, is_permanent: bool) -> bool {
+        let is_held = self.holder_count > 0 && !(is_permanent && self.is_pruned(committee));
+        self.archive_count > 0
+            || is_majority(committee, self.accepting_stake)
+            || self.lasting_count >= self.keeper_count.clamp(1, MIN_PRUNED_COPY_COUNT)
+            || (self.keeper_count == 0 && is_held)
+    }
+
     fn find_shortage(&self, committee: &Committee) -> Option<Shortage> {
         let total_stake = committee.get_total_stake();
         let can_majority_keep = is_majority(committee, total_stake - self.expired_stake);
@@ -57,6 +69,36 @@ impl Coverage {
                 Some(Shortage::Minority { holding_stake: self.holding_stake, total_stake })
             }
             _ => Some(Shortage::SingleCopy),
+        }
+    }
+}
+
+/// Whether the node never discards a block: it has no retention, or archives what it prunes.
+pub(crate) fn is_permanent_keeper(stated: &Holdings) -> bool {
+    !stated.has_retention || !stated.archived_ranges.is_empty()
+}
+
+/// Returns the held heights that a node with `role` is meant to store after the verifiers have pruned them.
+pub(crate) fn list_kept_ranges(role: Option<Role>, stated: &Holdings) -> Vec<RangeInclusive<u64>> {
+    match role {
+        _ if is_permanent_keeper(stated) => stated.held_ranges.clone(),
+        Some(Role::Observer) => subtract_ranges(stated.held_ranges.clone(), [1..=stated.expired_height]),
+        _ => Vec::new(),
+    }
+}
+
+/// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts
+/// as holding the blocks that followed it, up to `last_height`.
+pub(crate) fn extend_current_holdings(
+    holdings: &mut BTreeMap<NodeIndex, Holdings>,
+    last_height: u64,
+    current_timestamp_us: u64,
+) {
+    for stated in holdings.values_mut() {
+        if stated.final_timestamp_us >= current_timestamp_us
+            && let Some(range) = stated.held_ranges.last_mut().filter(|it| *it.end() == stated.durable_height)
+        {
+            *range = *range.start()..=last_height.max(*range.end());
         }
     }
 }
@@ -83,6 +125,7 @@ pub(crate) fn compute_coverage(
         let stake = committee.get_stake(node);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holder_count, 1);
+        add_ranges(&list_kept_ranges(committee.find_role(node), stated), |sum| &mut sum.lasting_count, 1);
         add_ranges(&stated.archived_ranges, |sum| &mut sum.archive_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&[1..=stated.expired_height], |sum| &mut sum.expired_stake, stake);
@@ -164,8 +207,7 @@ pub fn describe_ranges_at_risk(ranges: &[RangeAtRisk]) -> Option<String> {
 /// Returns the heights up to `last_height` that too few of `holdings` store, ascending, except those whose loss
 /// `own_node` has accepted. `holdings` must be well formed.
 ///
-/// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts
-/// as holding the blocks that followed it.
+/// `current_timestamp_us` is that of `extend_current_holdings`.
 pub fn list_ranges_at_risk(
     committee: &Committee,
     mut holdings: BTreeMap<NodeIndex, Holdings>,
@@ -175,13 +217,7 @@ pub fn list_ranges_at_risk(
 ) -> Vec<RangeAtRisk> {
     let own = own_node.and_then(|node| holdings.get(&node));
     let accepted_losses = own.map(|own| own.accepted_losses.clone()).unwrap_or_default();
-    for stated in holdings.values_mut() {
-        if stated.final_timestamp_us >= current_timestamp_us
-            && let Some(range) = stated.held_ranges.last_mut().filter(|it| *it.end() == stated.durable_height)
-        {
-            *range = *range.start()..=last_height.max(*range.end());
-        }
-    }
+    extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
     let mut ranges: Vec<RangeAtRisk> = Vec::new();
     for (heights, coverage) in compute_coverage(committee, &holdings, own_node, last_height) {
         let Some(shortage) = coverage.find_shortage(committee) else { continue };

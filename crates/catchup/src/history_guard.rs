@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use attestlog_replica::Replica;
 use attestlog_types::holdings::{Holdings, has_overlap};
@@ -15,6 +16,7 @@ use borsh::BorshSerialize;
 
 use crate::Output;
 use crate::coverage::{Coverage, RangeAtRisk, compute_coverage, list_ranges_at_risk};
+use crate::readiness::HoldingsSurvey;
 use crate::statements::{HoldingStatement, StatementPoll};
 
 const ASSESSMENT_INTERVAL_US: u64 = 250_000;
@@ -32,6 +34,8 @@ pub(crate) struct HistoryGuard {
     /// `None` while unknown.
     ranges_at_risk: Option<Vec<RangeAtRisk>>,
     is_backfill_urgent: bool,
+    /// The statements of the last assessment, once every peer has had time to answer.
+    survey: Option<Arc<HoldingsSurvey>>,
 }
 
 impl HistoryGuard {
@@ -43,6 +47,7 @@ impl HistoryGuard {
             next_assessment_us: 0,
             ranges_at_risk: None,
             is_backfill_urgent: false,
+            survey: None,
         }
     }
 
@@ -63,9 +68,13 @@ impl HistoryGuard {
         self.ranges_at_risk.as_deref()
     }
 
+    pub fn get_survey(&self) -> Option<Arc<HoldingsSurvey>> {
+        self.survey.clone()
+    }
+
     /// Call it when the node's final height jumps, which the last assessment does not cover.
     pub fn reset_assessment(&mut self) {
-        (self.ranges_at_risk, self.next_assessment_us) = (None, 0);
+        (self.ranges_at_risk, self.survey, self.next_assessment_us) = (None, None, 0);
     }
 
     /// Returns the peers that state that they hold any of `heights`, in ascending order.
@@ -145,6 +154,8 @@ impl HistoryGuard {
         }
 
         let current_us = own.final_timestamp_us.saturating_sub(self.poll.get_validity_us() + MAX_LAG_US);
+        self.survey = is_round_complete
+            .then(|| Arc::new(HoldingsSurvey::new(holdings.clone(), own.durable_height, current_us)));
         let ranges = list_ranges_at_risk(committee, holdings, Some(node), own.durable_height, current_us);
         self.is_backfill_urgent = self.is_checking
             || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use attestlog_types::epoch::{EpochConfig, Member, Readiness, SignedProposal, check_readiness};
+use attestlog_types::epoch::{EpochConfig, Readiness, SignedProposal, check_readiness};
 use attestlog_types::wire::encode_frame;
 use attestlog_types::{Action, Envelope, Hash, Operation, SigningKey, compute_attachment_hash};
 use futures_util::future::join_all;
@@ -22,8 +22,7 @@ pub struct ReadinessSurvey {
 }
 
 impl ReadinessSurvey {
-    /// Beyond the ledger's rule, this waits for every member with a new key, so that a change never counts on a
-    /// node that does not run.
+    /// Applies the ledger's rule, and adds none.
     pub async fn collect(reader: &Reader, current: &EpochConfig, scheduled: &EpochConfig) -> Self {
         let (reader, config_hash) = (reader.with_timeout(READINESS_TIMEOUT), scheduled.compute_hash());
         let replies = join_all(scheduled.nodes.iter().map(|member| reader.read_readiness(member))).await;
@@ -41,12 +40,13 @@ impl ReadinessSurvey {
             };
             unready.insert(member.name.clone(), cause);
         }
-        let describe_unready =
-            |member: &Member| Some(format!("{} is not ready: {}", member.name, unready.get(&member.name)?));
-        let verdict = match scheduled.iter_new_keys(current).find_map(describe_unready) {
-            Some(cause) => Err(cause),
-            None => check_readiness(scheduled, &statements, time_us).map_err(|error| error.to_string()),
-        };
+        let verdict = check_readiness(current, scheduled, &statements, time_us).map_err(|error| {
+            let mut members = scheduled.iter_new_keys(current).chain(&scheduled.nodes);
+            match members.find_map(|member| unready.get_key_value(&member.name)) {
+                Some((name, cause)) => format!("{error}; {name} is not ready: {cause}"),
+                None => error.to_string(),
+            }
+        });
         Self { unready, verdict: verdict.map(|()| statements) }
     }
 }

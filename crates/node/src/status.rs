@@ -30,6 +30,7 @@ pub struct StatusBoard {
     pub catch_up: Option<CatchUpProgress>,
     /// False while unknown.
     pub is_history_safe: bool,
+    pub holdings_survey: Option<std::sync::Arc<attestlog_catchup::HoldingsSurvey>>,
     pub finality_latency_us: u64,
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.

@@ -141,6 +141,8 @@ fn change_waits_for_recent_statements_of_enough_new_members() {
     let cases = [
         (select_statements(&[0, 1, 2, 3, 3, 6, 7]), "stake 4 of 6 is ready"),
         (select_statements(&[0, 1, 2, 3, 4, 6, 6]), "1 sequencers are ready"),
+        (select_statements(&[0, 1, 2, 3, 4, 6, 7, 8]), "verifier-5 has a new key"),
+        (select_statements(&[0, 1, 2, 3, 4, 5, 6, 8]), "sequencer-1 has a new key"),
         (without_history, "stake 3 of 6 holds the retained log"),
         (keys.sign_readiness(config, NOW_US - MAX_READINESS_AGE_US - 1), "stake 0 of 6"),
         (keys.sign_readiness(&config.create_successor(), NOW_US), "verifier-0 has an invalid signature"),
@@ -154,7 +156,10 @@ fn change_waits_for_recent_statements_of_enough_new_members() {
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
         assert_eq!(state.current.epoch, 0);
     }
-    assert_eq!(state.activate_change(&select_statements(&[0, 1, 2, 3, 4, 6, 8]), NOW_US), Ok(()));
+    let mut same_keys =
+        EpochState { current: EpochConfig { epoch: 0, ..config.clone() }.into(), ..state.clone() };
+    assert_eq!(same_keys.activate_change(&select_statements(&[0, 1, 2, 3, 4, 6, 8]), NOW_US), Ok(()));
+    assert_eq!(state.activate_change(&all, NOW_US), Ok(()));
     assert_eq!((&*state.current, &state.scheduled), (config, &None));
     fixture.check_refusal(&signed, "stale epoch");
 }

@@ -9,7 +9,7 @@ use attestlog_types::epoch::{EpochConfig, Member, MemberAddresses};
 use attestlog_types::{PublicKey, Role};
 use clap::Args;
 
-use crate::setup::{NODE_NAME_RULE, PORTS_PER_NODE, create_node_addresses, is_valid_node_name, parse_role};
+use crate::setup::{PORTS_PER_NODE, create_node_addresses, parse_role};
 
 #[derive(Args, Default)]
 pub struct Changes {
@@ -95,7 +95,6 @@ impl Changes {
             config.nodes.retain(|node| node.id != id);
         }
         for NewNode { name, role, stake, public_key, site, addresses } in &self.add {
-            ensure!(is_valid_node_name(name), "the name {name:?} {NODE_NAME_RULE}");
             let stake = stake.unwrap_or((*role == Role::Verifier).into());
             let member = config.add_member(name, *role, stake, *public_key);
             (member.site, member.addresses) = (site.clone(), Some(addresses.clone()));

@@ -1,11 +1,10 @@
 //! The proposal file, and the checks that an operator can make without the cluster.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use attestlog_config::ClusterDirectory;
-use attestlog_types::epoch::{EpochChain, EpochError, EpochProof, EpochProposal, EpochState};
+use attestlog_types::epoch::{EpochChain, EpochProof, EpochProposal, EpochState};
 use attestlog_types::wire::encode_frame;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +42,7 @@ impl ProposalFile {
     }
 }
 
-/// Applies the ledger's checks, and those that need earlier epochs or the addresses of `directory`.
+/// Applies the checks of the ledger and of the members early, with the addresses of `directory`.
 pub fn check_proposal(
     directory: &ClusterDirectory,
     epochs: &EpochChain,
@@ -51,25 +50,11 @@ pub fn check_proposal(
     proposal: &EpochProposal,
 ) -> Result<()> {
     state.check_proposal(epochs.get_genesis(), proposal)?;
-    let (config, current) = (&proposal.config, &state.current);
-    let create_error = |message| Err(EpochError::InvalidConfig(message).into());
-    for node in config.iter_new_keys(current) {
-        let mut earlier_nodes = epochs.get_committees().iter().flat_map(|it| &it.get_config().nodes);
-        if let Some(owner) = earlier_nodes.find(|earlier| earlier.public_key == node.public_key) {
-            return create_error(format!("duplicate key: {} has a retired key of {}", node.name, owner.name));
-        }
-        if epochs.find_member_by_name(&node.name).is_some_and(|earlier| earlier.id != node.id) {
-            return create_error(format!("{} is the name of a node that has left", node.name));
-        }
-    }
-    let (addresses, mut owners) = (directory.load_addresses()?, BTreeMap::new());
-    for node in &config.nodes {
-        let configured = addresses.nodes.get(&node.name).filter(|_| current.find_member(node.id).is_some());
-        for address in configured.or(node.addresses.as_ref()).iter().flat_map(|it| it.list_addresses()) {
-            if let Some(owner) = owners.insert(address.clone(), &node.name) {
-                return create_error(format!("{owner} and {} both use {address}", node.name));
-            }
-        }
-    }
-    Ok(())
+    epochs.check_successor(&proposal.config)?;
+    let addresses = directory.load_addresses()?;
+    Ok(proposal.config.check_distinct_addresses(|node| {
+        let configured =
+            addresses.nodes.get(&node.name).filter(|_| state.current.find_member(node.id).is_some());
+        configured.or(node.addresses.as_ref())
+    })?)
 }

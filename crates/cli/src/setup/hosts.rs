@@ -7,9 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
 use attestlog_config::{GATEWAY_NAME, is_host_name};
+use attestlog_types::epoch::{NODE_NAME_RULE, is_valid_node_name};
 use attestlog_types::{PublicKey, Role};
 
-use super::plan::{GatewayPlan, NODE_NAME_RULE, NodePlan, PORTS_PER_NODE, get_role_name, is_valid_node_name};
+use super::plan::{GatewayPlan, NodePlan, PORTS_PER_NODE, get_role_name};
 
 const DEFAULT_GATEWAY_HOST: &str = "127.0.0.1";
 

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
 use attestlog_types::PublicKey;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::epoch::{NODE_NAME_RULE, is_valid_node_name};
 use clap::Args;
 use serde_json::json;
 
@@ -22,8 +23,8 @@ use crate::output::{print_json, print_line};
 pub use first_disk::{check_node_is_initialized, initialize_node, is_node_initialized};
 pub use genesis::GenesisArguments;
 pub use plan::{
-    CLIENT_TOKEN_NAME, ClusterPlan, GatewayPlan, NODE_NAME_RULE, NodePlan, PORTS_PER_NODE,
-    create_node_addresses, get_role_name, is_valid_node_name, parse_role, write_cluster,
+    CLIENT_TOKEN_NAME, ClusterPlan, GatewayPlan, NodePlan, PORTS_PER_NODE, create_node_addresses,
+    get_role_name, parse_role, write_cluster,
 };
 use secrets::SecretSource;
 pub use summary::GenesisSummary;

@@ -19,8 +19,6 @@ use super::secrets::SecretSource;
 /// The peer, client and HTTP ports, in this order.
 pub const PORTS_PER_NODE: u16 = 3;
 pub const OPERATOR_NAME: &str = "operator";
-pub const NODE_NAME_RULE: &str =
-    "must be 1 to 64 letters, digits or hyphens, other than gateway and operator";
 pub const CLIENT_TOKEN_NAME: &str = "client";
 /// A faulty node can reuse a token that it receives, so these exclude `submit`.
 const NODE_TOKEN_SCOPES: &[Scope] = &[Scope::Read, Scope::Relay];
@@ -63,12 +61,6 @@ pub struct GatewayPlan {
     pub address: String,
     pub public_key: Option<PublicKey>,
     pub worker_threads: Option<NonZeroUsize>,
-}
-
-pub fn is_valid_node_name(name: &str) -> bool {
-    (1..=64).contains(&name.len())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
-        && ![GATEWAY_NAME, OPERATOR_NAME].contains(&name)
 }
 
 pub fn get_role_name(role: Role) -> &'static str {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use attestlog_catchup::HoldingsSurvey;
 use attestlog_driver::{DriverEvent, select_epoch_proofs};
 use attestlog_storage::LogReader;
 use attestlog_types::Membership;
@@ -28,6 +29,10 @@ pub(super) fn load_membership(machine: &Machine, world: &World, reader: &LogRead
 }
 
 impl NodeRuntime {
+    pub(crate) fn get_holdings_survey(&self) -> Option<Arc<HoldingsSurvey>> {
+        self.workers.catch_up.get_holdings_survey()
+    }
+
     /// Asks random processes for proofs if no block has become final since the last poll.
     pub(super) fn poll_epoch_proofs(&mut self, machine: &Machine, world: &mut World) {
         let (epoch, height) = (self.replica.get_committee().epoch, self.replica.chain.get_head().height);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::state::compute_next_epoch_hash;
-use super::{Checkpoint, EpochConfig, Member};
+use super::{Checkpoint, EpochConfig, EpochError, Member, NODE_NAME_RULE, is_valid_node_name};
 use crate::{Certificate, Committee, FinalityProof, Genesis, Hash, Header, NodeIndex, VerifyError};
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -152,6 +152,29 @@ impl EpochChain {
         proofs: impl IntoIterator<Item = impl Into<Arc<EpochProof>>>,
     ) -> Result<(), VerifyError> {
         proofs.into_iter().try_for_each(|proof| self.append_proof(proof).map(drop))
+    }
+
+    /// Checks what the ledger's state cannot show about the next epoch's `config`. Every member does so before it
+    /// states its readiness. Unlike a rule of the ledger, this does not change how stored blocks replay.
+    pub fn check_successor(&self, config: &EpochConfig) -> Result<(), EpochError> {
+        let create_error = |message| Err(EpochError::InvalidConfig(message));
+        let current = self.get_latest().get_config();
+        for node @ Member { name, .. } in config.iter_new_keys(current) {
+            let mut earlier_nodes = self.committees.iter().flat_map(|it| &it.get_config().nodes);
+            if let Some(owner) = earlier_nodes.find(|earlier| earlier.public_key == node.public_key) {
+                return create_error(format!("duplicate key: {name} has a retired key of {}", owner.name));
+            }
+            match self.find_member_by_name(name) {
+                Some(earlier) if earlier.id != node.id => {
+                    return create_error(format!("{name} is the name of a node that has left"));
+                }
+                None if !is_valid_node_name(name) => {
+                    return create_error(format!("the name {name:?} {NODE_NAME_RULE}"));
+                }
+                _ => {}
+            }
+        }
+        config.check_distinct_addresses(|node| node.addresses.as_ref())
     }
 
     /// Verifies `certificate` against the committee of its epoch.

@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::EpochLimits;
+use super::{EpochError, EpochLimits};
 use crate::genesis::MAX_NODES;
 use crate::{Domain, GenesisDocument, Hash, NodeIndex, PublicKey, Role};
 
 /// The protocol version of epoch 0.
 pub const INITIAL_PROTOCOL_VERSION: u16 = 2;
+
+pub const NODE_NAME_RULE: &str =
+    "must be 1 to 64 letters, digits or hyphens, other than gateway and operator";
 
 const CONFIG_DOMAIN: Domain = Domain::new("attestlog/2/epoch-config");
 
@@ -145,6 +148,25 @@ impl EpochConfig {
         Ok(())
     }
 
+    /// Fails if `find_addresses` gives two nodes the same address.
+    pub fn check_distinct_addresses<'a>(
+        &'a self,
+        find_addresses: impl Fn(&'a Member) -> Option<&'a MemberAddresses>,
+    ) -> Result<(), EpochError> {
+        let mut owners = BTreeMap::new();
+        for node in &self.nodes {
+            for address in find_addresses(node).into_iter().flat_map(MemberAddresses::list_addresses) {
+                if let Some(owner) = owners.insert(address, &node.name) {
+                    return Err(EpochError::InvalidConfig(format!(
+                        "{owner} and {} both use {address}",
+                        node.name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Checks what must not change between `previous` and this configuration.
     pub(super) fn check_continuity(&self, previous: &Self) -> Result<(), String> {
         let (version, previous_version) = (self.protocol_version, previous.protocol_version);
@@ -206,6 +228,13 @@ impl Member {
             None => Ok(()),
         }
     }
+}
+
+/// The rule for a new node, whose name becomes that of a directory and of a token.
+pub fn is_valid_node_name(name: &str) -> bool {
+    (1..=64).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        && !["gateway", "operator"].contains(&name)
 }
 
 fn is_address(address: &str) -> bool {

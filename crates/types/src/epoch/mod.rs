@@ -14,7 +14,9 @@ pub mod testing;
 
 pub use chain::{EpochChain, EpochProof};
 pub use checkpoint::Checkpoint;
-pub use config::{EpochConfig, INITIAL_PROTOCOL_VERSION, Member, MemberAddresses};
+pub use config::{
+    EpochConfig, INITIAL_PROTOCOL_VERSION, Member, MemberAddresses, NODE_NAME_RULE, is_valid_node_name,
+};
 pub use error::EpochError;
 pub use limits::EpochLimits;
 pub use proposal::{EpochProposal, KeySignature, SignedProposal};

@@ -11,13 +11,16 @@ use crate::{Domain, Hash, NodeIndex, Role, Signature, SigningKey};
 /// How far a statement's `timestamp_us` may lie from that of the boundary.
 pub const MAX_READINESS_AGE_US: u64 = 30_000_000;
 
-const READINESS_DOMAIN: Domain = Domain::new("attestlog/2/readiness");
+const READINESS_DOMAIN: Domain = Domain::new("attestlog/2/takeover");
+/// No node signs in this domain, so `check_stored_readiness` accepts only activations that a log already holds.
+const STORED_READINESS_DOMAIN: Domain = Domain::new("attestlog/2/readiness");
 const MAX_CACHED_SIGNATURES: usize = 1 << 16;
 
 /// It affects only the cost of `check_readiness`, never its result.
 static SIGNATURE_CACHE: Mutex<SignatureCache> = Mutex::new(SignatureCache::new());
 
-/// States that `node` has the final state, speaks the scheduled protocol version and holds its scheduled key.
+/// States that `node` has the final state, speaks the scheduled protocol version and holds its scheduled key, that
+/// the configuration reuses nothing of an earlier epoch, and that no block depends on a node that leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Readiness {
     pub node: NodeIndex,
@@ -38,26 +41,26 @@ impl Readiness {
         holds_history: bool,
     ) -> Self {
         let unsigned = Self { node, timestamp_us, holds_history, signature: Signature([0; 64]) };
-        Self { signature: key.sign_digest(&unsigned.compute_digest(config_hash)), ..unsigned }
+        Self {
+            signature: key.sign_digest(&unsigned.compute_digest(&READINESS_DOMAIN, config_hash)),
+            ..unsigned
+        }
     }
 
     /// Returns whether this statement counts for `member` in a boundary with `timestamp_us`.
     pub fn is_valid(&self, config_hash: &Hash, member: &Member, timestamp_us: u64) -> bool {
+        let digest = self.compute_digest(&READINESS_DOMAIN, config_hash);
         self.node == member.id
             && self.is_recent(timestamp_us)
-            && self.has_valid_signature(config_hash, member)
+            && member.public_key.verify_digest(&digest, &self.signature).is_ok()
     }
 
     fn is_recent(&self, timestamp_us: u64) -> bool {
         self.timestamp_us.abs_diff(timestamp_us) <= MAX_READINESS_AGE_US
     }
 
-    fn has_valid_signature(&self, config_hash: &Hash, member: &Member) -> bool {
-        member.public_key.verify_digest(&self.compute_digest(config_hash), &self.signature).is_ok()
-    }
-
-    fn compute_digest(&self, config_hash: &Hash) -> Hash {
-        READINESS_DOMAIN.hash_value(&(config_hash, self.node, self.timestamp_us, self.holds_history))
+    fn compute_digest(&self, domain: &Domain, config_hash: &Hash) -> Hash {
+        domain.hash_value(&(config_hash, self.node, self.timestamp_us, self.holds_history))
     }
 }
 
@@ -78,8 +81,26 @@ impl SignatureCache {
         }
     }
 
-    fn verify_statement(&mut self, statement: &Readiness, config_hash: &Hash, member: &Member) -> bool {
-        let entry = (statement.compute_digest(config_hash), statement.signature.0);
+    /// Fails at the first invalid signature.
+    fn verify_statements<'a>(
+        &mut self,
+        domain: &Domain,
+        config: &EpochConfig,
+        statements: impl IntoIterator<Item = (&'a Member, &'a Readiness)>,
+    ) -> Result<(), EpochError> {
+        let config_hash = config.compute_hash();
+        for (member, statement) in statements {
+            let digest = statement.compute_digest(domain, &config_hash);
+            if !self.verify_signature(member, digest, &statement.signature) {
+                let cause = format!("the statement of {} has an invalid signature", member.name);
+                return Err(EpochError::MembersNotReady(cause));
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_signature(&mut self, member: &Member, digest: Hash, signature: &Signature) -> bool {
+        let entry = (digest, signature.0);
         if self.entries.contains(&entry) {
             return true;
         }
@@ -87,7 +108,7 @@ impl SignatureCache {
         {
             self.check_count += 1;
         }
-        if !statement.has_valid_signature(config_hash, member) {
+        if member.public_key.verify_digest(&digest, signature).is_err() {
             return false;
         }
         if self.entries.len() == MAX_CACHED_SIGNATURES {
@@ -98,50 +119,72 @@ impl SignatureCache {
     }
 }
 
-/// Checks that `statements` let a block with `timestamp_us` hand over to `config`. Old ones do not count.
+/// Checks that `statements` let a block with `timestamp_us` hand over from `current` to `config`. Old ones do not count.
 ///
 /// Any signer can cause this call. It checks no signature unless the statements would suffice, checks each valid
 /// one once in a process, and fails at the first invalid one.
 pub fn check_readiness(
+    current: &EpochConfig,
     config: &EpochConfig,
     statements: &[Readiness],
     timestamp_us: u64,
 ) -> Result<(), EpochError> {
     let mut cache = SIGNATURE_CACHE.lock().unwrap_or_else(PoisonError::into_inner);
-    check_readiness_with_cache(config, statements, timestamp_us, &mut cache)
+    check_readiness_with_cache(current, config, statements, timestamp_us, &mut cache)
 }
 
 fn check_readiness_with_cache(
+    current: &EpochConfig,
     config: &EpochConfig,
     statements: &[Readiness],
     timestamp_us: u64,
     cache: &mut SignatureCache,
 ) -> Result<(), EpochError> {
-    let counted_statements = select_sufficient_statements(config, statements, timestamp_us)?;
-    let config_hash = config.compute_hash();
-    for (member, statement) in counted_statements {
-        if !cache.verify_statement(statement, &config_hash, member) {
-            let cause = format!("the statement of {} has an invalid signature", member.name);
+    let recent_statements = index_recent_statements(statements, timestamp_us);
+    let mut counted_statements = select_sufficient_statements(config, &recent_statements)?;
+    // A new verifier that misses the boundary is amnesiac, and so is faulty stake from the epoch's first block on.
+    for member in config.iter_new_keys(current) {
+        let Some(statement) = recent_statements.get(&member.id) else {
+            let cause = format!("{} has a new key, and has not stated that it is ready", member.name);
             return Err(EpochError::MembersNotReady(cause));
-        }
+        };
+        counted_statements.push((member, statement));
     }
-    Ok(())
+    cache.verify_statements(&READINESS_DOMAIN, config, counted_statements)
 }
 
-/// Returns the recent statements of verifiers and sequencers if they suffice, without checking a signature.
+/// The rule for statements in `STORED_READINESS_DOMAIN`, under which the activations in older logs replay.
+pub(super) fn check_stored_readiness(
+    config: &EpochConfig,
+    statements: &[Readiness],
+    timestamp_us: u64,
+) -> Result<(), EpochError> {
+    let counted_statements =
+        select_sufficient_statements(config, &index_recent_statements(statements, timestamp_us))?;
+    let mut cache = SIGNATURE_CACHE.lock().unwrap_or_else(PoisonError::into_inner);
+    cache.verify_statements(&STORED_READINESS_DOMAIN, config, counted_statements)
+}
+
+/// Only a node's last statement counts.
+fn index_recent_statements(statements: &[Readiness], timestamp_us: u64) -> BTreeMap<NodeIndex, &Readiness> {
+    let mut by_node = BTreeMap::new();
+    by_node.extend(statements.iter().map(|statement| (statement.node, statement)));
+    by_node.retain(|_, statement| statement.is_recent(timestamp_us));
+    by_node
+}
+
+/// Returns the statements of verifiers and sequencers if they suffice, without checking a signature.
 fn select_sufficient_statements<'a>(
     config: &'a EpochConfig,
-    statements: &'a [Readiness],
-    timestamp_us: u64,
+    statements: &BTreeMap<NodeIndex, &'a Readiness>,
 ) -> Result<Vec<(&'a Member, &'a Readiness)>, EpochError> {
-    let by_node: BTreeMap<_, _> = statements.iter().map(|statement| (statement.node, statement)).collect();
     let (mut ready_stake, mut history_stake) = (0, 0);
     let (mut sequencer_count, mut ready_sequencer_count) = (0, 0);
     let (mut counted_statements, mut unready_names) = (Vec::new(), Vec::new());
     for member in config.nodes.iter().filter(|member| member.role != Role::Observer) {
         let is_sequencer = member.role == Role::Sequencer;
         sequencer_count += usize::from(is_sequencer);
-        match by_node.get(&member.id).filter(|it| it.is_recent(timestamp_us)) {
+        match statements.get(&member.id) {
             Some(statement) => {
                 counted_statements.push((member, *statement));
                 ready_stake += u128::from(member.stake);
@@ -173,6 +216,7 @@ fn select_sufficient_statements<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::epoch::EpochState;
     use crate::epoch::testing::TestKeys;
     use crate::testing::TestCluster;
 
@@ -183,7 +227,7 @@ mod tests {
         let statements = TestKeys::new(&cluster).sign_readiness(&config, 0);
         let mut cache = SignatureCache::new();
         let mut check_statements = |statements: &[Readiness]| {
-            let result = check_readiness_with_cache(&config, statements, 0, &mut cache);
+            let result = check_readiness_with_cache(&config, &config, statements, 0, &mut cache);
             (result.is_ok(), std::mem::take(&mut cache.check_count))
         };
         let forge_statement = |index: usize| {
@@ -198,5 +242,28 @@ mod tests {
             assert_eq!(check_statements(&forge_statement(index)), (false, 1));
         }
         assert_eq!(check_statements(&statements), (true, 1));
+    }
+
+    #[test]
+    fn stored_activation_needs_no_new_key_and_no_current_statement_passes_for_one() {
+        let cluster = TestCluster::new(&[1; 5], 2, 1);
+        let (current, mut keys) = (cluster.committee.get_config(), TestKeys::new(&cluster));
+        let mut config = current.create_successor();
+        config.add_member("verifier-5", Role::Verifier, 1, keys.add_key("verifier-5"));
+        let mut statements = keys.sign_readiness(&config, 0);
+        statements.pop();
+        let state = EpochState {
+            scheduled: Some(config.clone().into()),
+            ..EpochState::from_genesis(&cluster.genesis)
+        };
+        let error = state.clone().activate_change(&statements, 0).unwrap_err();
+        assert!(error.to_string().contains("verifier-5 has a new key"), "{error}");
+
+        for (statement, member) in statements.iter_mut().zip(&config.nodes) {
+            let fields = (config.compute_hash(), member.id, 0u64, true);
+            let digest = Domain::new("attestlog/2/readiness").hash_value(&fields);
+            statement.signature = keys.get_key(&member.public_key).sign_digest(&digest);
+        }
+        assert_eq!(state.clone().activate_change(&statements, 0), Ok(()));
     }
 }

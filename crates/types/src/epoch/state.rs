@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::readiness::check_stored_readiness;
 use super::{EpochConfig, EpochError, EpochProposal, Readiness, SignedProposal, check_readiness};
 use crate::{Action, DecodeError, Domain, Genesis, Hash};
 
@@ -130,7 +131,9 @@ impl EpochState {
     /// Makes the block with `timestamp_us` a boundary.
     pub fn activate_change(&mut self, statements: &[Readiness], timestamp_us: u64) -> Result<(), EpochError> {
         let scheduled = self.scheduled.clone().ok_or(EpochError::NoScheduledChange)?;
-        check_readiness(&scheduled, statements, timestamp_us)?;
+        check_readiness(&self.current, &scheduled, statements, timestamp_us).or_else(|error| {
+            check_stored_readiness(&scheduled, statements, timestamp_us).map_err(|_| error)
+        })?;
         (self.current, self.scheduled, self.cancel_count) = (scheduled, None, 0);
         Ok(())
     }

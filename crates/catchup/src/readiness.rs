@@ -1,0 +1,193 @@
+//! A member's conditions for the scheduled epoch. The ledger activates it only with the statements of five sixths of
+//! the new stake, so correct members enforce what no block can show, such as which node holds which blocks.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use attestlog_replica::Replica;
+use attestlog_types::epoch::{EpochConfig, Readiness};
+use attestlog_types::holdings::{Holdings, subtract_ranges};
+use attestlog_types::protocol_version::{get_latest_version, get_supported_versions};
+use attestlog_types::{Committee, NodeIndex, PublicKey, Role, SigningKey};
+
+use crate::coverage::{compute_coverage, extend_current_holdings, is_permanent_keeper, list_kept_ranges};
+
+/// From the node's status.
+pub struct MemberHealth {
+    pub is_ready: bool,
+    pub is_voting: bool,
+    pub problem: Option<String>,
+}
+
+/// Which of the heights up to `last_height` each reachable node holds.
+pub struct HoldingsSurvey {
+    holdings: BTreeMap<NodeIndex, Holdings>,
+    last_height: u64,
+}
+
+impl HoldingsSurvey {
+    /// `holdings` must be well formed. A node whose final block is older than `current_timestamp_us` lags.
+    pub fn new(
+        mut holdings: BTreeMap<NodeIndex, Holdings>,
+        last_height: u64,
+        current_timestamp_us: u64,
+    ) -> Self {
+        extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
+        Self { holdings, last_height }
+    }
+
+    /// Fails while a node that `scheduled` removes from `current` keeps heights that the others do not yet keep.
+    ///
+    /// An observer that does not answer is assumed to keep every height, because it may only be restarting.
+    pub fn check_handover(&self, current: &Committee, scheduled: &Arc<EpochConfig>) -> Result<(), String> {
+        let next = Committee::new(scheduled.clone(), *current.get_base_header());
+        let mut remaining = self.holdings.clone();
+        remaining.retain(|node, _| next.is_member(*node));
+        let coverage = compute_coverage(&next, &remaining, None, self.last_height);
+        for (node, member) in current.iter_members().filter(|(node, _)| !next.is_member(*node)) {
+            let (kept_ranges, is_permanent) = match self.holdings.get(&node) {
+                Some(stated) => {
+                    let ranges = list_kept_ranges(Some(member.role), stated);
+                    ([ranges, stated.archived_ranges.clone()].concat(), is_permanent_keeper(stated))
+                }
+                None if member.role == Role::Observer => (vec![1..=self.last_height], true),
+                None => continue,
+            };
+            let safe_ranges = coverage.iter().filter(|(_, it)| it.is_self_sufficient(&next, is_permanent));
+            let excluded = safe_ranges
+                .map(|(heights, _)| heights.clone())
+                .chain([0..=0, self.last_height + 1..=u64::MAX]);
+            let ranges = subtract_ranges(kept_ranges, excluded);
+            if let Some((first, last)) = ranges.first().zip(ranges.last()) {
+                return Err(describe_dependency(&member.name, *first.start()..=*last.end()));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_dependency(name: &str, heights: RangeInclusive<u64>) -> String {
+    format!(
+        "heights {} to {} are not safe without {name}; keep it running until the next epoch's observers have \
+         backfilled them, or give them up with `attestlog accept-loss`",
+        heights.start(),
+        heights.end()
+    )
+}
+
+/// Returns `None` if no change is scheduled, and otherwise the statement of `replica` or why there is none.
+///
+/// `load_key` returns the private key of the node's scheduled public key.
+pub fn state_readiness(
+    replica: &Replica,
+    health: MemberHealth,
+    survey: Option<&HoldingsSurvey>,
+    load_key: impl FnOnce(&PublicKey) -> Result<SigningKey, String>,
+) -> Option<Result<Readiness, String>> {
+    let membership = replica.get_membership();
+    let (config, epochs) = (membership.scheduled.as_ref()?, &membership.epochs);
+    let sign_statement = || {
+        let member = config.find_member(replica.node).ok_or("it is not a member of the scheduled epoch")?;
+        let version = config.protocol_version;
+        if !get_supported_versions().contains(&version) {
+            let latest_version = get_latest_version();
+            return Err(format!(
+                "its binary lacks protocol version {version}; its latest is {latest_version}"
+            ));
+        }
+        epochs.check_successor(config).map_err(|error| error.to_string())?;
+        let key = load_key(&member.public_key)?;
+        if !health.is_ready || (!health.is_voting && membership.committee.is_verifier(member.id)) {
+            return Err(health.problem.unwrap_or("it is catching up".into()));
+        }
+        if epochs.get_latest().get_nodes().any(|node| config.find_member(node).is_none()) {
+            let survey = survey.ok_or("it does not know yet which blocks its peers hold")?;
+            survey.check_handover(epochs.get_latest(), config)?;
+        }
+        let holds_history = replica.chain.get_reader().count_missing_blocks() == 0;
+        let timestamp_us = replica.chain.get_head().timestamp_us;
+        Ok(Readiness::sign(&config.compute_hash(), member.id, &key, timestamp_us, holds_history))
+    };
+    Some(sign_statement())
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{TestCluster, derive_test_key};
+
+    use super::*;
+
+    const LEAVING: [NodeIndex; 2] = [5, 6];
+
+    fn hold_from(first_height: u64, expired_height: Option<u64>) -> Holdings {
+        Holdings {
+            durable_height: 100,
+            held_ranges: vec![first_height..=100],
+            has_retention: expired_height.is_some(),
+            expired_height: expired_height.unwrap_or(0),
+            ..Holdings::default()
+        }
+    }
+
+    /// Verifiers 0 to 3 and sequencer 4 prune up to height 60, and observers 5 and 6 hold everything, unless `edits`
+    /// say otherwise. The change removes `removed`, and adds `added_count` observers from id 7 on.
+    fn check_change(
+        removed: &[NodeIndex],
+        added_count: u16,
+        edits: &[(NodeIndex, Option<Holdings>)],
+    ) -> Result<(), String> {
+        let cluster = TestCluster::new(&[1; 4], 1, 1);
+        let add_observers = |config: &EpochConfig, count| {
+            let mut config = config.clone();
+            for _ in 0..count {
+                let name = format!("observer-{}", config.next_node_id);
+                config.add_member(&name, Role::Observer, 0, derive_test_key(&name).get_public_key());
+            }
+            config
+        };
+        let current = add_observers(cluster.committee.get_config(), 2);
+        let mut scheduled = add_observers(&current, added_count);
+        scheduled.nodes.retain(|member| !removed.contains(&member.id));
+        let mut holdings = BTreeMap::from_iter((0..5).map(|node| (node, hold_from(41, Some(60)))));
+        holdings.extend(LEAVING.map(|node| (node, hold_from(1, None))));
+        for (node, stated) in edits {
+            holdings.remove(node);
+            holdings.extend(stated.clone().map(|stated| (*node, stated)));
+        }
+        let current = Committee::new(current.into(), *cluster.genesis.get_header());
+        HoldingsSurvey::new(holdings, 100, u64::MAX).check_handover(&current, &scheduled.into())
+    }
+
+    #[test]
+    fn new_observers_must_hold_what_the_leaving_ones_keep() {
+        let backfill_to = |node, first_height| (node, Some(hold_from(first_height, None)));
+        let message = check_change(&LEAVING, 2, &[backfill_to(7, 1), backfill_to(8, 51)]).unwrap_err();
+        assert!(message.starts_with("heights 1 to 50 are not safe without observer-5"), "{message}");
+        assert_eq!(check_change(&LEAVING, 2, &[backfill_to(7, 1), backfill_to(8, 1)]), Ok(()));
+        assert_eq!(check_change(&LEAVING, 1, &[backfill_to(7, 1)]), Ok(()));
+        assert!(check_change(&LEAVING, 1, &[backfill_to(7, 41), (5, None), (6, None)]).is_err());
+        // The verifiers still hold every block, and would prune while the observer backfills.
+        let mut edits = Vec::from_iter((0..5).map(|node| (node, Some(hold_from(1, Some(0))))));
+        edits.push(backfill_to(7, 90));
+        assert!(check_change(&LEAVING, 1, &edits).is_err());
+    }
+
+    #[test]
+    fn last_keeper_leaves_only_after_an_archive_a_retention_or_an_accepted_loss() {
+        assert_eq!(check_change(&[0, 5], 0, &[(5, None)]), Ok(()));
+        assert!(check_change(&[5], 0, &[(6, None)]).is_err());
+        assert!(check_change(&LEAVING, 0, &[]).unwrap_err().starts_with("heights 1 to 60 "));
+        let archive = Some(Holdings { archived_ranges: vec![1..=40], ..hold_from(41, Some(60)) });
+        assert_eq!(check_change(&LEAVING, 0, &[(0, archive.clone())]), Ok(()));
+        let pruning = LEAVING.map(|node| (node, Some(hold_from(41, Some(59)))));
+        assert_eq!(check_change(&LEAVING, 0, &pruning), Ok(()));
+        for keeper in [archive, Some(hold_from(1, None))] {
+            assert!(check_change(&[4], 0, &[&pruning[..], &[(4, keeper)]].concat()).is_err());
+        }
+        let accepting = Holdings { accepted_losses: vec![1..=60], ..hold_from(41, Some(60)) };
+        let edits = Vec::from_iter((0..3).map(|node| (node, Some(accepting.clone()))));
+        assert_eq!(check_change(&LEAVING, 0, &edits), Ok(()));
+        assert!(check_change(&LEAVING, 0, &edits[1..]).is_err());
+    }
+}
