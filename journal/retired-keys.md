@@ -32,6 +32,27 @@ in a log of 50 billion blocks has 128 headers, about 33 kB. The links cost 4 byt
 Under `state_root` it would have come with undo, snapshots and state sync for free. But the root would then change in empty blocks, and operators compare it across nodes and restarts while
 the log is idle. The list holds whole headers, each named by the one before, so the block's own header authenticates it, and it travels in the manifest outside the root.
 
+## Claims without a header
+
+Statements, absences, denials and evidence each picked their committee in their own code, and `verify statement` forgot the epoch's bounds: retired keys could sign a balance dated
+a year after their boundary. `EpochChain::select_committee` now takes a `SignedClaim`, and is the one place that applies the bounds and the checkpoint.
+
+An absence or a denial needs only a third of the stake, and names no epoch. A gateway that withheld later epoch proofs could therefore forge `expired` with a third of any past epoch's keys,
+where the documented threshold is two thirds. The options were compared by argument:
+
+| Option | Verdict |
+| --- | --- |
+| Document a third as the threshold | Retired keys only accumulate, and a false `expired` makes a backend pay again. |
+| Require a quorum of absences | A third of the stake could then keep every expired id `pending`, as could verifiers that have pruned. |
+| **A quorum signs the client's nonce in its latest epoch** | One more round for 5 s of absences and denials, and none for receipts. The native reader uses its freshness round instead. |
+
+The price is that a lookup with a minimum height, which otherwise needs no quorum, says `pending` instead of `expired` while there is none.
+The native reader's other unproven answers at a minimum height keep the threshold of a third. Without a quorum, a stopped log and a withheld epoch look the same,
+and those reads exist to work while the log is stopped.
+
+A rekeyed node's previous key stays connected for 5 s, so that a process that missed the boundary can learn of it. Its unsigned replies counted with the node's stake, and its connection
+could displace the real one. The mesh now passes only signed messages and requests for proofs from such a key, and keeps the current key's connection.
+
 ## What remains
 
 - A receipt exported during its own epoch has no link. Refusing it later would void every stored receipt at the first key rotation, so `verify` refuses it only when given a later checkpoint.

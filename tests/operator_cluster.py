@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 from environment import REPOSITORY, get_binary_path, require_program
 from local_cluster import make_transfer
@@ -35,7 +35,7 @@ class OperatorCluster(ExitStack):
         self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         names = [*node_names, "gateway", "operator", "prometheus"]
         self.hosts = {name: f"{self.subnet}.{index + 1}" for index, name in enumerate(names)}
-        self.processes = {}
+        self.processes, self.read_only_directories = {}, {}
 
     def add_machine(self, name):
         self.node_names.append(name)
@@ -43,6 +43,33 @@ class OperatorCluster(ExitStack):
 
     def get_configuration_directory(self, name):
         return self.directory / name / "etc"
+
+    @contextmanager
+    def allow_writes(self, name):
+        """Lets the operator write where the service may not. Root needs no change of a mode for that."""
+        directories = self.read_only_directories.get(name, []) if os.geteuid() else []
+        for directory in directories:
+            directory.chmod(0o700)
+        try:
+            yield
+        finally:
+            for directory in filter(os.path.exists, directories):
+                directory.chmod(0o500)
+
+    def restrict_writes(self, name, unit):
+        """Applies `ProtectSystem` and `ReadWritePaths` of `unit` as directory modes. Returns a command prefix."""
+        assert "ProtectSystem=strict" in unit
+        root = self.get_configuration_directory(name)
+        paths = re.findall(r"^ReadWritePaths=(.*)", unit.replace("%i", name), re.MULTILINE)
+        writable_paths = [path.replace("/etc/attestlog", str(root)) for path in paths]
+        directories = [path for path in root.glob("**/") if not any(map(path.is_relative_to, writable_paths))]
+        self.read_only_directories[name] = directories
+        for directory in directories:
+            directory.chmod(0o500)
+        # As under the unit's empty `CapabilityBoundingSet`, root then obeys the modes too.
+        return (
+            [] if os.geteuid() else [require_program("setpriv", "util-linux"), "--bounding-set=-all", "--inh-caps=-all"]
+        )
 
     def run_script(self, script, name="operator", **variables):
         environment = os.environ | {
@@ -55,9 +82,10 @@ class OperatorCluster(ExitStack):
             "no_proxy": "*",
         }
         command = ["bash", "-euo", "pipefail", "-c", script]
-        result = subprocess.run(
-            command, cwd=self.directory, env=environment | variables, capture_output=True, text=True, timeout=180
-        )
+        with self.allow_writes(name):
+            result = subprocess.run(
+                command, cwd=self.directory, env=environment | variables, capture_output=True, text=True, timeout=180
+            )
         assert result.returncode == 0, f"{name} ran:\n{script}\n{result.stdout}{result.stderr}"
         return result.stdout
 
@@ -71,6 +99,9 @@ class OperatorCluster(ExitStack):
             '-out "$D/certificate.pem"',
             name,
         )
+
+    def send_tokens(self, name):
+        self.run_script('cp coordinator/tokens.toml "$D/tokens.new"; mv "$D/tokens.new" "$D/tokens.toml"', name)
 
     def set_up_machines(self):
         for name in ["curl", "jq", "openssl"]:
@@ -108,7 +139,7 @@ class OperatorCluster(ExitStack):
         self.callback(process.kill)
 
     def start_service(self, name):
-        """Runs the command of the systemd unit."""
+        """Runs the command of the systemd unit, with its file permissions."""
         unit_name = "attestlog-gateway.service" if name == "gateway" else "attestlog-node@.service"
         unit = (REPOSITORY / "deploy" / "systemd" / unit_name).read_text()
         substitutions = {
@@ -117,7 +148,12 @@ class OperatorCluster(ExitStack):
             "%i": name,
         }
         command = [substitutions.get(word, word) for word in shlex.split(re.search("ExecStart=(.*)", unit)[1])]
-        self.start_process(name, command, env=os.environ | dict(re.findall(r"Environment=(\w+)=(.*)", unit)))
+        self.start_process(
+            name,
+            [*self.restrict_writes(name, unit), *command],
+            env=os.environ | dict(re.findall(r"Environment=(\w+)=(.*)", unit)),
+            umask=int(re.search(r"UMask=(\d+)", unit)[1], 8),
+        )
 
     def stop_service(self, name):
         self.processes[name].terminate()

@@ -3,13 +3,16 @@
 import json
 import re
 import shutil
+import signal
+import ssl
 import subprocess
 import urllib.parse
 
 import pytest
 from environment import REPOSITORY, get_binary_path, require_program
 from local_cluster import make_transfer
-from operator_cluster import GUIDE, OperatorCluster, commit_transfer
+from operation_load import send_every_operation
+from operator_cluster import GUIDE, GUIDE_STEPS, PORT, OperatorCluster, commit_transfer
 
 from harness.cluster import wait_until
 
@@ -23,6 +26,12 @@ ALERT_RULES = (DEPLOY / "prometheus" / "alerts.yml").read_text()
 def cluster(tmp_path):
     with OperatorCluster(tmp_path, NODES) as cluster:
         yield cluster.set_up_machines()
+
+
+@pytest.fixture
+def operation_load(cluster):
+    with send_every_operation(cluster):
+        yield
 
 
 def read_balance(cluster):
@@ -41,6 +50,12 @@ def test_alert_rules_pass_their_tests():
     rule_tests = (DEPLOY / "prometheus" / "alerts.test.yml").read_text()
     for name in re.findall(r"alert: Attestlog(\w+)", ALERT_RULES):
         assert f'"Attestlog{name}"' in rule_tests and f"`{name}`" in GUIDE, name
+
+
+def test_each_step_of_the_guides_runs_on_an_operator_cluster():
+    names = ["operator_cluster.py", "test_deploy.py", "test_membership_procedures.py"]
+    sources = "".join((REPOSITORY / "tests" / name).read_text() for name in names)
+    assert [step for step in GUIDE_STEPS if f'"{step}"' not in sources] == []
 
 
 def test_systemd_accepts_the_units(tmp_path):
@@ -117,6 +132,7 @@ def test_prometheus_answers_the_dashboard_and_sees_stake_fall(cluster):
     wait_for_sample("max(attestlog_live_stake_ratio) == 0.5")
 
 
+@pytest.mark.usefixtures("operation_load")
 def test_rolling_restart_keeps_every_payment(cluster):
     for name in NODES:
         cluster.stop_service(name)
@@ -129,6 +145,19 @@ def test_rolling_restart_keeps_every_payment(cluster):
     assert "shutting down" in [json.loads(line)["message"] for line in log_lines]
 
 
+@pytest.mark.usefixtures("operation_load")
+def test_certificate_is_renewed_and_token_revoked_without_a_restart(cluster):
+    cluster.issue_certificate("gateway")
+    cluster.processes["gateway"].send_signal(signal.SIGHUP)
+    expected = (cluster.get_configuration_directory("gateway") / "certificate.pem").read_text()
+    wait_until(lambda: ssl.get_server_certificate((cluster.hosts["gateway"], PORT)) == expected, "it is served")
+
+    cluster.run_script("attestlog token revoke backend --dir coordinator")
+    cluster.send_tokens("gateway")
+    wait_until(lambda: cluster.send_request("gateway", "/v1/status", "backend.token")[0] == 401, "it is refused")
+
+
+@pytest.mark.usefixtures("operation_load")
 def test_nodes_move_to_new_addresses_and_disks_while_the_others_run(cluster):
     commit_transfer(cluster)
     for index, name in enumerate(["sequencer-0", "verifier-0"]):
@@ -158,6 +187,7 @@ def test_nodes_move_to_new_addresses_and_disks_while_the_others_run(cluster):
     assert read_balance(cluster) == "3"
 
 
+@pytest.mark.usefixtures("operation_load")
 def test_verifiers_rejoin_from_a_backup_and_from_the_key_alone(cluster):
     commit_transfer(cluster)
     backup = str(cluster.directory / "backup")

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import pytest
 from attestlog import Client, create_transfer
 from environment import REPOSITORY
-from proof_builder import GENESIS, build_block, build_finality, encode_header, encode_list
+from proof_builder import GENESIS, build_block, build_epoch_confirmation, build_finality, encode_header, encode_list
 
 CLOSE_CONNECTION = object()
 
@@ -58,12 +58,21 @@ def encode_answer(name, fields):
     return b"\1" + struct.pack("<QB", 0, ANSWERS.index(name)) + fields
 
 
+def confirm_epoch(request, signers=(0, 1, 2), **options):
+    """Answers `EpochConfirmations` for epoch 0, by default with a quorum."""
+    confirmations = [build_epoch_confirmation(index, request.body[9:], **options) for index in signers]
+    return encode_answer("EpochConfirmations", encode_list(confirmations))
+
+
 class MockHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = Request(self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))))
-        self.server.requests.append(request)
-        self.server.authorization = self.headers["Authorization"]
-        reply = self.server.get_reply(request)
+        if request.query == "EpochConfirmations" and self.server.confirm_epoch:
+            reply = self.server.confirm_epoch(request)
+        else:
+            self.server.requests.append(request)
+            self.server.authorization = self.headers["Authorization"]
+            reply = self.server.get_reply(request)
         if reply is CLOSE_CONNECTION:
             return
         if callable(reply):
@@ -94,13 +103,15 @@ class MockServer(ThreadingHTTPServer):
 def start_server():
     """Returns a function that serves its arguments in order, repeating the last. An integer is a status code.
 
-    A function takes the handler and writes the reply itself.
+    A function takes the handler and writes the reply itself. `confirm_epoch`, unless it is None, answers
+    `EpochConfirmations` apart from that script.
     """
 
-    def start(*replies, get_reply=None, ssl_context=None):
+    def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch):
         server = stack.enter_context(MockServer(("127.0.0.1", 0), MockHandler))
         remaining = itertools.chain(replies, itertools.cycle(replies[-1:]))
         server.get_reply = get_reply or (lambda request: next(remaining))
+        server.confirm_epoch = confirm_epoch
         server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
         if ssl_context:
             server.socket = ssl_context.wrap_socket(server.socket, server_side=True)

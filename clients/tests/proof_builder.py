@@ -22,12 +22,12 @@ def get_vector(name):
     return bytes.fromhex(VECTORS[name])
 
 
-def compute_hash(tag, data):
-    return blake3(data, key=f"attestlog/1/{tag}".encode().ljust(32, b"\0")).digest()
+def compute_hash(tag, data, version=1):
+    return blake3(data, key=f"attestlog/{version}/{tag}".encode().ljust(32, b"\0")).digest()
 
 
-def compute_digest(tag, cluster_id, payload):
-    return compute_hash(tag, cluster_id + bytes(8) + blake3(payload).digest())
+def compute_digest(tag, cluster_id, payload, version=1):
+    return compute_hash(tag, cluster_id + bytes(8) + blake3(payload).digest(), version)
 
 
 def encode_list(items):
@@ -116,6 +116,11 @@ def build_absence(node_index, *ids, cluster_id=GENESIS.cluster_id, sign=sign_dig
     payload = encode_list([operation_id.bytes for operation_id in ids])
     signature = sign(node_index, compute_digest("absence", cluster_id, payload))
     return struct.pack("<H", node_index) + payload + signature
+
+
+def build_epoch_confirmation(node_index, nonce, cluster_id=GENESIS.cluster_id, sign=sign_digest):
+    digest = compute_digest("epoch-confirmation", cluster_id, nonce, version=2)
+    return struct.pack("<H", node_index) + sign(node_index, digest)
 
 
 def flip_bit(data, offset):

@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from uuid import UUID
 
 import pytest
@@ -86,6 +87,7 @@ def test_altered_or_replayed_balance_is_never_returned(cluster, connect, start_s
 @pytest.mark.parametrize("lie", ["status-404", "other-account", "replayed-denials"])
 def test_no_number_of_servers_can_deny_an_account(cluster, connect, start_server, lie):
     account, replies = next(unopened_accounts), {}
+    start_server = partial(start_server, confirm_epoch=partial(forward_request, cluster))
 
     def record_reply(request):
         replies[request.query] = forward_request(cluster, request)
@@ -105,12 +107,16 @@ def test_no_number_of_servers_can_deny_an_account(cluster, connect, start_server
     assert connect(liars[0], nodes=[*liars[1:], cluster.urls["observer-0"]]).read_balance(account) == 0
 
 
-def test_unknown_account_needs_a_third_of_the_stake(cluster, connect):
+def test_unknown_account_needs_a_third_of_the_stake_and_a_confirmed_epoch(cluster, connect, start_server):
     # The stakes are 3, 2, 2 and 2.
     minority = [cluster.urls[name] for name in ("sequencer-0", "observer-0", "verifier-1")]
-    with pytest.raises(ClientError, match=r"^unavailable: timeout"):
-        connect(nodes=minority).read_balance(UNKNOWN_ACCOUNT, timeout=1)
-    assert connect(nodes=[*minority, cluster.urls["verifier-2"]]).read_balance(UNKNOWN_ACCOUNT) is None
+    third = [*minority, cluster.urls["verifier-2"]]
+    confirming_server = start_server(503, confirm_epoch=partial(forward_request, cluster))
+    for nodes in ([*minority, confirming_server], third):
+        with pytest.raises(ClientError, match=r"^unavailable: timeout"):
+            connect(nodes=nodes).read_balance(UNKNOWN_ACCOUNT, timeout=1)
+    for nodes in ([*third, confirming_server], [*third, cluster.urls["verifier-0"]]):
+        assert connect(nodes=nodes).read_balance(UNKNOWN_ACCOUNT) is None
 
 
 @pytest.mark.parametrize("is_signing", [False, True], ids=["gateway-signs", "client-signs"])

@@ -1,13 +1,14 @@
 """The Rust, Python and Java clients against a cluster whose verifiers have replaced their keys."""
 
+from functools import partial
 from types import SimpleNamespace
 from uuid import UUID
 
 import pytest
-from attestlog import create_transfer
+from attestlog import ProofVerifier, create_transfer
 from client_cluster import create_client
 from drivers import ClientError, get_statuses
-from mock_server import Evidence, forward_request, serve_proofs
+from mock_server import Evidence, confirm_epoch, forward_request, serve_proofs
 from nacl.signing import SigningKey
 from proof_builder import build_absence, build_proof
 
@@ -74,13 +75,38 @@ def test_retired_keys_prove_nothing(cluster, history, connect, start_server, for
             return forged
         return 503 if request.query == "BoundaryLink" and not has_link else forward_request(cluster, request)
 
-    liar, informed = start_server(get_reply=get_reply), connect()
+    confirm = partial(confirm_epoch, cluster_id=genesis.cluster_id, sign=history.sign)
+    liar, informed = start_server(get_reply=get_reply, confirm_epoch=confirm), connect()
     informed.read_balance(1)
     proofs, checkpoint = informed.get_trust()
-    # The forgery is well formed: it deceives a client that has never heard of a later epoch.
+    # The forgery is well formed: with a quorum of retired keys, it deceives a client that knows no later epoch.
     assert get_statuses(connect(liar).look_up(transfer)) == [deceived_status]
     for trust in ((proofs, ""), ("", checkpoint)):
         assert get_statuses(connect(liar, trust=trust).look_up(transfer)) == ["pending"]
+
+
+def test_third_of_a_past_epoch_and_a_lying_gateway_prove_no_expiry(cluster, history, connect, start_server):
+    options = {"cluster_id": cluster.client_genesis.cluster_id, "sign": history.sign}
+    forged = Evidence(statements=[build_absence(index, history.transfer.id, **options) for index in (0, 1)])
+    liar = start_server(
+        get_reply=lambda request: forged if request.query == "Lookup" else 503,
+        confirm_epoch=partial(confirm_epoch, signers=(0, 1), **options),
+    )
+    assert get_statuses(connect(liar).look_up(history.transfer)) == ["pending"]
+
+
+def test_stored_absence_counts_only_while_its_keys_are_current(cluster, history):
+    client, genesis = create_client(cluster), cluster.client_genesis
+    client.read_account(1)
+    verifier = ProofVerifier(genesis, epoch_proofs=client.epoch_proofs)
+
+    def is_absent(*indexes):
+        encoded = [
+            build_absence(i, history.transfer.id, cluster_id=genesis.cluster_id, sign=history.sign) for i in indexes
+        ]
+        return verifier.is_absent(history.transfer.id, map(verifier.verify_absence, encoded))
+
+    assert [is_absent(0, 1), is_absent(2, 3)] == [False, True]
 
 
 def test_current_verifiers_confirm_an_old_block_that_has_no_link(cluster, history, connect, start_server):
@@ -89,7 +115,7 @@ def test_current_verifiers_confirm_an_old_block_that_has_no_link(cluster, histor
         server = "verifier-2" if request.query == "Lookup" else "gateway"
         return 503 if request.query == "BoundaryLink" else forward_request(cluster, request, server)
 
-    gateway = start_server(get_reply=get_reply)
+    gateway = start_server(get_reply=get_reply, confirm_epoch=None)
     client = connect(gateway)
     client.read_balance(1)
     assert client.look_up(history.transfer)[0].position == history.outcome.entry.position

@@ -91,7 +91,7 @@ impl AnchorSearch {
         ) {
             (SyncReply::Head { header, certificate }, None) => match certificate
                 .check_finalizes(&header)
-                .and_then(|()| certificate.verify(epochs.select_committee(&header)?))
+                .and_then(|()| certificate.verify(epochs.select_committee(&*header)?))
             {
                 Ok(()) => self.insert_anchor(*header, certificate),
                 Err(error) => requests

@@ -60,7 +60,10 @@ impl HoldingsSurvey {
                 .chain([0..=0, self.last_height + 1..=u64::MAX]);
             let ranges = subtract_ranges(kept_ranges, excluded);
             if let Some((first, last)) = ranges.first().zip(ranges.last()) {
-                return Err(describe_dependency(&member.name, *first.start()..=*last.end()));
+                // Without an observer, the range grows as the others prune, so a narrower consent would never suffice.
+                let has_observer = next.get_observers().next().is_some();
+                let last_height = if has_observer { *last.end() } else { self.last_height };
+                return Err(describe_dependency(&member.name, *first.start()..=last_height));
             }
         }
         Ok(())
@@ -68,11 +71,10 @@ impl HoldingsSurvey {
 }
 
 fn describe_dependency(name: &str, heights: RangeInclusive<u64>) -> String {
+    let (first, last) = heights.into_inner();
     format!(
-        "heights {} to {} are not safe without {name}; keep it running until the next epoch's observers have \
-         backfilled them, or give them up with `attestlog accept-loss`",
-        heights.start(),
-        heights.end()
+        "heights {first} to {last} are not safe without {name}; keep it running until the next epoch's observers \
+         have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`"
     )
 }
 
@@ -177,7 +179,7 @@ mod tests {
     fn last_keeper_leaves_only_after_an_archive_a_retention_or_an_accepted_loss() {
         assert_eq!(check_change(&[0, 5], 0, &[(5, None)]), Ok(()));
         assert!(check_change(&[5], 0, &[(6, None)]).is_err());
-        assert!(check_change(&LEAVING, 0, &[]).unwrap_err().starts_with("heights 1 to 60 "));
+        assert!(check_change(&LEAVING, 0, &[]).unwrap_err().starts_with("heights 1 to 100 "));
         let archive = Some(Holdings { archived_ranges: vec![1..=40], ..hold_from(41, Some(60)) });
         assert_eq!(check_change(&LEAVING, 0, &[(0, archive.clone())]), Ok(()));
         let pruning = LEAVING.map(|node| (node, Some(hold_from(41, Some(59)))));

@@ -110,6 +110,7 @@ struct Shared {
 struct Trust {
     verifier: Arc<ProofVerifier>,
     verified_height: AtomicU64,
+    epoch_confirmer: epochs::EpochConfirmer,
     signer: Option<(SignerIndex, SigningKey)>,
     allowed_currencies: Vec<Currency>,
     failure_logger: Option<FailureLogger>,
@@ -145,6 +146,7 @@ impl Client {
         let trust = Arc::new(Trust {
             verifier: ProofVerifier::new(epochs).into(),
             verified_height: config.verified_height.into(),
+            epoch_confirmer: Default::default(),
             signer: config.signer,
             allowed_currencies: config.allowed_currencies,
             failure_logger: config.failure_logger,
@@ -163,6 +165,7 @@ impl Client {
             clock_start: OnceCell::new(),
             trust,
         };
+        shared.trust.epoch_confirmer.set_servers(&shared.readers.servers);
         Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT, min_height: None })
     }
 

@@ -3,15 +3,21 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use attestlog_network::EpochStore;
 use attestlog_types::epoch::{Checkpoint, EpochChain, EpochConfig, EpochProof, Member};
+use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::wire::encode_frame;
 use attestlog_types::{PublicKey, SigningKey};
 
 use crate::files::{self, AtomicFile};
-use crate::{ClusterDirectory, NodeAddresses, load_genesis_file};
+use crate::{ClusterDirectory, GATEWAY_NAME, NodeAddresses, load_genesis_file};
 
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROOFS_FILE_NAME: &str = "epochs.bin";
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
@@ -25,12 +31,25 @@ pub fn load_epoch_chain(genesis_path: &Path) -> Result<EpochChain> {
             || anyhow::Ok(chain.require_checkpoint(str::from_utf8(&bytes)?.parse::<Checkpoint>()?)?);
         require_checkpoint().with_context(|| format!("{} is invalid", path.display()))?;
     }
-    let path = directory.join(PROOFS_FILE_NAME);
+    let path = find_longest_proof_file(directory);
     let result = chain.append_proofs(read_proofs(&path)?);
     result.with_context(|| {
         format!("{} is invalid; without it, the proofs are fetched again", path.display())
     })?;
     Ok(chain)
+}
+
+/// A service that cannot write to the cluster `directory` keeps its proofs in its own subdirectory.
+fn find_longest_proof_file(directory: &Path) -> PathBuf {
+    let node_directories =
+        fs::read_dir(directory.join("nodes")).into_iter().flatten().flatten().map(|entry| entry.path());
+    let directories = node_directories.chain([directory.join(GATEWAY_NAME), directory.to_owned()]);
+    let paths = directories.map(|directory| directory.join(PROOFS_FILE_NAME));
+    paths.max_by_key(|path| read_proof_count(path).unwrap_or(0)).expect("the list is not empty")
+}
+
+fn read_proof_count(path: &Path) -> std::io::Result<u32> {
+    borsh::BorshDeserialize::deserialize_reader(&mut fs::File::open(path)?)
 }
 
 fn read_proofs(path: &Path) -> Result<Vec<EpochProof>> {
@@ -55,7 +74,44 @@ impl ClusterDirectory {
 
     /// Stores the proofs of `chain`, unless the directory holds at least as many.
     pub fn save_epoch_chain(&self, chain: &EpochChain) -> Result<()> {
-        let (path, proofs) = (self.get_path().join(PROOFS_FILE_NAME), chain.get_proofs(0));
+        self.write_proofs(self.get_path(), chain)
+    }
+
+    /// Returns the store of the node or gateway with `service_directory`, which is the only writable one under its systemd
+    /// unit. It retries and reports a failure until it succeeds: without the proofs, a restart may find no member.
+    pub fn start_service_epoch_store(&self, service_directory: PathBuf) -> Result<EpochStore> {
+        let (directory, (sender, receiver)) = (self.clone(), mpsc::channel::<EpochChain>());
+        let store_chains = move || {
+            while let Ok(mut chain) = receiver.recv() {
+                while !directory.try_store_chain(&service_directory, &chain) {
+                    thread::sleep(STORE_RETRY_DELAY);
+                    let chains = receiver.try_iter().chain([chain]);
+                    chain =
+                        chains.max_by_key(|chain| chain.get_latest().epoch).expect("the list is not empty");
+                }
+            }
+        };
+        thread::Builder::new().name("epoch-store".into()).spawn(store_chains)?;
+        Ok(Arc::new(move |chain| drop(sender.send(chain.clone()))))
+    }
+
+    fn try_store_chain(&self, service_directory: &Path, chain: &EpochChain) -> bool {
+        let result = self.save_epoch_chain(chain).or_else(|_| self.write_proofs(service_directory, chain));
+        // The cause, without the context that names a temporary file, is the same at each attempt.
+        let problem = result.as_ref().err().map(|error| {
+            let (path, cause) = (service_directory.display(), error.root_cause());
+            format!("cannot store the epoch proofs in {path}, and a restart needs them to find the members: {cause}")
+        });
+        if PROCESS_PROBLEMS.set_problem(ProblemKind::Maintenance, problem.clone())
+            && let Some(problem) = problem
+        {
+            tracing::error!("{problem}");
+        }
+        result.is_ok()
+    }
+
+    fn write_proofs(&self, directory: &Path, chain: &EpochChain) -> Result<()> {
+        let (path, proofs) = (directory.join(PROOFS_FILE_NAME), chain.get_proofs(0));
         // The directory's own lock may be held by the command that started this process.
         let lock = fs::File::open(self.get_genesis_path()).and_then(|file| file.lock().map(|()| file));
         let _lock = lock.context("cannot lock genesis.json")?;
@@ -87,7 +143,7 @@ impl ClusterDirectory {
     /// address, so the proofs are not verified.
     pub(crate) fn list_epoch_addresses(&self) -> Result<Vec<(String, NodeAddresses)>> {
         let (proofs, scheduled) =
-            (read_proofs(&self.get_path().join(PROOFS_FILE_NAME))?, self.read_next_epoch_file()?);
+            (read_proofs(&find_longest_proof_file(self.get_path()))?, self.read_next_epoch_file()?);
         let scheduled = scheduled.filter(|config| config.epoch > proofs.len() as u64);
         let nodes =
             scheduled.iter().chain(proofs.iter().rev().map(|it| &*it.next_config)).flat_map(|it| &it.nodes);

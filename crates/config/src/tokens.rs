@@ -123,6 +123,17 @@ impl TokenStore {
         self.find_grant(credential).map(|grant| grant.get_node_scopes())
     }
 
+    /// Returns the permissions of a gateway's key that any token may use.
+    pub fn combine_masks(&self) -> attestlog_types::Permissions {
+        // No token has this credential, so the call checks the file.
+        self.authorize("");
+        self.state
+            .read()
+            .grants
+            .values()
+            .fold(attestlog_types::Permissions(0), |all, grant| all | grant.get_mask())
+    }
+
     fn find_grant(&self, credential: &Credential) -> Option<TokenGrant> {
         {
             let state = self.state.read();

@@ -8,6 +8,8 @@ use attestlog_consensus::{Input, MAX_EPOCH_PROOFS, Message};
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::{NodeIndex, get_view_epoch};
 
+use crate::PeerFrame;
+
 /// A peer is asked for proofs, or sent them unasked, at most this often.
 const EXCHANGE_INTERVAL_US: u64 = 200_000;
 /// For this long after a boundary, messages of the ended epoch are late and not stale.
@@ -25,6 +27,24 @@ pub fn select_epoch_proofs(epochs: &EpochChain, from_epoch: u64) -> Vec<Arc<Epoc
         has_capacity
     };
     epochs.get_proofs(from_epoch).iter().take(MAX_EPOCH_PROOFS).take_while(has_capacity).cloned().collect()
+}
+
+/// Returns whether `frame` means the same from any sender: it asks for proofs, or has signatures that its receiver
+/// checks. Only those count from a node's previous key, which may have leaked. An unsigned reply would otherwise carry
+/// the node's stake in the new epoch.
+pub fn is_independent_of_sender(frame: &PeerFrame) -> bool {
+    use Message::*;
+    matches!(
+        frame,
+        PeerFrame::Consensus(
+            EpochProofsRequest { .. }
+                | EpochProofs(_)
+                | CertificatesRequest
+                | Certificate(_)
+                | Proposal { .. }
+                | Vote { .. }
+        )
+    )
 }
 
 /// Every time is monotonic.

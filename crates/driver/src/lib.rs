@@ -15,7 +15,7 @@ mod settings;
 mod state_probe;
 
 pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
-pub use epoch_exchange::select_epoch_proofs;
+pub use epoch_exchange::{is_independent_of_sender, select_epoch_proofs};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
 pub use frame_policy::FrameSummary;
 pub use host::Host;

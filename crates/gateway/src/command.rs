@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use attestlog_api::{HttpListener, serve};
 use attestlog_client::{EpochSubmitter, Reader, Submitter, SubmitterConfig};
 use attestlog_config::{ClusterDirectory, GatewayConfig, get_worker_thread_count};
-use attestlog_network::{ClientFiles, DescriptorBudget};
+use attestlog_network::DescriptorBudget;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::epoch_activation::activate_scheduled_epochs;
+use crate::permissions::report_missing_permissions;
 use crate::{GatewayHealth, create_gateway_router};
 
 /// A readiness probe within this time shows that a load balancer sends traffic here.
@@ -46,12 +47,9 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
         .with_max_sockets(max_sockets);
     let tokens = directory.open_token_store()?;
     let addresses = directory.load_addresses()?;
-    let reader = Reader::from_epochs(
-        epochs,
-        Some(directory.create_epoch_store()),
-        &addresses,
-        &directory.load_gateway_token()?,
-    )?;
+    let epoch_store = directory.start_service_epoch_store(directory.get_gateway_directory())?;
+    let reader =
+        Reader::from_epochs(epochs, Some(epoch_store), &addresses, &directory.load_gateway_token()?)?;
     let watched_reader = reader.clone();
     directory.watch_named_addresses(addresses, move |name, addresses| {
         watched_reader.set_named_address(name, addresses.client.clone());
@@ -74,6 +72,7 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
         key,
     }));
     let health = GatewayHealth::start(&reader, submitter.clone(), public_key);
+    tokio::spawn(report_missing_permissions(health.clone(), tokens.clone()));
     let shutdown =
         wait_until_drained(signals, health.clone(), config.drain_delay.unwrap_or(DEFAULT_DRAIN_DELAY));
     let router = create_gateway_router(reader, submitter, health, move |token| tokens.authorize(token));

@@ -82,6 +82,17 @@ impl GatewayHealth {
         problems
     }
 
+    /// Returns the gateway's entry in the signer table. Before the first poll, that of the genesis stands in for it, and
+    /// any other is read.
+    pub(crate) async fn find_signer(&self) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
+        let (signer, genesis) = (self.state.lock().signer, self.reader.get_genesis());
+        match (signer, genesis.find_signer(&self.public_key)) {
+            (Some(signer), _) => Ok(signer),
+            (None, Some(index)) => Ok(Some((index, genesis.signers[usize::from(index)]))),
+            (None, None) => self.reader.find_signer(self.public_key).await,
+        }
+    }
+
     pub(crate) fn record_readiness_probe(&self) {
         self.state.lock().probe_time = Some(Instant::now());
     }

@@ -1,4 +1,4 @@
-//! The JSON front for wallet backends: the verifying client behind HTTP. It keeps no state on disk.
+//! The JSON front for wallet backends: the verifying client behind HTTP. It stores only the epoch proofs.
 
 mod block_tail;
 mod command;
@@ -6,6 +6,7 @@ mod epoch_activation;
 mod failures;
 mod health;
 mod metrics;
+mod permissions;
 mod proofs;
 mod reads;
 mod request;
@@ -34,9 +35,9 @@ pub fn create_gateway_router(
 ) -> Router {
     let genesis = reader.get_genesis().clone();
     let metrics = Arc::new(Metrics::new(submitter.clone()));
-    let reads = VerifiedReads::start(reader, metrics.clone(), health);
+    let reads = VerifiedReads::start(reader, metrics.clone(), health.clone());
     let api_state = ApiState::new(genesis, reads.clone(), authorizer);
-    let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, metrics.clone());
+    let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, health, metrics.clone());
     let routes = submit_routes.merge(statements::create_statement_routes(api_state.clone(), reads));
     create_extended_router(api_state, routes, move |status| metrics.count_response(status))
 }

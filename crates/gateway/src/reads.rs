@@ -110,6 +110,9 @@ impl VerifiedReads {
             Query::HeaderConfirmations { height } => {
                 Answer::HeaderConfirmations(reader.collect_header_confirmations(height).await?)
             }
+            Query::EpochConfirmations { nonce } => {
+                Answer::EpochConfirmations(reader.collect_epoch_confirmations(nonce).await?)
+            }
             Query::AccountDenials(request) => {
                 Answer::AccountDenials(reader.collect_account_denials(request).await?)
             }

@@ -22,7 +22,9 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::GatewayHealth;
 use crate::metrics::Metrics;
+use crate::permissions::check_permissions;
 use crate::request::{
     EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, TransferRequest, can_disclose,
     check_receipt_count,
@@ -40,6 +42,7 @@ struct SharedState {
     admission: Admission,
     submitter: Submitter,
     background_reader: Reader,
+    health: Arc<GatewayHealth>,
     metrics: Arc<Metrics>,
 }
 
@@ -52,6 +55,7 @@ impl AsRef<ApiState> for SubmitState {
 pub(crate) fn create_submit_routes(
     api_state: ApiState,
     submitter: Submitter,
+    health: Arc<GatewayHealth>,
     metrics: Arc<Metrics>,
 ) -> OpenApiRouter {
     let background_reader = submitter.get_reader().create_isolated_reader();
@@ -67,6 +71,7 @@ pub(crate) fn create_submit_routes(
             admission,
             submitter,
             background_reader,
+            health,
             metrics,
         })))
 }
@@ -167,6 +172,7 @@ impl SharedState {
                 .await
                 .map_err(convert_submit_error);
         }
+        check_permissions(&self.health, submitter.get_reader(), &operations).await?;
         let operation_count = operations.len();
         let submission = async move { submitter.submit(operations).await };
         self.admission.run_within_share(party, operation_count, submission).await

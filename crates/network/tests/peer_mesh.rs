@@ -8,9 +8,10 @@ use attestlog_network::{
     DisseminationConfig, DisseminationMethod, Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes,
     StartError, fetch_epoch_proofs,
 };
-use attestlog_types::epoch::EpochConfig;
+use attestlog_types::epoch::testing::TestKeys;
+use attestlog_types::epoch::{EpochChain, EpochConfig};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{Committee, NodeIndex, PublicKey, Role, Roster};
+use attestlog_types::{Committee, Membership, NodeIndex, PublicKey, Role, Roster};
 use bytes::Bytes;
 use common::{wait_until, with_timeout};
 use parking_lot::Mutex;
@@ -300,6 +301,7 @@ fn create_roster(cluster: &TestCluster, change: impl FnOnce(&mut EpochConfig)) -
     Roster {
         nodes: Arc::new(Committee::new(config.into(), *cluster.genesis.get_header())),
         other_keys: Vec::new(),
+        retired_keys: Vec::new(),
     }
 }
 
@@ -367,4 +369,34 @@ async fn epoch_proofs_go_to_the_keys_that_the_handler_knows() {
     let fetch = async |label| fetch_epoch_proofs(&address, cluster_id, &derive_test_key(label), 7).await;
     assert_eq!(fetch("retired").await.unwrap(), vec![7; 100_000]);
     assert!(fetch("unknown").await.is_err_and(|error| error.to_string().contains("no other member")));
+}
+
+#[tokio::test]
+async fn previous_key_neither_speaks_for_its_node_nor_takes_over_its_link() {
+    let cluster = create_cluster(1);
+    let (mut keys, mut epochs) = (TestKeys::new(&cluster), EpochChain::new(cluster.genesis.clone()));
+    let mut config = cluster.committee.get_config().create_successor();
+    config.nodes[0].public_key = keys.add_key("next");
+    epochs.append_proof(keys.prove_boundary(&epochs, cluster.genesis.get_header(), config.clone())).unwrap();
+    let roster =
+        Membership::new(epochs, None, true, config.nodes[1].clone(), cluster.node_keys[1].clone()).roster;
+    let [old_process, verifier, sequencer] =
+        [0, 0, 1].map(|node| Node::start(create_config(&cluster, node)).unwrap());
+    sequencer.network.set_roster(roster.clone(), &cluster.node_keys[1]).unwrap();
+    verifier.network.set_roster(roster, &derive_test_key("next")).unwrap();
+
+    old_process.learn_address(&sequencer);
+    old_process.wait_until_connected(1).await;
+    old_process.network.send(1, Lane::Control, "old key".into());
+    wait_until(async || sequencer.network.get_statistics(Lane::Control).received_frames == 1).await;
+    verifier.learn_address(&sequencer);
+    verifier.wait_until_connected(1).await;
+    verifier.network.send(1, Lane::Control, "new key".into());
+    assert_eq!(sequencer.take_frames(1).await, [(0, Lane::Control, "new key".into())]);
+
+    let second_process = Node::start(create_config(&cluster, 0)).unwrap();
+    second_process.learn_address(&sequencer);
+    wait_until(async || !second_process.recorder.disconnected.lock().is_empty()).await;
+    sequencer.network.send(0, Lane::Control, "reply".into());
+    assert_eq!(verifier.take_frames(1).await, [(1, Lane::Control, "reply".into())]);
 }

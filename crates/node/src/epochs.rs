@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use attestlog_clock::MachineTime;
 use attestlog_config::ClusterDirectory;
 use attestlog_driver::check_protocol_version;
-use attestlog_network::{PeerNetwork, fetch_epoch_proofs};
+use attestlog_network::{EpochStore, PeerNetwork, fetch_epoch_proofs};
 use attestlog_storage::{JournalWriter, LogReader};
 use attestlog_types::epoch::{EpochChain, EpochProof, Member};
 use attestlog_types::membership::is_in_transition;
@@ -127,9 +127,14 @@ pub fn start_epoch_threads(
         set_peer_addresses(&watched_directory, &watched_network, &watched.replica.get_membership());
     })?;
     let (directory, network) = (directory.clone(), network.clone());
+    let node_directory = directory.get_node_directory(&shared.replica.get_membership().own.name);
+    let epoch_store = directory.start_service_epoch_store(node_directory)?;
     Ok(shared.spawn_thread("epochs", move |shared| {
         Builder::new_current_thread().enable_all().build()?.block_on(async {
-            tokio::join!(apply_memberships(shared, &directory, &network), poll_proofs(shared, &directory));
+            tokio::join!(
+                apply_memberships(shared, &directory, &network, epoch_store),
+                poll_proofs(shared, &directory)
+            );
         });
         Ok(())
     })?)
@@ -145,27 +150,30 @@ fn set_peer_addresses(directory: &ClusterDirectory, network: &PeerNetwork, membe
     }
 }
 
-async fn apply_memberships(shared: &Shared, directory: &ClusterDirectory, network: &PeerNetwork) {
+async fn apply_memberships(
+    shared: &Shared,
+    directory: &ClusterDirectory,
+    network: &PeerNetwork,
+    epoch_store: EpochStore,
+) {
     let mut memberships = shared.membership.subscribe();
     loop {
         let membership = memberships.borrow_and_update().clone();
         set_peer_addresses(directory, network, &membership);
-        if membership.committee.epoch > 0
-            && let Err(error) = store_epoch_files(directory, &membership)
-        {
-            tracing::warn!("cannot update the cluster directory: {error:#}");
+        if membership.committee.epoch > 0 {
+            epoch_store(&membership.epochs);
+            // The old key goes only once the new epoch has a final block. Until then, a power cut could undo every
+            // copy of its proof.
+            if !membership.is_in_transition
+                && let Err(error) = directory.promote_next_key(&membership.own)
+            {
+                tracing::warn!("cannot replace node.key with next.key: {error:#}");
+            }
         }
         if memberships.changed().await.is_err() {
             return;
         }
     }
-}
-
-/// The old key goes only once the new epoch has a final block. Until then, a power cut could undo every copy of its proof.
-fn store_epoch_files(directory: &ClusterDirectory, membership: &Membership) -> Result<()> {
-    let promotion =
-        if membership.is_in_transition { Ok(()) } else { directory.promote_next_key(&membership.own) };
-    directory.save_epoch_chain(&membership.epochs).and(promotion)
 }
 
 async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
+use attestlog_types::epoch::EpochConfirmation;
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
@@ -47,6 +48,7 @@ impl Replica {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
             Query::Accounts { ids, certificate } => return self.prove_accounts(ids, certificate.as_deref()),
             Query::HeaderConfirmations { height } => (self.chain.get_head(), self.confirm_header(*height)?),
+            Query::EpochConfirmations { nonce } => (self.chain.get_head(), self.confirm_epoch(nonce)),
             Query::AccountDenials(request) => self.deny_account(request)?,
             Query::Lookup { ids } => {
                 self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
@@ -171,6 +173,14 @@ impl Replica {
             .is_verifier(self.node)
             .then(|| HeaderConfirmation::sign(committee, self.node, key, &header));
         Ok(Answer::HeaderConfirmations(Vec::from_iter(confirmation)))
+    }
+
+    fn confirm_epoch(&self, nonce: &[u8; 16]) -> Answer {
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
+        let confirmation = committee
+            .is_verifier(self.node)
+            .then(|| EpochConfirmation::sign(committee, self.node, key, nonce));
+        Answer::EpochConfirmations(Vec::from_iter(confirmation))
     }
 
     fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {

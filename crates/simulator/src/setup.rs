@@ -22,6 +22,8 @@ pub struct Setup {
     pub observer_count: usize,
     /// The nodes outside the genesis that an epoch can add. Their ids follow the observers'.
     pub spare_roles: Vec<Role>,
+    /// Spare nodes start as after `init-node --replacement`. Otherwise they have the first disk that `init-node` writes.
+    pub has_empty_spare_disks: bool,
     pub account_count: u64,
     /// A short window also shortens the part before an id's time, and the permitted clock skew.
     pub id_window_after_ms: u32,
@@ -79,6 +81,7 @@ impl Setup {
             sequencer_count,
             observer_count: 0,
             spare_roles: Vec::new(),
+            has_empty_spare_disks: false,
             account_count: 12,
             id_window_after_ms: 60_000,
             block_interval_ms: None,

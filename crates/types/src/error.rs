@@ -36,12 +36,14 @@ pub enum VerifyError {
     WrongEpoch { expected: u64, actual: u64 },
     #[error("the epoch proofs end at epoch {latest_epoch}, and epoch {epoch} is needed")]
     UnknownEpoch { epoch: u64, latest_epoch: u64 },
-    #[error("the header at height {height} lies outside the bounds of its epoch {epoch}")]
+    #[error("the block at height {height} lies outside the bounds of its epoch {epoch}")]
     OutsideEpoch { epoch: u64, height: u64 },
     #[error(
         "only the retired keys of epoch {epoch} certify height {height}, with no link to the epoch's boundary"
     )]
     RetiredEpoch { epoch: u64, height: u64 },
+    #[error("the keys of its epoch {epoch} had retired by the checkpoint")]
+    RetiredByCheckpoint { epoch: u64 },
     #[error("the boundary of epoch {epoch} does not commit to the configuration in its proof")]
     InvalidEpochProof { epoch: u64 },
     #[error(

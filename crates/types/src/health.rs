@@ -69,6 +69,8 @@ pub enum ProblemKind {
     TlsCertificate,
     /// What a node told the gateway, which has no proof of it.
     NodeReport,
+    /// The gateway's key lacks a permission that the scopes of a token need.
+    MissingPermission,
 }
 
 impl ProblemKind {
@@ -87,6 +89,7 @@ impl ProblemKind {
                 | Self::Quarantine
                 | Self::PendingResults
                 | Self::UnauthorizedResults
+                | Self::MissingPermission
                 | Self::HistoryAtRisk
                 | Self::SequencerSkipped
                 | Self::Maintenance

@@ -45,11 +45,16 @@ impl Membership {
                 other_keys.push((member.id, member.public_key));
             }
         }
+        let is_retired = |member: &&Member| {
+            latest.find_member(member.id).is_some_and(|it| it.public_key != member.public_key)
+        };
+        let retired_keys =
+            previous.iter().flat_map(|it| &it.nodes).filter(is_retired).map(|it| it.public_key).collect();
         let committee = latest.with_observers(nodes.values().filter(|it| !latest.is_member(it.id)).cloned());
         let nodes = nodes.into_values().map(|member| Member { stake: 0, ..member }).collect();
         let config = EpochConfig { epoch: 0, nodes, ..EpochConfig::clone(latest.get_config()) };
         let nodes = Arc::new(Committee::new(config.into(), *epochs.get_genesis().get_header()));
-        let (committee, roster) = (Arc::new(committee), Arc::new(Roster { nodes, other_keys }));
+        let (committee, roster) = (Arc::new(committee), Arc::new(Roster { nodes, other_keys, retired_keys }));
         Self { epochs, scheduled, is_in_transition, own, key, committee, roster }
     }
 

@@ -11,11 +11,17 @@ pub struct Roster {
     pub nodes: Arc<Committee>,
     /// The scheduled and the previous keys of nodes whose key changes.
     pub other_keys: Vec<(NodeIndex, PublicKey)>,
+    /// The previous keys among `other_keys`. Their holders can catch up, but do not speak for their nodes.
+    pub retired_keys: Vec<PublicKey>,
 }
 
 impl Roster {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        Self { nodes: genesis.get_first_committee().clone(), other_keys: Vec::new() }
+        Self {
+            nodes: genesis.get_first_committee().clone(),
+            other_keys: Vec::new(),
+            retired_keys: Vec::new(),
+        }
     }
 
     /// Returns no key for a node outside the roster.

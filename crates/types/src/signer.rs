@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::PublicKey;
+use crate::{AccountKind, Action, PublicKey};
 
 /// An index into the ledger's append-only signer table.
 pub type SignerIndex = u16;
@@ -35,6 +35,37 @@ impl Permissions {
     #[inline]
     pub fn contains(self, required: Self) -> bool {
         self.0 & required.0 == required.0
+    }
+
+    /// Returns the permissions of `self` that `granted` lacks.
+    pub fn subtract(self, granted: Self) -> Self {
+        Self(self.0 & !granted.0)
+    }
+
+    /// Returns the names that `attestlog signer` takes.
+    pub fn list_names(self) -> Vec<&'static str> {
+        let names = ["transfer", "debit-issuer", "freeze", "administer", "limits"].into_iter().zip(0..);
+        names.filter(|(_, bit)| self.0 & 1 << bit != 0).map(|(name, _)| name).collect()
+    }
+}
+
+impl Action {
+    /// Debiting an issuer also needs `DEBIT_ISSUER`, which depends on the state.
+    pub fn get_required_permissions(&self) -> Permissions {
+        use Action::*;
+        match self {
+            Transfer { .. } | Hold { .. } | Capture { .. } | Void { .. } | RecordBatch { .. } => {
+                Permissions::TRANSFER
+            }
+            OpenAccount { kind: AccountKind::Wallet, .. } => Permissions::TRANSFER,
+            OpenAccount { kind: AccountKind::Issuer, .. } => Permissions::ADMINISTER,
+            Freeze { .. } | Unfreeze { .. } => Permissions::FREEZE,
+            SetLimits { .. } => Permissions::LIMITS,
+            AddSigner { .. } | RevokeSigner { .. } | SetPermissions { .. } => Permissions::ADMINISTER,
+            ScheduleEpoch { .. } | CancelEpoch { .. } => Permissions::ADMINISTER,
+            // The approvals and the statements in its attachment authorize an activation.
+            ActivateEpoch { .. } | ExpireHold { .. } => Permissions(0),
+        }
     }
 }
 

@@ -93,7 +93,7 @@ class ProofVerifier:
         return self._evaluate_statements("is_expired", operation_id, statements)
 
     def is_absent(self, operation_id: UUID, statements: Iterable[AbsenceStatement]) -> bool:
-        """Whether distinct verifiers with at least a third of the stake list `operation_id`."""
+        """Whether distinct verifiers with a third of the latest epoch's stake list `operation_id`."""
         return self._evaluate_statements("is_absent", operation_id, statements)
 
     def _evaluate_statements(self, method: str, operation_id: UUID, statements: Iterable[AbsenceStatement]) -> bool:

@@ -15,7 +15,7 @@ use crate::epoch::{
     Changes, CommonArguments, EpochSession, NewNode, SigningArguments, run_session, sign_with_local_keys,
 };
 use crate::output::{print_json, print_line};
-use crate::setup::{create_next_key, create_node_key, parse_role};
+use crate::setup::{create_next_key, create_node_key, list_member_warnings, parse_role};
 
 const STOP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -82,9 +82,13 @@ pub fn run_membership_command(command: &MembershipCommand) -> Result<()> {
         apply_changes(session, &changes, &options.signing).await?;
         let checkpoint = session.reader.get_epochs().get_checkpoint();
         if options.common.json {
-            return print_json(
-                &json!({"name": names[0], "names": names, "epoch": checkpoint.epoch, "checkpoint": checkpoint}),
-            );
+            return print_json(&json!({
+                "name": names[0],
+                "names": names,
+                "epoch": checkpoint.epoch,
+                "checkpoint": checkpoint,
+                "warnings": list_member_warnings(&session.state.current),
+            }));
         }
         let verb = match command {
             MembershipCommand::Add { .. } => "Added",

@@ -17,6 +17,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 
 use crate::output::{print_json, print_line};
+use crate::setup::list_member_warnings;
 pub use approval::sign_with_local_keys;
 use approval::{Approval, read_json_file, write_json_file};
 pub use changes::{Changes, NewNode};
@@ -154,13 +155,19 @@ fn print_proposal(
 ) -> Result<()> {
     let (epoch, digest) = (proposal.config.epoch, proposal.compute_digest());
     let changes = list_differences(current, &proposal.config);
+    let warnings = list_member_warnings(&proposal.config);
     if as_json {
-        return print_json(
-            &json!({"epoch": epoch, "digest": digest, "changes": changes, "signed_for": signer_names}),
-        );
+        return print_json(&json!({
+            "epoch": epoch,
+            "digest": digest,
+            "changes": changes,
+            "warnings": warnings,
+            "signed_for": signer_names,
+        }));
     }
     print_line(format!("Proposal {digest} for epoch {epoch}:"))?;
     changes.iter().try_for_each(|change| print_line(format!("  {change}")))?;
+    warnings.iter().try_for_each(|warning| print_line(format!("Warning: {warning}")))?;
     if signer_names.is_empty() {
         Ok(())
     } else {

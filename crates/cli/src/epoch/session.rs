@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::proposal::check_proposal;
 use super::{Changes, SigningArguments};
+use crate::setup::list_member_warnings;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -72,6 +73,7 @@ impl EpochSession {
         if self.state.scheduled.as_deref() != Some(config) {
             self.check_proposal(&signed.proposal)?;
             signed.check_signatures(&self.state.current)?;
+            list_member_warnings(config).iter().for_each(|warning| tracing::warn!("{warning}"));
             self.start_submitter(signing).await?.schedule_change(signed).await?;
         }
         self.directory.save_scheduled_config(Some(config))?;

@@ -14,8 +14,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
 use attestlog_types::PublicKey;
-use attestlog_types::epoch::EpochChain;
-use attestlog_types::epoch::{NODE_NAME_RULE, is_valid_node_name};
+use attestlog_types::epoch::{EpochChain, NODE_NAME_RULE, is_valid_node_name};
 use clap::Args;
 use serde_json::json;
 
@@ -27,7 +26,7 @@ pub use plan::{
     get_role_name, parse_role, write_cluster,
 };
 use secrets::SecretSource;
-pub use summary::GenesisSummary;
+pub use summary::{GenesisSummary, list_member_warnings};
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("initial_state").required(true).args(["accounts", "accounts_file"]))]

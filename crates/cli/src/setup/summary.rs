@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use attestlog_config::{ClusterDirectory, read_genesis_accounts};
-use attestlog_types::{Committee, Currency};
+use attestlog_types::epoch::EpochConfig;
+use attestlog_types::{Committee, Currency, Role};
 use serde::{Serialize, Serializer};
 
 use crate::output::print_line;
@@ -46,15 +47,12 @@ impl GenesisSummary {
                 account.balance;
         }
         let committee = genesis.get_first_committee();
-        let mut warnings = list_stake_warnings(committee);
+        let mut warnings = list_member_warnings(committee.get_config());
         // Generated wallets have no issuer by design.
         if !genesis.generated_accounts {
             warnings.extend(totals.iter().flat_map(|(currency, total)| total.list_warnings(*currency)));
         }
         let sequencer_count = committee.get_sequencers().len();
-        if sequencer_count == 1 {
-            warnings.push("there is 1 sequencer, so the log stops whenever it fails".to_owned());
-        }
         Ok(Self {
             totals,
             verifier_count: committee.get_verifiers().len(),
@@ -118,22 +116,26 @@ fn count_tolerated_faults(committee: &Committee) -> usize {
     stakes.into_iter().rev().take_while(is_tolerated).count()
 }
 
-fn list_stake_warnings(committee: &Committee) -> Vec<String> {
-    let verifiers = committee.get_verifiers().map(|node| committee.get_node(node));
-    let warnings = verifiers.filter(|node| committee.is_blocking(node.stake)).map(|node| {
-        let effect = if committee.is_quorum(node.stake) {
-            "more than two thirds: it certifies blocks alone, and the log stops whenever it fails"
-        } else {
-            "at least a third: the log stops whenever it fails"
-        };
-        format!(
-            "{} holds {} of the total stake {}, {effect}",
-            node.name,
-            node.stake,
-            committee.get_total_stake()
-        )
-    });
-    warnings.collect()
+/// Names each verifier, site or sequencer whose failure alone stops the log.
+pub fn list_member_warnings(config: &EpochConfig) -> Vec<String> {
+    let (total_stake, mut site_stakes) = (config.sum_stake(), BTreeMap::<_, u128>::new());
+    for node in config.nodes.iter().filter(|node| !node.site.is_empty()) {
+        *site_stakes.entry(format!("site {}", node.site)).or_default() += u128::from(node.stake);
+    }
+    let holders = config.nodes.iter().map(|node| (node.name.clone(), node.stake.into())).chain(site_stakes);
+    let mut warnings =
+        Vec::from_iter(holders.filter(|(_, stake)| 3 * stake >= total_stake).map(|(name, stake)| {
+            let effect = if 3 * stake > 2 * total_stake {
+                "more than two thirds: it certifies blocks alone, and the log stops whenever it fails"
+            } else {
+                "at least a third: the log stops whenever it fails"
+            };
+            format!("{name} holds {stake} of the total stake {total_stake}, {effect}")
+        }));
+    if config.nodes.iter().filter(|node| node.role == Role::Sequencer).count() == 1 {
+        warnings.push("there is 1 sequencer, so the log stops whenever it fails".to_owned());
+    }
+    warnings
 }
 
 fn serialize_amount<S: Serializer>(amount: &i128, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,14 +1,43 @@
 //! Follows epochs through the server whose reply needs them, and trusts no retired key.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
 
+use attestlog_types::epoch::SignedClaim;
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::wire::{Answer, Query};
-use attestlog_types::{Committee, FinalityProof, Header, VerifyError};
+use attestlog_types::{Committee, FinalityProof, Header, NodeIndex, VerifyError};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::Instant;
 
 use super::error::ServerError;
+use super::read_random_bytes;
 use super::server::Server;
 use super::verifier::is_blocking_set;
+
+/// Keys that retired this recently are as trustworthy as current ones: nodes keep them for as long.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_micros(attestlog_types::membership::TRANSITION_US);
+
+/// Remembers that a quorum has confirmed an epoch as the latest.
+#[derive(Default)]
+pub(super) struct EpochConfirmer {
+    servers: OnceLock<Vec<Weak<Server>>>,
+    /// The epoch, and when its nonce was drawn.
+    last_confirmation: Mutex<Option<(u64, Instant)>>,
+}
+
+impl EpochConfirmer {
+    pub fn set_servers(&self, servers: &[Arc<Server>]) {
+        self.servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
+    }
+
+    fn is_confirmed(&self, epoch: u64) -> bool {
+        let confirmation = *self.last_confirmation.lock().expect("no holder panics");
+        confirmation
+            .is_some_and(|(confirmed, time)| confirmed == epoch && time.elapsed() < MAX_CONFIRMATION_AGE)
+    }
+}
 
 impl Server {
     /// Verifies `proof`, which this server sent, and raises the verified height to its header. For a block of an
@@ -31,16 +60,69 @@ impl Server {
         Ok(())
     }
 
-    /// Returns the latest committee, once `verify` accepts the statements that this server sent. A statement does not
-    /// name its epoch, so a failure may mean that there is a later one.
+    /// Returns the latest committee, once `verify` accepts the statements that this server sent and a quorum has
+    /// recently confirmed that committee's epoch. Fails with `Inconclusive` if only the confirmation is missing.
     pub(super) async fn verify_statements(
+        &self,
+        verify: impl Fn(&Committee) -> Result<(), VerifyError>,
+    ) -> Result<Arc<Committee>, ServerError> {
+        let committee = self.verify_signatures(verify).await?;
+        if self.trust.epoch_confirmer.is_confirmed(committee.epoch)
+            || Box::pin(self.confirm_epoch(&committee)).await
+        {
+            return Ok(committee);
+        }
+        Err(ServerError::Inconclusive(format!(
+            "no quorum has confirmed that epoch {} is the latest",
+            committee.epoch
+        )))
+    }
+
+    /// Asks this server, and then all others at once, because a node answers only for itself.
+    async fn confirm_epoch(&self, committee: &Committee) -> bool {
+        let (confirmer, nonce, start_time) =
+            (&self.trust.epoch_confirmer, read_random_bytes(), Instant::now());
+        let servers = Vec::from_iter(confirmer.servers.get().into_iter().flatten().filter_map(Weak::upgrade));
+        let other_servers = servers.iter().filter(|server| server.url != self.url);
+        let mut replies =
+            FuturesUnordered::from_iter(other_servers.map(|it| it.fetch_confirmations(committee, nonce)));
+        let mut verifiers =
+            BTreeSet::from_iter(self.fetch_confirmations(committee, nonce).await.unwrap_or_default());
+        while !committee.is_quorum(verifiers.iter().map(|verifier| committee.get_stake(*verifier)).sum()) {
+            let Some(reply) = replies.next().await else { return false };
+            verifiers.extend(reply.unwrap_or_default());
+        }
+        *confirmer.last_confirmation.lock().expect("no holder panics") = Some((committee.epoch, start_time));
+        true
+    }
+
+    /// Returns the verifiers of `committee` whose confirmations of `nonce` this server supplies.
+    async fn fetch_confirmations(
+        &self,
+        committee: &Committee,
+        nonce: [u8; 16],
+    ) -> Result<Vec<NodeIndex>, ServerError> {
+        let Answer::EpochConfirmations(confirmations) =
+            self.send_query(0, false, Query::EpochConfirmations { nonce }).await?
+        else {
+            return Err(ServerError::new_mismatch());
+        };
+        check_statement_count(confirmations.len(), 1)?;
+        let verify_all =
+            |latest: &Committee| confirmations.iter().try_for_each(|it| it.verify(latest, &nonce));
+        let is_same_epoch = self.verify_signatures(verify_all).await?.epoch == committee.epoch;
+        Ok(confirmations.iter().filter(|_| is_same_epoch).map(|confirmation| confirmation.verifier).collect())
+    }
+
+    /// A statement does not name its epoch, so a failure of `verify` may mean that there is a later one.
+    async fn verify_signatures(
         &self,
         verify: impl Fn(&Committee) -> Result<(), VerifyError>,
     ) -> Result<Arc<Committee>, ServerError> {
         let verify_latest = || {
             let epochs = self.trust.verifier.get_epochs();
-            epochs.check_checkpoint_reached()?;
-            verify(epochs.get_latest()).map(|()| epochs.get_latest().clone())
+            let committee = epochs.select_committee(SignedClaim::Undated)?;
+            verify(committee).map(|()| committee.clone())
         };
         if let Ok(committee) = verify_latest() {
             return Ok(committee);

@@ -59,7 +59,12 @@ impl Evidence {
             check_statement_count(statements.len(), id_count.div_ceil(MAX_LOOKUP_IDS))?;
             let verify_all =
                 |committee: &Committee| statements.iter().try_for_each(|it| it.verify(committee));
-            evidence.epoch = server.verify_statements(verify_all).await?.epoch;
+            match server.verify_statements(verify_all).await {
+                Ok(committee) => evidence.epoch = committee.epoch,
+                // The receipts in the same reply still count.
+                Err(ServerError::Inconclusive(detail)) => return Ok(Self { detail, ..evidence }),
+                Err(error) => return Err(error),
+            }
         }
         for statement in statements {
             for id in &statement.ids {

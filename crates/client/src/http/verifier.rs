@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, RwLock};
 
-use attestlog_types::epoch::EpochChain;
+use attestlog_types::epoch::{EpochChain, SignedClaim};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
@@ -80,9 +80,7 @@ impl ProofVerifier {
     /// cached certificate cannot stand in for its own.
     fn verify_stored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
         let (epochs, mut verified) = (self.get_epochs(), proof.clone());
-        if epochs.get_required_checkpoint().is_some() {
-            epochs.check_anchor(proof.get_certified_header())?;
-        }
+        epochs.check_stored_anchor(proof.get_certified_header())?;
         self.stored_certificates.verify_proof(&epochs, &mut verified, |_| Ok(()))?;
         if verified == *proof { Ok(()) } else { epochs.verify_linked_finality(proof) }
     }
@@ -153,24 +151,30 @@ impl ProofVerifier {
     /// Returns the epoch in which `statement` was signed. One statement proves nothing; see [`is_absent`](Self::is_absent).
     pub fn verify_absence(&self, statement: &AbsenceStatement) -> Result<u64, VerifyError> {
         let epochs = self.get_epochs();
-        epochs.check_checkpoint_reached()?;
-        let first_epoch = epochs.get_required_checkpoint().map_or(0, |checkpoint| checkpoint.epoch);
-        let mut committees = epochs.get_committees()[first_epoch as usize..].iter().rev();
+        let latest = epochs.select_committee(SignedClaim::Undated)?;
+        let mut committees = (0..=latest.epoch)
+            .rev()
+            .map_while(|epoch| epochs.select_committee(SignedClaim::Epoch(epoch)).ok());
         match committees.find(|committee| statement.verify(committee).is_ok()) {
             Some(committee) => Ok(committee.epoch),
-            None => statement.verify(epochs.get_latest()).map(|()| epochs.get_latest().epoch),
+            None => statement.verify(latest).map(|()| latest.epoch),
         }
     }
 
-    /// Returns whether distinct verifiers with a third of one epoch's stake list `id` in valid `statements`.
+    /// Returns whether distinct verifiers with a third of the latest epoch's stake list `id` in valid `statements`. One
+    /// of an earlier epoch counts while its verifier has the same key.
     pub fn is_absent(&self, id: &TransferId, statements: &[AbsenceStatement]) -> bool {
-        let listing = statements.iter().filter(|statement| statement.ids.contains(id));
-        let signed =
-            Vec::from_iter(listing.filter_map(|it| Some((self.verify_absence(it).ok()?, it.verifier))));
-        self.get_epochs().get_committees().iter().any(|committee| {
-            let of_epoch = signed.iter().filter(|(epoch, _)| *epoch == committee.epoch);
-            is_blocking_set(committee, of_epoch.map(|(_, verifier)| *verifier))
-        })
+        let epochs = self.get_epochs();
+        let Ok(latest) = epochs.select_committee(SignedClaim::Undated) else { return false };
+        let find_current_signer = |statement: &AbsenceStatement| {
+            let signer =
+                epochs.get_committee(self.verify_absence(statement).ok()?)?.get_node(statement.verifier);
+            (latest.find_member(signer.id)?.public_key == signer.public_key).then_some(signer.id)
+        };
+        is_blocking_set(
+            latest,
+            statements.iter().filter(|it| it.ids.contains(id)).filter_map(find_current_signer),
+        )
     }
 
     /// Returns whether `id` is proven unpaid. One that is older than the genesis may have been paid before it.

@@ -1,6 +1,7 @@
-//! Signed statements of a blocking set, for a caller that does not trust this process.
+//! Signed statements of a blocking set or a quorum, for a caller that does not trust this process.
 
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
+use attestlog_types::epoch::EpochConfirmation;
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
 use attestlog_types::{Committee, NodeIndex};
@@ -24,7 +25,13 @@ impl Reader {
             denial.verify(committee, &request)?;
             Ok(Some((denial.verifier, denial)))
         };
-        self.collect_statements(min_height, Query::AccountDenials(request), take_denial).await
+        self.collect_statements(
+            min_height,
+            Query::AccountDenials(request),
+            Committee::is_blocking,
+            take_denial,
+        )
+        .await
     }
 
     /// Returns the verified confirmations of a blocking set for the header at `height`.
@@ -41,7 +48,36 @@ impl Reader {
             confirmation.verify(committee, &header)?;
             Ok(Some((confirmation.verifier, confirmation)))
         };
-        self.collect_statements(height, Query::HeaderConfirmations { height }, take_confirmation).await
+        self.collect_statements(
+            height,
+            Query::HeaderConfirmations { height },
+            Committee::is_blocking,
+            take_confirmation,
+        )
+        .await
+    }
+
+    /// Returns the verified confirmations of a quorum that its epoch had not ended after the caller drew `nonce`.
+    pub async fn collect_epoch_confirmations(
+        &self,
+        nonce: [u8; 16],
+    ) -> Result<Vec<EpochConfirmation>, ReadError> {
+        let take_confirmation = |committee: &Committee, answer| {
+            let Answer::EpochConfirmations(mut confirmations) = answer else {
+                return Err(make_mismatch_error());
+            };
+            let Some(confirmation) = confirmations.pop() else { return Ok(None) };
+            confirmation.verify(committee, &nonce)?;
+            Ok(Some((confirmation.verifier, confirmation)))
+        };
+        let min_height = self.get_committee().get_base_header().height;
+        self.collect_statements(
+            min_height,
+            Query::EpochConfirmations { nonce },
+            Committee::is_quorum,
+            take_confirmation,
+        )
+        .await
     }
 
     /// `take_statement` returns the verified statement in a node's answer, if it has one, with its signer.
@@ -49,6 +85,7 @@ impl Reader {
         &self,
         min_height: u64,
         query: Query,
+        is_enough: fn(&Committee, u64) -> bool,
         take_statement: impl Fn(&Committee, Answer) -> Result<Option<(NodeIndex, T)>, NodeError>,
     ) -> Result<Vec<T>, ReadError> {
         loop {
@@ -59,7 +96,7 @@ impl Reader {
                     stake += committee.get_stake(node);
                     statements.push(statement);
                 }
-                Ok(if committee.is_blocking(stake) { Verdict::Accept(()) } else { Verdict::AskVerifiers })
+                Ok(if is_enough(&committee, stake) { Verdict::Accept(()) } else { Verdict::AskVerifiers })
             };
             let result =
                 self.query_committee(&committee, min_height, query.clone(), Candidates::All, judge).await?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use attestlog_types::epoch::SignedClaim;
 use attestlog_types::statement::{Claim, Fact, MAX_FACT_BATCH_RECORDS, Statement, Subject};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
 use attestlog_types::{BatchRecord, Hold, NodeIndex, Signature, TransferId};
@@ -89,14 +90,15 @@ impl Reader {
     }
 
     async fn collect_signatures(&self, subject: Subject, height: u64) -> Result<Statement, ReadError> {
-        let committee = &self.get_committee();
+        let epochs = self.get_epochs();
+        let committee = epochs.get_latest();
         let request_signature = async |node: NodeIndex| {
             let query = Query::Fact { subject, height: Some(height), with_signature: true };
             let reply = self.get_connections().send_query(node, height, query).await?;
             let (claim, signature) = take_claim(reply, subject, height)?;
             let signature =
                 signature.filter(|_| claim.epoch == committee.epoch).ok_or_else(make_mismatch_error)?;
-            claim.verify_signature(committee, node, &signature)?;
+            claim.verify_signature(epochs.select_committee(SignedClaim::State(&claim))?, node, &signature)?;
             Ok::<_, NodeError>((node, claim, signature))
         };
         let mut replies: FuturesUnordered<_> = committee.get_verifiers().map(request_signature).collect();

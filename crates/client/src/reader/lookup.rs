@@ -71,7 +71,10 @@ impl Reader {
             members = self.find_receipts(members, &mut results).await?;
         }
         for members in split_members(&members) {
-            let survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
+            let mut survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
+            while !self.confirm_absences(&mut survey).await {
+                survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
+            }
             let is_exhaustive = self.is_exhaustive(&survey.committee, &survey.answered_nodes);
             for (id, index) in members {
                 results[*index] = self.evaluate_evidence(id, &survey, is_exhaustive);
@@ -193,6 +196,23 @@ impl Reader {
             }
             None => LookupResult::Unconfirmed,
         }
+    }
+
+    /// An absence is final, and a third of a past epoch's keys can sign one for a reader that knows no later epoch. So
+    /// it counts only after a quorum has answered a freshness round, and is otherwise pending. Returns false if that
+    /// round led to a later epoch.
+    async fn confirm_absences(&self, survey: &mut Survey) -> bool {
+        let is_absent = |it: &Evidence| it.receipt.is_none() && survey.committee.is_blocking(it.absent_stake);
+        if self.is_fresh() || !survey.evidence.values().any(is_absent) {
+            return true;
+        }
+        if self.confirm_fresh_height().await.is_ok() {
+            return self.get_committee().epoch == survey.committee.epoch;
+        }
+        for evidence in survey.evidence.values_mut() {
+            evidence.pending_stake += std::mem::take(&mut evidence.absent_stake);
+        }
+        true
     }
 
     async fn collect_evidence(&self, ids: impl Iterator<Item = TransferId>) -> Result<Survey, ReadError> {

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_clock::{MachineTime, OffsetRange, Samples, Tie, get_tolerance_us};
+use attestlog_types::epoch::SignedClaim;
 use attestlog_types::wire::{Answer, Query};
 use attestlog_types::{Committee, Operation};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -94,7 +95,7 @@ impl Shared {
 
     /// Keeps the previous estimate, and returns `None`, if no quorum answers.
     async fn measure_time(&self) -> Option<Instant> {
-        let committee = self.cluster.get_committee();
+        let committee = self.cluster.get_epochs().select_committee(SignedClaim::Undated).ok()?.clone();
         let samples = timeout(ROUND_TIMEOUT, self.collect_time_samples(&committee)).await.ok()??;
         let median = samples.find_median(&committee, Tie::Later)?;
         let wall_offset_us = MachineTime::read().get_wall_offset_us();

@@ -170,6 +170,7 @@ impl Chain {
             },
             Query::CommitHeight => Answer::CommitHeight(height),
             Query::HeaderConfirmations { .. } => Answer::HeaderConfirmations(Vec::new()),
+            Query::EpochConfirmations { .. } => Answer::EpochConfirmations(Vec::new()),
             Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Fact { subject, height: requested, with_signature } => {

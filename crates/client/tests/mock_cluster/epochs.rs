@@ -150,3 +150,20 @@ async fn fresh_read_covers_the_boundary_that_the_new_verifiers_have_not_signed()
         assert_eq!(reader.confirm_fresh_height().await.unwrap(), boundary_height);
     }
 }
+
+/// The current members are silent, so the reader never hears of epoch 1.
+#[tokio::test]
+async fn third_of_a_past_epoch_gives_no_false_expiry_without_a_quorum() {
+    let (cluster, second_history, [paid, _]) = create_histories();
+    let committee = cluster.keys.genesis.get_first_committee().clone();
+    let liar = MAJORITY[1];
+    let stake = committee.get_stake(liar);
+    assert!(committee.is_blocking(stake) && !committee.is_quorum(stake));
+    let second_history = Arc::new(second_history);
+    cluster.set_query_handler(committee.get_nodes(), move |_, node, query| {
+        Some(if node == liar { second_history.answer_query(node, query) } else { Err(QueryError::NotReady) })
+    });
+    let reader = cluster.create_reader().with_min_height(0).with_timeout(Duration::from_secs(1));
+    let result = reader.lookup_id(paid.id).await;
+    assert!(matches!(result, Ok(LookupResult::Pending)), "{result:?}");
+}

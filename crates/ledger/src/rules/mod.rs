@@ -14,8 +14,8 @@ use attestlog_types::tables::{
     Cell, KeyFingerprint, KeyRecord, LINKS_PER_CELL, Links, Resource, TableId, TableRecord, Terms,
 };
 use attestlog_types::{
-    Account, AccountKind, Action, BlockBody, Effect, Genesis, Hash, IndexedEffect, Operation, OperationKind,
-    Permissions, ResultCode, Signer, SignerIndex,
+    Account, Action, BlockBody, Effect, Genesis, Hash, IndexedEffect, Operation, OperationKind, Permissions,
+    ResultCode, Signer, SignerIndex,
 };
 
 pub(crate) use holds::{list_expiries, list_expiring_slots};
@@ -235,7 +235,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
     #[inline(never)]
     fn apply_action(&mut self, request: Request) -> Result<(), ResultCode> {
         let action = request.operation.get_action();
-        require(request.permissions.contains(get_required_permissions(&action)), ResultCode::Unauthorized)?;
+        require(request.permissions.contains(action.get_required_permissions()), ResultCode::Unauthorized)?;
         match action {
             Action::Transfer { .. } => self.apply_transfer(request),
             Action::Hold { timeout_seconds, .. } => self.open_hold(request, timeout_seconds),
@@ -311,23 +311,6 @@ pub(crate) fn find_group_end(operations: &[Operation], index: usize) -> usize {
 #[inline(always)]
 pub(crate) fn get_key_fingerprint(operation: &Operation) -> Option<KeyFingerprint> {
     operation.idempotency_key.and_then(|key| key.0.first_chunk().copied())
-}
-
-fn get_required_permissions(action: &Action) -> Permissions {
-    use Action::*;
-    match action {
-        Transfer { .. } | Hold { .. } | Capture { .. } | Void { .. } | RecordBatch { .. } => {
-            Permissions::TRANSFER
-        }
-        OpenAccount { kind: AccountKind::Wallet, .. } => Permissions::TRANSFER,
-        OpenAccount { kind: AccountKind::Issuer, .. } => Permissions::ADMINISTER,
-        Freeze { .. } | Unfreeze { .. } => Permissions::FREEZE,
-        SetLimits { .. } => Permissions::LIMITS,
-        AddSigner { .. } | RevokeSigner { .. } | SetPermissions { .. } => Permissions::ADMINISTER,
-        ScheduleEpoch { .. } | CancelEpoch { .. } => Permissions::ADMINISTER,
-        // The approvals and the statements in its attachment authorize an activation.
-        ActivateEpoch { .. } | ExpireHold { .. } => Permissions(0),
-    }
 }
 
 #[inline(always)]

@@ -3,7 +3,7 @@
 use attestlog_types::{AccountState, Operation, Permissions, ResultCode};
 
 use super::payments::{Party, check_payment, check_room};
-use super::{Request, get_required_permissions, require};
+use super::{Request, require};
 
 /// Returns why the ledger would reject `transfer`, which has no `up_to`. The states are those of its debit and
 /// credit account, and `None` for one that does not exist.
@@ -31,5 +31,5 @@ pub fn preview_opening(
 }
 
 fn check_permissions(operation: &Operation, permissions: Permissions) -> Result<(), ResultCode> {
-    require(permissions.contains(get_required_permissions(&operation.get_action())), ResultCode::Unauthorized)
+    require(permissions.contains(operation.get_action().get_required_permissions()), ResultCode::Unauthorized)
 }

@@ -39,7 +39,7 @@ impl<'a> Connection<'a> {
         let writer = run_writer(write_half, queue, mesh.get_counters(lane), is_sending.clone());
         let transfer = Box::pin(async move {
             tokio::select! {
-                error = run_reader(read_half, mesh, peer, lane) => error,
+                error = run_reader(read_half, mesh, peer, remote_key, lane) => error,
                 error = writer => error,
             }
         });

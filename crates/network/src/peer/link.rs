@@ -152,6 +152,11 @@ impl LinkTask<'_> {
         if !self.is_admitted(&connection) {
             return;
         }
+        // Whoever holds a node's previous key must not take over the link to that node.
+        let is_retired = |connection: &Connection| self.mesh.is_retired_key(connection.remote_key);
+        if is_retired(&connection) && self.current.as_ref().is_some_and(|current| !is_retired(current)) {
+            return;
+        }
         self.previous = self.current.replace(connection).inspect(Connection::stop_sending);
         self.mesh.charge_usage(self.peer, self.lane, Usage::from_time(HANDSHAKE_COST));
         self.redial_delay = MIN_REDIAL_DELAY;

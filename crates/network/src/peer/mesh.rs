@@ -216,6 +216,10 @@ impl Mesh {
         false
     }
 
+    pub fn is_retired_key(&self, key: Option<PublicKey>) -> bool {
+        key.is_some_and(|key| self.membership.borrow().roster.retired_keys.contains(&key))
+    }
+
     /// Returns the connection, and the key that this node presented.
     pub async fn dial_peer(
         self: Arc<Self>,
@@ -245,8 +249,10 @@ impl Mesh {
             let admitted = match request {
                 PeerRequest::Link { lane, session } => {
                     let peer = self.get_roster().find_key_owner(&key).filter(|peer| *peer != self.node);
-                    peer.inspect(|peer| self.broadcaster.set_session(*peer, session))
-                        .map(|it| Admitted::Link(it, lane))
+                    if let Some(peer) = peer.filter(|_| !self.is_retired_key(Some(key))) {
+                        self.broadcaster.set_session(peer, session);
+                    }
+                    peer.map(|it| Admitted::Link(it, lane))
                 }
                 PeerRequest::EpochProofs { from_epoch } => {
                     self.handler.encode_epoch_proofs(&key, from_epoch).map(Admitted::EpochProofs)

@@ -70,6 +70,11 @@ pub trait PeerHandler: Send + Sync + 'static {
         FrameClass::Message
     }
 
+    /// Returns whether `frame` counts although the key that authenticated its connection has retired.
+    fn accepts_retired_key(&self, _frame: &[u8]) -> bool {
+        false
+    }
+
     /// Lets a test change or withhold a shard that this node relays.
     #[cfg(feature = "fault-injection")]
     fn alter_relayed_shard(&self, message: Bytes) -> Option<Bytes> {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use attestlog_types::NodeIndex;
+use attestlog_types::{NodeIndex, PublicKey};
 use bytes::Bytes;
 use tokio::io::ReadHalf;
 
@@ -29,9 +29,10 @@ pub(super) async fn run_reader(
     read_half: ReadHalf<SecureStream>,
     mesh: &Mesh,
     peer: NodeIndex,
+    remote_key: Option<PublicKey>,
     lane: Lane,
 ) -> ReadError {
-    let mut reading = pin!(read_frames(read_half, mesh, peer, lane));
+    let mut reading = pin!(read_frames(read_half, mesh, peer, remote_key, lane));
     loop {
         mesh.wait_for_budget(peer, lane).await;
         let poll_within_budget = poll_fn(|context| {
@@ -52,6 +53,7 @@ async fn read_frames(
     mut read_half: ReadHalf<SecureStream>,
     mesh: &Mesh,
     peer: NodeIndex,
+    remote_key: Option<PublicKey>,
     lane: Lane,
 ) -> ReadError {
     let mut decoder = FrameDecoder::new(0);
@@ -67,6 +69,11 @@ async fn read_frames(
         counters.received_bytes.add(wire_bytes);
         let Frame { kind, payload } = frame;
         let is_reply = match (kind, lane) {
+            (FrameKind::Application, _)
+                if mesh.is_retired_key(remote_key) && !mesh.handler.accepts_retired_key(&payload) =>
+            {
+                false
+            }
             (FrameKind::Application, _) => deliver_payload(mesh, peer, lane, payload),
             (FrameKind::Dissemination, Lane::Bulk) => {
                 broadcast::handle_message(mesh, peer, payload);

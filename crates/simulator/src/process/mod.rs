@@ -152,7 +152,7 @@ impl Process {
         let node = world.network.get_node(index);
         let disk = MemoryFileSystem::new(world.rng.random());
         let is_spare = !world.checker.get_committee().is_member(node);
-        if !is_spare {
+        if !(is_spare && world.setup.has_empty_spare_disks) {
             initialize_store(Arc::new(disk.clone()), DATA_DIRECTORY.as_ref(), &world.cluster.genesis)
                 .expect("a new disk is empty");
         }

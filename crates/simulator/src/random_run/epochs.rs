@@ -12,6 +12,7 @@ use crate::{Behavior, MILLISECOND, Setup, Violation};
 pub(super) fn add_spare_nodes(setup: &mut Setup, rng: &mut SmallRng) {
     let roles = [Role::Verifier, Role::Verifier, Role::Verifier, Role::Sequencer, Role::Observer];
     setup.spare_roles = (0..rng.random_range(0..=5)).map(|_| choose(rng, &roles)).collect();
+    setup.has_empty_spare_disks = setup.seed.is_multiple_of(4);
     if rng.random_ratio(1, 4) {
         let sequencer = (setup.stakes.len() + rng.random_range(0..setup.sequencer_count)) as NodeIndex;
         setup.adversaries.insert(sequencer, Behavior::ExtendBoundary);

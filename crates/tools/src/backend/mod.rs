@@ -1,19 +1,18 @@
 //! Commands that submit or read one thing.
 
 mod reads;
+mod signers;
 mod submit;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_types::statement::Subject;
-use attestlog_types::{
-    AccountKind, Action, Currency, FreezeDirection, Permissions, PublicKey, SignerIndex, TransferId,
-};
-use clap::{Args, Subcommand, ValueEnum};
+use attestlog_types::{AccountKind, Action, Currency, FreezeDirection, TransferId};
+use clap::{Args, Subcommand};
 
-use crate::connection::ClusterArguments;
 pub use reads::describe_balance;
 use reads::{HistoryArguments, ReadArguments};
+use signers::{SignerCommand, run_signer_command};
 pub use submit::KeyArguments;
 use submit::{LabeledArguments, OperationArguments};
 
@@ -84,7 +83,7 @@ pub enum BackendCommand {
     Freeze(FreezeArguments),
     /// Lift a freeze.
     Unfreeze(FreezeArguments),
-    /// Add, change or revoke a key that may sign operations.
+    /// List, add, change or revoke the keys that may sign operations.
     #[command(subcommand)]
     Signer(SignerCommand),
     /// Print the outcome of an id. With --json it includes the receipt.
@@ -113,45 +112,6 @@ pub enum BackendCommand {
     },
     /// Print one page of an account's entries. It needs an observer.
     History(HistoryArguments),
-}
-
-#[derive(Debug, Subcommand)]
-pub enum SignerCommand {
-    /// Add a public key from `attestlog keygen`.
-    Add {
-        public_key: PublicKey,
-        /// What the key may do, separated by commas.
-        #[arg(long, required = true, value_delimiter = ',')]
-        permissions: Vec<Permission>,
-        #[command(flatten)]
-        common: OperationArguments,
-    },
-    /// Replace the permissions of a key.
-    SetPermissions {
-        /// The public key, or the index that log entries show.
-        signer: String,
-        /// What the key may do, separated by commas.
-        #[arg(long, required = true, value_delimiter = ',')]
-        permissions: Vec<Permission>,
-        #[command(flatten)]
-        common: OperationArguments,
-    },
-    /// Revoke a key for good.
-    Revoke {
-        /// The public key, or the index that log entries show.
-        signer: String,
-        #[command(flatten)]
-        common: OperationArguments,
-    },
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum Permission {
-    Transfer,
-    DebitIssuer,
-    Freeze,
-    Administer,
-    Limits,
 }
 
 #[derive(Args, Debug)]
@@ -222,54 +182,8 @@ pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
     }
 }
 
-async fn run_signer_command(command: &SignerCommand) -> Result<()> {
-    match command {
-        SignerCommand::Add { public_key, permissions, common } => {
-            ensure!(public_key.is_valid(), "{public_key} is not a valid Ed25519 public key");
-            common
-                .submit_action(Action::AddSigner {
-                    public_key: *public_key,
-                    permissions: combine_permissions(permissions),
-                })
-                .await
-        }
-        SignerCommand::SetPermissions { signer, permissions, common } => {
-            let signer = find_signer_index(&common.submit.cluster, signer).await?;
-            common
-                .submit_action(Action::SetPermissions {
-                    signer,
-                    permissions: combine_permissions(permissions),
-                })
-                .await
-        }
-        SignerCommand::Revoke { signer, common } => {
-            let signer = find_signer_index(&common.submit.cluster, signer).await?;
-            common.submit_action(Action::RevokeSigner { signer }).await
-        }
-    }
-}
-
-fn combine_permissions(permissions: &[Permission]) -> Permissions {
-    let get_flag = |permission: &Permission| match permission {
-        Permission::Transfer => Permissions::TRANSFER,
-        Permission::DebitIssuer => Permissions::DEBIT_ISSUER,
-        Permission::Freeze => Permissions::FREEZE,
-        Permission::Administer => Permissions::ADMINISTER,
-        Permission::Limits => Permissions::LIMITS,
-    };
-    permissions.iter().map(get_flag).fold(Permissions(0), |all, flag| all | flag)
-}
-
 fn parse_direction(text: &str) -> Result<FreezeDirection> {
     let directions = [FreezeDirection::Debit, FreezeDirection::Credit, FreezeDirection::Both];
     let direction = directions.into_iter().find(|direction| text.eq_ignore_ascii_case(direction.get_name()));
     direction.context("expected debit, credit or both")
-}
-
-async fn find_signer_index(cluster: &ClusterArguments, signer: &str) -> Result<SignerIndex> {
-    if let Ok(public_key) = signer.parse() {
-        let found = cluster.create_reader()?.find_signer(public_key).await?;
-        return Ok(found.with_context(|| format!("the ledger has no signer {public_key}"))?.0);
-    }
-    signer.parse().ok().with_context(|| format!("signer {signer:?} is neither a public key nor an index"))
 }

@@ -1,4 +1,4 @@
-//! Follows the epoch proofs from the genesis, and picks the committee for a header.
+//! Follows the epoch proofs from the genesis, and picks the committee for each signed claim.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::state::compute_next_epoch_hash;
 use super::{Checkpoint, EpochConfig, EpochError, Member, NODE_NAME_RULE, is_valid_node_name};
+use crate::statement::Claim;
 use crate::{Certificate, Committee, FinalityProof, Genesis, Hash, Header, NodeIndex, VerifyError};
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -17,6 +18,25 @@ pub struct EpochProof {
     /// The finality certificate of `boundary` itself.
     pub certificate: Certificate,
     pub next_config: Arc<EpochConfig>,
+}
+
+/// What a signature asserts, as far as that decides whose keys may make it.
+#[derive(Clone, Copy)]
+pub enum SignedClaim<'a> {
+    /// That the header is final: the basis of receipts, blocks and Merkle proofs.
+    Header(&'a Header),
+    /// A statement about the state after a block.
+    State(&'a Claim),
+    /// A claim that names only its epoch, such as evidence of equivocation.
+    Epoch(u64),
+    /// An absence, a denial or a confirmation, which names no block.
+    Undated,
+}
+
+impl<'a> From<&'a Header> for SignedClaim<'a> {
+    fn from(header: &'a Header) -> Self {
+        Self::Header(header)
+    }
 }
 
 /// The verified epochs from 0 to the latest that its owner knows. Cloning is cheap.
@@ -213,20 +233,61 @@ impl EpochChain {
         }
     }
 
-    /// Returns the committee that certifies `header`. Fails if `header` lies outside the bounds of its epoch.
-    pub fn select_committee(&self, header: &Header) -> Result<&Arc<Committee>, VerifyError> {
+    /// Like `check_anchor`, for a proof that was stored during its own epoch and so has no link to the boundary. It
+    /// stays valid unless a checkpoint is required.
+    pub fn check_stored_anchor(&self, header: &Header) -> Result<(), VerifyError> {
+        self.checkpoint.map_or(Ok(()), |_| self.check_anchor(header))
+    }
+
+    /// Returns the committee whose signatures count for `claim`. Every check of a signed claim starts here.
+    pub fn select_committee<'a>(
+        &self,
+        claim: impl Into<SignedClaim<'a>>,
+    ) -> Result<&Arc<Committee>, VerifyError> {
         self.check_checkpoint_reached()?;
-        let (epoch, height) = (header.epoch, header.height);
-        let committee = self.find_committee(epoch)?;
-        let is_before_boundary =
-            |boundary: &Header| height < boundary.height && header.timestamp_us < boundary.timestamp_us;
-        let boundary = self.get_proof(epoch).map(|proof| &proof.boundary);
-        if (epoch == 0 || height > committee.get_base_header().height)
-            && boundary.is_none_or(|boundary| boundary == header || is_before_boundary(boundary))
-        {
-            return Ok(committee);
+        match claim.into() {
+            SignedClaim::Header(header @ &Header { epoch, height, timestamp_us, .. }) => {
+                self.find_block_committee(epoch, (height, timestamp_us), |boundary| boundary == header)
+            }
+            SignedClaim::State(&Claim { epoch, height, timestamp_us, block_hash, .. }) => {
+                self.check_unretired_at_checkpoint(epoch)?;
+                self.find_block_committee(epoch, (height, timestamp_us), |boundary| {
+                    (boundary.height, boundary.timestamp_us, boundary.compute_hash())
+                        == (height, timestamp_us, block_hash)
+                })
+            }
+            SignedClaim::Epoch(epoch) => {
+                self.check_unretired_at_checkpoint(epoch)?;
+                self.find_committee(epoch)
+            }
+            SignedClaim::Undated => Ok(self.get_latest()),
         }
-        Err(VerifyError::OutsideEpoch { epoch, height })
+    }
+
+    /// No header links such a claim to a boundary, so a later checkpoint excludes it.
+    fn check_unretired_at_checkpoint(&self, epoch: u64) -> Result<(), VerifyError> {
+        match self.checkpoint {
+            Some(checkpoint) if checkpoint.epoch > epoch => Err(VerifyError::RetiredByCheckpoint { epoch }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless the block follows the one that opened `epoch`, and precedes or is its boundary.
+    fn find_block_committee(
+        &self,
+        epoch: u64,
+        (height, timestamp_us): (u64, u64),
+        is_block: impl Fn(&Header) -> bool,
+    ) -> Result<&Arc<Committee>, VerifyError> {
+        let committee = self.find_committee(epoch)?;
+        let base = committee.get_base_header();
+        let is_after_base = epoch == 0 || (height > base.height && timestamp_us > base.timestamp_us);
+        let is_within_boundary = self.get_proof(epoch).map(|proof| &proof.boundary).is_none_or(|boundary| {
+            (height < boundary.height && timestamp_us < boundary.timestamp_us) || is_block(boundary)
+        });
+        (is_after_base && is_within_boundary)
+            .then_some(committee)
+            .ok_or(VerifyError::OutsideEpoch { epoch, height })
     }
 
     /// Like `get_committee`, with an error that asks for the missing proofs.

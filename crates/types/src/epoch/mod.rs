@@ -4,6 +4,7 @@
 mod chain;
 mod checkpoint;
 mod config;
+mod confirmation;
 mod error;
 mod limits;
 mod proposal;
@@ -12,11 +13,12 @@ mod skip_links;
 mod state;
 pub mod testing;
 
-pub use chain::{EpochChain, EpochProof};
+pub use chain::{EpochChain, EpochProof, SignedClaim};
 pub use checkpoint::Checkpoint;
 pub use config::{
     EpochConfig, INITIAL_PROTOCOL_VERSION, Member, MemberAddresses, NODE_NAME_RULE, is_valid_node_name,
 };
+pub use confirmation::EpochConfirmation;
 pub use error::EpochError;
 pub use limits::EpochLimits;
 pub use proposal::{EpochProposal, KeySignature, SignedProposal};

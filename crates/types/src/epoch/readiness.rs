@@ -142,7 +142,7 @@ fn check_readiness_with_cache(
 ) -> Result<(), EpochError> {
     let recent_statements = index_recent_statements(statements, timestamp_us);
     let mut counted_statements = select_sufficient_statements(config, &recent_statements)?;
-    // A new verifier that misses the boundary is amnesiac, and so is faulty stake from the epoch's first block on.
+    // A new verifier that does not run is faulty stake from the epoch's first block on.
     for member in config.iter_new_keys(current) {
         let Some(statement) = recent_statements.get(&member.id) else {
             let cause = format!("{} has a new key, and has not stated that it is ready", member.name);

@@ -1,0 +1,34 @@
+"""A log whose epochs commit 4fc387a activated, under its weaker rule, still replays and continues.
+
+The archive was written like those of `stored_release.py`. Epoch 1 adds an observer that never started, which today's
+rule would refuse. Epoch 2 removes it. Each epoch pays 100, and `proofs/` has its receipt and a statement.
+"""
+
+import subprocess
+
+from local_cluster import LocalCluster
+from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
+
+
+def check_audits(cluster, epoch):
+    for name in NODE_NAMES:
+        audit = cluster.run_json("audit", "--node", name, "--replay")
+        assert audit["valid"] and audit["replayed"] and audit["checkpoint"].startswith(f"{epoch}:"), audit
+
+
+def test_stored_activations_replay_and_their_proofs_verify(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        unpack_release(cluster, RELEASE_DIRECTORY / "4fc387a-epochs.tar.xz")
+        check_audits(cluster, epoch=2)
+        cluster.start_nodes()
+        assert cluster.run_json("balance", "254700000002")["balance"] == "300"
+        cluster.run_command("cluster", "set-stake", "verifier-0", "2")
+        cluster.run_command("compare")
+        cluster.run_command("cluster", "down")
+        check_audits(cluster, epoch=3)
+
+        for kind in ["receipt", "statement"]:
+            for epoch in range(3):
+                path = cluster.directory / "proofs" / f"{kind}-{epoch}.json"
+                command = [cluster.binary, "verify", kind, path, "--genesis", cluster.directory / "genesis.json"]
+                subprocess.run(command, check=True)
