@@ -150,3 +150,11 @@ Without them, seeds 0 to 2,499 pass. Of the five seeds that had prompted the fir
 | 1036749 | A receipt takes over 5 s. |
 | 1079139 | 101 jobs wait for an executor, against 100. |
 | 2081319 | 30,057 entries are executed in a second, against 30,000. |
+
+## Postdated blocks
+
+A seed with `--epochs` showed an honest origin that refused every envelope as expired and so never reported, under a leader whose clock ran ahead.
+The origin judged ids at the timestamp of its executor's tip, which no verifier need have seen. `postdate.rs` exploits that with the production
+settings: it sends the standbys only a child of each block, dated an hour ahead. Three such sequencers delayed a payment by 7.6 to 8.0 s in six runs,
+where plain censors achieve 1.8 s. Origins and verifiers now clamp the tip's timestamp to their own time plus `max_clock_skew`. Using the final
+block's timestamp instead would let verifiers blame an honest leader for an id that expired before its block.

@@ -1,5 +1,6 @@
 //! The contract between the core and the executor.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use attestlog_types::{Block, Envelope, Hash, Header};
@@ -39,9 +40,9 @@ pub enum ExecutionRequest {
     Trace { block: Arc<Block> },
     /// Reads an unfinalized block of an earlier `Action::Persist`. Answered by `ExecutionResult::Loaded`.
     Load { height: u64, block_hash: Hash },
-    /// Checks an envelope against the executor's latest block, at its time or at `min_timestamp_us` if that is later.
+    /// Checks an envelope against the executor's latest block, at its time clamped to `timestamps_us`.
     /// Answered by `ExecutionResult::Checked`.
-    CheckEnvelope { envelope: Envelope, min_timestamp_us: u64 },
+    CheckEnvelope { envelope: Envelope, timestamps_us: RangeInclusive<u64> },
     /// Answered by `ExecutionResult::FoundOverdue`.
     FindOverdueEnvelope(OverdueSearch),
 }
@@ -52,7 +53,7 @@ pub enum ExecutionRequest {
 pub struct OverdueSearch {
     pub now_us: u64,
     /// As in `ExecutionRequest::CheckEnvelope`.
-    pub min_timestamp_us: u64,
+    pub timestamps_us: RangeInclusive<u64>,
     /// An envelope may wait for both of these together.
     pub timeout_us: u64,
     pub block_interval_us: u64,

@@ -92,8 +92,8 @@ impl Executor {
                 };
                 ExecutionResult::Built(self.build_block(&request))
             }
-            ExecutionRequest::CheckEnvelope { envelope, min_timestamp_us } => {
-                let state = check_envelope(&self.replica, &envelope, min_timestamp_us);
+            ExecutionRequest::CheckEnvelope { envelope, timestamps_us } => {
+                let state = check_envelope(&self.replica, &envelope, &timestamps_us);
                 ExecutionResult::Checked(envelope, state)
             }
             ExecutionRequest::FindOverdueEnvelope(search) => {

@@ -175,8 +175,10 @@ fn builder_and_verifiers_agree_on_which_add_signer_envelopes_a_block_must_hold()
         (1, 1, false, Vec::new()),
     ] {
         let envelope = fixture.sign_add_signers(signer, count, has_valid_keys);
-        let checked = fixture
-            .run_request(ExecutionRequest::CheckEnvelope { envelope: envelope.clone(), min_timestamp_us: 0 });
+        let checked = fixture.run_request(ExecutionRequest::CheckEnvelope {
+            envelope: envelope.clone(),
+            timestamps_us: 0..=u64::MAX,
+        });
         let is_admissible = matches!(checked, ExecutionResult::Checked(_, EnvelopeState::Admissible));
         assert_eq!(is_admissible, !expected_results.is_empty());
         fixture.submit_envelopes(&[envelope]);

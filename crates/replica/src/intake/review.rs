@@ -123,7 +123,7 @@ impl Executor {
         for (hashed, is_backlogged) in envelopes {
             let signer =
                 final_signers.as_ref().and_then(|signers| signers.get_signer(hashed.envelope.get_signer()));
-            let refusal = match check_ids(ledger, published_end, &hashed.envelope, search.min_timestamp_us) {
+            let refusal = match check_ids(ledger, published_end, &hashed.envelope, &search.timestamps_us) {
                 EnvelopeState::Inadmissible => Some(Refusal::AlreadyLogged),
                 EnvelopeState::Unfinalized => None,
                 _ if signer.is_some_and(|signer| signer.revoked) => Some(Refusal::RevokedSigner),

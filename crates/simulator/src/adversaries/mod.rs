@@ -18,6 +18,7 @@ mod fork;
 mod frame;
 mod invalid_blocks;
 mod lying_server;
+mod postdate;
 mod silent;
 mod stalling_server;
 mod starve_standbys;
@@ -71,6 +72,8 @@ pub enum Behavior {
     Accomplice,
     /// Is not in `OF_SEQUENCERS`, because it is honest until an epoch ends.
     ExtendBoundary,
+    /// Only a scenario uses it.
+    Postdate,
 }
 
 impl Behavior {
@@ -127,6 +130,7 @@ impl Behavior {
             Self::Accomplice => Box::new(accomplice::Accomplice::default()),
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
+            Self::Postdate => Box::new(postdate::Postdate),
             Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),

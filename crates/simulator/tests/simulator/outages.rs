@@ -61,3 +61,10 @@ fn standby_that_a_liar_keeps_behind_still_leads() {
     setup.adversaries.insert(4, Behavior::StarveStandbys);
     repeat_outages(setup, SECOND, check_payments);
 }
+
+#[test]
+fn postdated_blocks_do_not_make_the_honest_sequencer_refuse_its_envelopes() {
+    let mut setup = Setup { submitter_count: 2, ..Setup::new(0, &[1; 4], 4) };
+    setup.adversaries.extend([4, 5, 6].map(|node| (node, Behavior::Postdate)));
+    Simulation::new(setup).check_payment_delays(0, 20 * SECOND, RESUME_TIMEOUT_US).unwrap();
+}

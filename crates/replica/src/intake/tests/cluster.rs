@@ -186,7 +186,7 @@ impl Cluster {
             executor.find_overdue_envelope(OverdueSearch {
                 starvation_us: 1_000_000,
                 now_us: self.now_us,
-                min_timestamp_us: 0,
+                timestamps_us: 0..=u64::MAX,
                 timeout_us: 0,
                 block_interval_us: 0,
                 view_start_us: 0,
