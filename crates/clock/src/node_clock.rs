@@ -32,9 +32,12 @@ const COLD_START_DELAY_US: u64 = 2_000_000;
 const MAX_ANCHOR_ROUND_TRIP_US: i64 = 300_000;
 
 /// Returns the largest forward step of the wall clocks that the cluster follows without an operator. If the step
-/// is wrong, ids of the true time keep half of their window while the time slews back.
-pub fn get_max_step_us(genesis: &Genesis) -> u64 {
-    MAX_STEP_US.min(u64::from(genesis.id_window_after_ms) * 1000 / 2)
+/// is wrong, ids of the true time keep half of their window while the time slews back, and at least two
+/// `max_clock_skew`, of which a leader can take one.
+pub fn get_max_step_us(id_window_after_ms: u32, committee: &Committee) -> u64 {
+    let (window_us, skew_us) =
+        (u64::from(id_window_after_ms) * 1000, u64::from(committee.max_clock_skew_ms) * 1000);
+    MAX_STEP_US.min(window_us / 2).min(window_us.saturating_sub(2 * skew_us))
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -74,6 +77,7 @@ pub struct NodeClock {
     /// Refills at the slew rate up to `max_step_us`, so that successive steps cannot add up to a larger one.
     step_budget_us: i64,
     max_step_us: i64,
+    id_window_after_ms: u32,
     /// The latest of each verifier.
     readings: BTreeMap<NodeIndex, Reading>,
     /// The final head's timestamp minus `max_clock_skew`. An honest verifier's time has reached it.
@@ -95,7 +99,7 @@ impl NodeClock {
         state: DurableClockState,
         now: MachineTime,
     ) -> Self {
-        let max_step_us = get_max_step_us(genesis) as i64;
+        let max_step_us = get_max_step_us(genesis.id_window_after_ms, &committee) as i64;
         Self {
             committee,
             node,
@@ -105,6 +109,7 @@ impl NodeClock {
             stepped_offset_us: None,
             step_budget_us: max_step_us - state.spent_step_budget_us.clamp(0, max_step_us),
             max_step_us,
+            id_window_after_ms: genesis.id_window_after_ms,
             readings: BTreeMap::new(),
             min_time_us: 0,
             cold_start_us: None,
@@ -117,6 +122,8 @@ impl NodeClock {
     /// `committee` must hold this node.
     pub fn set_committee(&mut self, committee: Arc<Committee>) {
         self.readings.retain(|verifier, _| committee.is_verifier(*verifier));
+        self.max_step_us = get_max_step_us(self.id_window_after_ms, &committee) as i64;
+        self.step_budget_us = self.step_budget_us.min(self.max_step_us);
         self.committee = committee;
     }
 

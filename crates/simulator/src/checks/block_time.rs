@@ -8,7 +8,8 @@ use super::{Checker, is_blocking};
 
 impl Checker {
     pub fn record_wall_clock_error(&mut self, node: NodeIndex, error_us: i64) {
-        let max_lead_us = get_max_step_us(&self.cluster.genesis) + self.get_max_clock_skew_us();
+        let max_lead_us = get_max_step_us(self.cluster.genesis.id_window_after_ms, self.get_committee())
+            + self.get_max_clock_skew_us();
         if let Some(lead_us) = u64::try_from(error_us).ok().filter(|lead_us| *lead_us <= max_lead_us) {
             let recorded_us = self.wall_clock_leads_us.entry(node).or_default();
             *recorded_us = lead_us.max(*recorded_us);
