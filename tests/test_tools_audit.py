@@ -89,7 +89,8 @@ def test_changed_or_removed_segment(start_local_cluster):
     cluster = start_local_cluster("--accounts=100")
     segment_directory = cluster.get_data_directory(NODE) / "segments"
     load = cluster.start_command("bench", "--rate=500", "--duration=10m")
-    wait_until(lambda: any(segment_directory.glob("*.segment")), "a segment is sealed")
+    # The journal holds a segment's blocks too until the manifest is written, which precedes the next segment.
+    wait_until(lambda: len(list(segment_directory.glob("*.segment"))) >= 2, "two segments are sealed")
     load.kill()
     cluster.run_command("cluster", "down")
     assert cluster.run_json("audit", "--node", NODE, "--replay")["valid"]
