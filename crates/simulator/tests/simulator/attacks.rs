@@ -237,3 +237,14 @@ fn liar_cannot_add_the_longest_retry_timeout_to_its_term() {
         timeout_delay=290";
     require_max_delay(Attack { seed: 3, ..create_attack(1, strategy) }, SECOND);
 }
+
+/// The faulty verifiers do not vote, so one honest verifier that objects ends the honest sequencer's term.
+#[test]
+fn inherited_blocks_are_no_evidence_of_censorship() {
+    let strategy = "short_term=never first_proposal=950 proposal_targets=blocking_set omits_bodies=yes \
+        reply_delay=never false_term_ending=yes false_proposals=yes heartbeat_claim=ahead pong_delay=950 \
+        overdue_delay=90 accepting_claim=alternating false_reports=distinct batch_delay=never \
+        equivocates_batches=yes verifier_behavior=ExtremeValues vote_delay=never timeout_delay=950 \
+        false_relays=yes";
+    require_max_delay(Attack { seed: 3, has_sites: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+}
