@@ -3,6 +3,8 @@
 
 use attestlog_simulator::{Attack, Behavior, MILLISECOND, SECOND, Setup, Simulation};
 use attestlog_storage::CrashMode;
+use attestlog_types::testing::GENESIS_TIMESTAMP_US;
+use attestlog_types::{Operation, TransferId};
 
 use crate::RESUME_TIMEOUT_US;
 use crate::attacks::{create_attack, require_max_delay};
@@ -67,4 +69,18 @@ fn postdated_blocks_do_not_make_the_honest_sequencer_refuse_its_envelopes() {
     let mut setup = Setup { submitter_count: 2, ..Setup::new(0, &[1; 4], 4) };
     setup.adversaries.extend([4, 5, 6].map(|node| (node, Behavior::Postdate)));
     Simulation::new(setup).check_payment_delays(0, 20 * SECOND, RESUME_TIMEOUT_US).unwrap();
+}
+
+/// `id_window_before` is 250 ms here, which is less than `max_clock_skew` and than the age of the last block.
+#[test]
+fn origin_with_an_old_last_block_does_not_refuse_a_new_id_as_early() {
+    let mut simulation =
+        crate::start_cluster(Setup { id_window_after_ms: 1_000, ..Setup::new(0, &[1; 4], 1) });
+    simulation.set_submitting(false);
+    simulation.run_for(SECOND).unwrap();
+    (0..4).for_each(|node| simulation.pause_node(node, 900 * MILLISECOND));
+    simulation.run_for(850 * MILLISECOND).unwrap();
+    let id = TransferId::new((GENESIS_TIMESTAMP_US + simulation.get_now_us()) / 1000, 0);
+    let index = simulation.submit_operations(vec![Operation::new_transfer(id, 1, 2, 1)]);
+    simulation.run_until(SECOND, "a receipt", |it| it.has_receipt(index)).unwrap();
 }

@@ -1,6 +1,6 @@
 //! A sequencer reports the oldest envelope of its stream when that has waited too long.
 
-use super::{get_leader_times_us, get_report_pause_us, get_starvation_memory_us};
+use super::{get_report_pause_us, get_starvation_memory_us};
 use crate::core::{Context, DivergenceState, OverdueState, ProtocolState};
 use crate::{Action, ExecutionRequest, Message, OverdueEnvelope, OverdueSearch, Recipients};
 
@@ -27,7 +27,8 @@ impl OverdueState {
         protocol.executor.push_search(protocol.rules.get_view());
         context.outbox.actions.push(Action::Execute(ExecutionRequest::FindOverdueEnvelope(OverdueSearch {
             now_us,
-            timestamps_us: get_leader_times_us(context),
+            // At an earlier time, a new id would be refused if `id_window_before` is less than `max_clock_skew`.
+            timestamps_us: context.clock.now.wall_us..=context.get_max_timestamp_us(),
             timeout_us: self.get_relay_timeout_us(context),
             block_interval_us: context.get_block_interval_us(),
             starvation_us: context.config.starvation_us,
