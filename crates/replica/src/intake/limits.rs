@@ -23,6 +23,8 @@ pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
 pub(super) const MAX_BATCH_WEIGHT: usize = 4096;
+/// A leader verifies this much of the next block on arrival. More would delay the blocks that the same thread receives.
+pub(super) const MAX_EARLY_WEIGHT: usize = 2048;
 /// The largest attachment weighs no more than the most operations do.
 pub(super) const MAX_ENVELOPE_WEIGHT: usize = ENVELOPE_WEIGHT + 1 + MAX_ENVELOPE_OPERATIONS;
 

@@ -8,7 +8,7 @@ use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, NodeIndex};
 
 use super::envelope::{HashedEnvelope, verify_envelopes};
-use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, REPAIR_INTERVAL_US};
+use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, MAX_EARLY_WEIGHT, REPAIR_INTERVAL_US};
 use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage};
 use crate::Replica;
 
@@ -206,10 +206,16 @@ impl Replica {
                 return intake.request_step();
             }
         };
+        let previous_weight = intake.get_untaken_weight();
         let has_new_weight = intake.apply_update(peer, position, batch.as_ref());
+        let is_light = (previous_weight + 1..=MAX_EARLY_WEIGHT).contains(&intake.get_untaken_weight());
         drop(intake);
         if has_new_weight {
             report_weight();
+        }
+        // This only saves the builder time. It still finds each forgery, and ignores that stream.
+        if let Some(batch) = batch.filter(|batch| is_light && !batch[0].is_bulk) {
+            verify_envelopes(&self.genesis, &self.get_final_signers(), &batch, None);
         }
     }
 }
