@@ -172,7 +172,7 @@ impl Intake {
         let (request, is_bulk) =
             self.credits.admit_request(client, request_id, weight, backlog_weight as usize)?;
         Arc::make_mut(&mut hashed).is_bulk = is_bulk;
-        if backlog_weight > 0 {
+        if self.credits.needs_credit(client) {
             self.list_answers(client);
         }
         if let Some((block, envelope_index)) = self.recent_blocks.find_final_envelope(&hashed.hash) {

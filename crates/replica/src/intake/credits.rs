@@ -178,14 +178,28 @@ impl Credits {
         }
     }
 
+    fn get_spare_credit(&self, token: &Token) -> usize {
+        self.limits.get_spare_credit() / (self.tokens.len() * token.connection_count).max(8)
+    }
+
+    /// Whether a grant should not wait for the next receipt. A burst would otherwise stall for a round of consensus.
+    pub fn needs_credit(&self, client: ClientId) -> bool {
+        let connection = &self.connections[&client];
+        let token = &self.tokens[&connection.token];
+        let (used, spare) = (connection.unanswered_weight, self.get_spare_credit(token));
+        let is_nearly_spent = connection.credit < connection.received_weight + (used.max(spare) / 2) as u64;
+        connection.backlog_weight > 0 || (is_nearly_spent && token.level >= 2 * used + spare)
+    }
+
     /// Returns the new credit of `client` if it has grown. The caller must send it.
     pub fn grant_credit(&mut self, client: ClientId) -> Option<u64> {
+        let token = &self.tokens[&self.connections.get(&client)?.token];
+        let spare = self.get_spare_credit(token);
         let connection = self.connections.get_mut(&client)?;
-        let token = &self.tokens[&connection.token];
-        let spare = self.limits.get_spare_credit() / (self.tokens.len() * token.connection_count).max(8);
         let requested =
             connection.backlog_weight.min(MAX_GROWTH_FACTOR * connection.unanswered_weight.max(spare));
-        let room = (spare + requested).min(token.level.saturating_sub(connection.unanswered_weight));
+        let room = (spare + requested.max(connection.unanswered_weight))
+            .min(token.level.saturating_sub(connection.unanswered_weight));
         // A backlog would follow each small grant in a packet of its own, and so would each receipt.
         if room < connection.backlog_weight.min(connection.unanswered_weight / 2).min(SUFFICIENT_GRANT) {
             return None;
