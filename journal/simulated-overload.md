@@ -57,3 +57,23 @@ As on real processes, the rate falls as the offer rises, terms shorten, and one 
 
 The model differs in two ways. It resends more (real runs: 2 to 4 for each final transfer), probably because its submitters
 cost no time and have no limit on unresolved transfers. And it listed no honest sequencer in these runs, which real ones did.
+
+## The same loads with credits and streams
+
+The same commands, at commit `3258f0c`. No sequencer was listed.
+
+| Load | Offered | Final | Resent for each final | p99 ms | Small submitter's p99 ms | Views |
+| --- | --- | --- | --- | --- | --- | --- |
+| Batched | 4,080 | 4,084 | 0.00 | 39 | 38 | 8 |
+| | 7,065 | 7,077 | 0.00 | 336 | 375 | 8 |
+| | 8,087 | 7,242 | 0.00 | 3,235 | 280 | 8 |
+| | 11,988 | 7,222 | 0.00 | 8,435 | 296 | 8 |
+| | 24,039 | 7,309 | 0.00 | 15,391 | 328 | 8 |
+| A signature on each | 1,261 | 1,180 | 0.00 | 4,227 | 371 | 8 |
+| | 2,045 | 1,168 | 0.00 | 9,151 | 361 | 8 |
+| | 4,066 | 1,170 | 0.01 | 15,830 | 385 | 8 |
+| Batched, after a pause of 1.2 s | 4,066 | 4,068 | 0.02 | 1,345 | 1,306 | 11 |
+| | 5,592 | 5,592 | 0.02 | 1,531 | 1,353 | 11 |
+
+The rate no longer falls with the offer. The capacity of the model is a little lower than before: 7,000 batched transfers a second have a p99 of 336 ms
+instead of 145, and 1,260 signatures a second are no longer carried.

@@ -1,0 +1,83 @@
+# Attacks on credits and streams
+
+## Problem
+
+The intake's 5 s bound was an argument, and its old adversaries attacked forwarding, which is gone. The bound had to be searched again, with
+liars that withhold, equivocate and flood batches, grant false credits, accuse honest leaders and mark envelopes as bulk falsely. The coalition also
+got a client that floods with a token of its own, and delays that rise as slowly as a retry timer follows them.
+
+All figures are the slowest payment of one simulated run, unless they say otherwise. [docs/simulator.md](../docs/simulator.md#coalitions) has the setup
+and the final results.
+
+## What did not work as an attack
+
+No lie about a stream alone cost more than 70 ms: valid, expired or forged floods, with one liar or three. A false `is_bulk` only reorders the liar's
+own stream, and the client's copy bypasses it. The harm came from terms that the honest sequencer lost or could not use.
+
+## What the search and the scenarios found
+
+| Liars | Attack | Before | Fix | After |
+| --- | --- | --- | --- | --- |
+| 3 | Blocks every 200 ms. False reports leave the honest term two blocks, and unlimited credit keeps payments unbatched. | 32 s | A leader that has reported ignores the interval. | 2.5 s |
+| 3 | Across sites, a batched copy waits for credit that small new envelopes keep taking. | 40 s, never served | A link with waiting copies takes no new envelope. | 7.8 s |
+| 3 | The same. The honest leader proposes the liars' blocks again, and those lack the liars' false reports, so a verifier ends its term. | 7.8 s | Only blocks after a view's first lock are evidence. | 4.0 s |
+| 3 | Across sites, the honest sequencer's skip certificate is complete just before its stream counts as starved. | 5.9 s | Verifiers ignore it then. Alone that gave 6.2 s, because a faulty verifier's timeout ended the term after 200 ms. A starved leader now ignores that too. | 4.0 s |
+| 3 | The last liar ends an epoch, and the rotation restarts at the first. | 5.1 s | While a stream is starved, verifiers time out until the last leader's view. Measured together with the row above. | 3.3 s |
+| 3 | `--busy`: each relayed envelope gets a receipt, which ended the client's batching in a stall. | 38 s | A stall is the age of the middle unresolved envelope. | 6.0 s |
+| 1 | It refuses envelopes, which were copied after 500 ms, and then stalls its term. | 1.2 s | Copy when the first lookup finds nothing. | 0.66 s |
+| 1 | Its stalled term raises the retry timeout to 500 ms, and it then holds the payments that had waited for credit. | 1.05 s | One stall raises the timeout only fourfold. | 0.70 s |
+| 1 | It adds 100 ms to its delay each second, so the retry timer never fires. | p99 of 300 ms with held envelopes | The client takes its next sequencer after a receipt that its lowest timeout would have called late. | Within 1.5 times the healthy p99 with held receipts |
+| 1 | A censor in the client's site. Fresh copies made the other sequencers look late, so the client went back to it. | p99 of 334 ms | A copy is late only after the retry timeout. | 132 ms |
+| 0 | A pause of 1.2 s at 80% of the capacity. Every leader served only its own stream. | 1 to 3 listed, in five seeds of six | Priority is eight shares. | none in six |
+
+## What random seeds found
+
+Before these fixes, 11 of 24,000 seeds from 9,000,000 on failed, and 5 of about 13,000 from 4,000,000 on.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 4013708, 9004623, 9023966 | A restart dropped a signed block that conflicted with a final one, but kept its tip. A blocking set reported it, and every leader waited for it for ever. | Report only tips whose blocks are present. |
+| 4012902, 9015293, 9021331 | A leader dated its blocks back, and ended each term before the complaint. The others were listed, so the log's time stopped and nothing expired. | Skip nobody while the final timestamp is stale. |
+| 9002820, 9008579 | On links of up to 30 ms the latency exceeded the window's target without any queue, so the window shrank to its minimum. | The target is three times the lowest latency. |
+| 4003868, 9006080, 4115646, 9023481 | The honest term was too short for the backlog: a block interval, a configured term of 200 ms, or one envelope for each payment of a stall. | The first row above, a whole short term, and batching in a stall. |
+| 9012249 | With an id window of 600 ms, each envelope expired before its copy or its report. | Both timers stay within the window. |
+| 9011953, 9013931 | A needed node replayed 600 to 1,100 blocks of up to 10 ms each, with state sync disabled. | **The seeds changed**, see below. |
+
+Half of the seeds had no state sync threshold, which no real node can be configured to lack. No policy meets a fixed bound with an unbounded replay. Those seeds
+now sync after 3 s of replay. The default threshold is 4 million entries, and [catch-up.md](catch-up.md) replayed 14 million in 12.5 s. The bounds, the limits on usage and the speed of
+replay are unchanged.
+
+Seed 4002502 offered five times the capacity of its 4-operation blocks with an id window of 1 s, and its test client got no receipt in 30 s. It passes now, but no fix
+was aimed at it.
+
+### The window across sites
+
+A seed's run changes with any edit, so one seed says little. Each candidate ran 9002820 and 9008579 with 16 other streams of random delays.
+
+| Rule | Over 5 s, of 16 and 16 | Slowest otherwise |
+| --- | --- | --- |
+| Target of 120 ms, or 1.5 times the lowest latency | at least 10; 8 | |
+| The same, and the lowest latency starts unknown | 1; 0 | 4.7 s |
+| A floor of twice the promised rate times the lowest latency | 0; 0 | 3.4 s |
+| That floor, learned only from light traffic | at least 10; 8 | |
+| Target of three times the lowest latency, up to 240 ms | 1; 0 | 4.2 s |
+| The same up to 300 ms (chosen) | 0; 0 | 4.0 s |
+
+The floor does best, but a sequencer that restarts into an overload of slow machines would take their queue for distance, and hold over a second of work. A
+target bounds that at 300 ms.
+
+## Tried and dropped
+
+| Idea | Result |
+| --- | --- |
+| A leader with priority cuts short blocks, so that its window turns over faster | Worse: 6.0 to 34 s with `--busy`, and 5.9 to 8.3 s across sites. |
+| A stream without progress for 400 ms opens its window fully | One attack fell from 5.8 to 2.3 s, and another rose from 5.6 to 6.2 s. After an honest pause, copies rose from 0.02 to 0.35 for each transfer, and recovery from 3.3 to 5.8 s. |
+| Copy a backlog at once if it has waited through a stall | Not built. One late receipt in an overload would then quadruple the whole backlog. |
+
+## What remains
+
+- Payments that wait in the client for credit during a stall can go to a liar afterwards, and their copy can miss the honest term. That costs one more rotation.
+- With `--busy`, which offers over twice the promised weight, three liars and a flooding client reach 6 s in one site, and the backlog grows without bound across sites.
+- One liar with a signer's key keeps its turns, by accusing the others or by filling their blocks, which excuses its own stalls. The p99 is then 0.6 s. With 400 payments a second its slowest payment
+  took 1.01 s, and 1.25 s across sites: the retry timeout and a short term can add up.
+- A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
