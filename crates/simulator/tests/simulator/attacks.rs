@@ -248,3 +248,17 @@ fn inherited_blocks_are_no_evidence_of_censorship() {
         false_relays=yes";
     require_max_delay(Attack { seed: 3, has_sites: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
 }
+
+#[test]
+fn false_claims_that_ids_are_logged_cost_no_further_rotation() {
+    let strategy = "honest_period=1000 sequencer_behavior=ExtremeValues term=never short_term=never \
+        first_proposal=1400 proposal_delay=10 proposal_targets=minority omits_bodies=yes lock_delay=290 \
+        finality_delay=never end_term_delay=never reply_delay=never false_proposals=yes \
+        heartbeat_claim=behind envelope_delay=never refusal=partly_logged overdue_delay=never \
+        credit_claim=unlimited false_reports=own equivocates_batches=yes stream_flood=supersets \
+        bulk_claim=clients client_flood=unlimited_backlog vote_delay=never";
+    require_max_delay(
+        Attack { block_interval_ms: Some(200), ..create_attack(3, strategy) },
+        RESUME_TIMEOUT_US,
+    );
+}
