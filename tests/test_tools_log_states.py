@@ -111,6 +111,9 @@ def test_sink_stops_on_a_pruned_log_and_can_start_later(pruned_cluster, postgres
         error = sink.log_path.read_text().splitlines()[-1]
         assert "retention has pruned" in error and "--from oldest" in error
 
+    def read_oldest_position():
+        return json.loads(cluster.try_command("feed", "--from=oldest", "--once").stdout.splitlines()[0])["position"]
+
     def copy_positions(start):
         cluster.run_command("sink", "--database", postgres_server.url, f"--table=t_{start}", "--from", start, "--once")
         return [int(row) for row in postgres_server.run_query(f"SELECT position FROM t_{start} ORDER BY 1")]
@@ -118,9 +121,11 @@ def test_sink_stops_on_a_pruned_log_and_can_start_later(pruned_cluster, postgres
     assert copy_positions("now") == copy_positions("now") == []
     position = cluster.submit_transfers(make_transfer(1, 2, 1))[0]["position"]
     assert copy_positions("now") == copy_positions(position) == [position]
-    lines = cluster.try_command("feed", "--from=oldest", "--once").stdout.splitlines()
-    first_position = json.loads(lines[0])["position"]
-    assert copy_positions("oldest") == list(range(first_position, position + 1))
+    # Retention may prune another segment between two commands. Otherwise all three start at the same position.
+    first_position = read_oldest_position()
+    positions = copy_positions("oldest")
+    assert first_position <= positions[0] <= read_oldest_position()
+    assert positions == list(range(positions[0], position + 1))
     assert "retention has pruned" in cluster.run_failing_command("feed", "--from", first_position - 1)
 
 
