@@ -210,7 +210,10 @@ impl Replay {
         // A node that gets no proposals always trails by its fetch delay, and another download would not change that.
         let is_trailing = self.backlog_end.is_some()
             && head.timestamp_us < final_header.timestamp_us.saturating_add(context.config.replay_timeout_us);
-        !is_trailing && threshold.is_exceeded(base.unwrap_or(final_header), head)
+        // If a leader has withheld the certificates of these blocks, no honest node has their state.
+        let has_attested =
+            protocol.rules.get_record().last_attested.is_some_and(|it| it.block.height >= head.height);
+        !is_trailing && !has_attested && threshold.is_exceeded(base.unwrap_or(final_header), head)
     }
 
     /// Returns whether the gap at `height` has lasted too long for the block to be in transit.

@@ -1,6 +1,7 @@
 //! A node with an old, empty or damaged disk neither votes nor answers until it has caught up.
 
-use attestlog_simulator::{DiskLoss, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_consensus::StateSyncThreshold;
+use attestlog_simulator::{Behavior, DiskLoss, MILLISECOND, SECOND, Setup, Simulation};
 use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 
@@ -59,4 +60,29 @@ fn repeated_power_cuts_lose_no_receipt() {
         simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
     }
     simulation.wait_for_resolution(RESUME_TIMEOUT_US).unwrap();
+}
+
+/// Only the liar has the state of those blocks, and it stops once it has shown their certificate.
+#[test]
+fn verifiers_replay_their_own_blocks_whose_certificate_was_withheld_until_a_power_cut() {
+    for seed in 0..4 {
+        let mut setup = Setup { submission_interval_us: 5 * MILLISECOND, ..Setup::new(seed, &[1; 4], 1) };
+        setup.core.state_sync_threshold = Some(StateSyncThreshold { cost_per_block: 1, fixed_cost: 10 });
+        setup.adversaries.insert(SEQUENCER, Behavior::WithholdCertificates);
+        let mut simulation = Simulation::new(setup);
+        simulation.run_for(2 * SECOND).unwrap();
+        let height = simulation.get_certifiable_height();
+        assert!(height >= simulation.get_status(VERIFIER).unwrap().final_height + 20);
+        (0..=SEQUENCER).for_each(|node| simulation.crash_node(node, CrashMode::KeepUnsynced));
+        (0..SEQUENCER).for_each(|node| simulation.start_node(node, 0));
+        simulation.replace_with_honest_node(SEQUENCER);
+        let is_certified = |it: &Simulation| {
+            (0..SEQUENCER)
+                .all(|node| it.get_status(node).is_some_and(|status| status.certified_height >= height))
+        };
+        simulation.run_until(SECOND, "the certificate", is_certified).unwrap();
+        simulation.crash_node(SEQUENCER, CrashMode::KeepUnsynced);
+        let is_final = |it: &Simulation| it.get_status(VERIFIER).unwrap().final_height >= height;
+        simulation.run_until(RESUME_TIMEOUT_US, "the withheld blocks", is_final).unwrap();
+    }
 }
