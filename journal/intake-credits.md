@@ -40,7 +40,9 @@ Credit that returned in the size of each receipt made every grant a small envelo
 | Reset the window to its maximum when a starved origin starts to lead | That fixed the liars. But four largest windows take over 500 ms on slow machines, which counts as starved, so an honest overload stayed there: 531,000/s, 0.38 resent for each final transfer, two views a second. |
 | Shrink only by the time in the origin's own terms | No reset is needed. Windows still stayed near the maximum: a stream that was briefly empty measured the other streams' queues as its idle latency. |
 | The lowest latency in place of the mean | The windows drifted apart, to 6,000 and 70,000. Streams share the blocks in flight, so the one with the lowest target shrinks and gains nothing. It then reported a deficit, and every term was short. |
-| One fixed target of 120 ms, and at least an equal share of what all streams finalized (chosen) | 686,000/s, 0.07 resent, on the machines of the 531,000. Windows stay between 26,000 and 72,000. |
+| One fixed target of 120 ms, and at least an equal share of what all streams finalized | 686,000/s, 0.07 resent, on the machines of the 531,000. Windows stay between 26,000 and 72,000. |
+| Three times the stream's lowest latency, up to 300 ms, because a fixed target closed the window across distant sites | A cluster that starts in an overload never sees a low latency: 764,000/s with 0.44 resent, and the largest windows again. |
+| Five times the lowest latency of the sequencer's own blocks, from 120 to 300 ms (chosen) | An idle cluster cuts blocks too, so this is known before any load arrives. [docs/performance.md](../docs/performance.md) has the figures. |
 
 The reset was a second mechanism that corrected the first. The cause was that the window trusted latencies which a liar controls.
 

@@ -89,6 +89,9 @@ pub struct Intake {
     /// The sequencers that are building blocks, or are about to.
     builders: Vec<NodeIndex>,
     last_built_hash: Option<Hash>,
+    has_built_block: bool,
+    /// One block that is not final, and the time of the first step after its execution.
+    timed_block: Option<(Arc<RecentBlock>, Option<u64>)>,
     /// The work of the next step: blocks whose receipts are due, and the clients that get answers or more credit.
     final_blocks: Vec<(Arc<Block>, FinalityProof)>,
     answers: BTreeMap<ClientId, Vec<(Request, Answer)>>,
@@ -115,6 +118,8 @@ impl Intake {
             review: ReviewState::default(),
             builders: Vec::new(),
             last_built_hash: None,
+            has_built_block: false,
+            timed_block: None,
             final_blocks: Vec::new(),
             answers: BTreeMap::new(),
             messages: Vec::new(),
@@ -275,6 +280,12 @@ impl Intake {
     /// Follows the executor, whose tip is now `recent`.
     pub(crate) fn record_block(&mut self, recent: Arc<RecentBlock>, is_built_locally: bool) {
         self.last_built_hash = is_built_locally.then(|| recent.get_block().get_hash());
+        // A liar could show a block just before its certificate, so other leaders' count only until the first own term.
+        self.has_built_block |= is_built_locally;
+        if is_built_locally == self.has_built_block && self.timed_block.is_none() {
+            self.timed_block = Some((recent.clone(), None));
+            self.request_step();
+        }
         self.record_tip_weights(&recent);
         self.recent_blocks.push_block(recent);
     }

@@ -75,6 +75,16 @@ impl Intake {
         answers.into_iter().filter_map(create_reply).collect()
     }
 
+    fn time_final_block(&mut self, block: &Block, now_us: u64) {
+        let is_settled =
+            |(timed, _): &mut (Arc<RecentBlock>, _)| timed.get_block().get_height() <= block.get_height();
+        if let Some((timed, Some(start_us))) = self.timed_block.take_if(is_settled)
+            && timed.get_block().get_hash() == block.get_hash()
+        {
+            self.own_stream.window.record_block_latency(timed.get_weight(), now_us - start_us);
+        }
+    }
+
     fn close_batches(&mut self, block_interval_us: u64) {
         // An envelope that was refused can be admitted again, and then waits for a batch of its own.
         let is_open = |hashed: &Arc<HashedEnvelope>| {
@@ -132,10 +142,11 @@ impl Replica {
     pub fn run_intake_step(&self, now_us: u64) -> IntakeStep {
         let final_blocks = mem::take(&mut self.intake.lock().final_blocks);
         let old_blocks: Vec<_> =
-            final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof)).collect();
+            final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof, now_us)).collect();
         let block_interval_us = u64::from(self.get_committee().block_interval_ms.unwrap_or(0)) * 1000;
         let mut intake = self.intake.lock();
         let elapsed_us = now_us.saturating_sub(mem::replace(&mut intake.now_us, now_us));
+        intake.timed_block.iter_mut().for_each(|(_, start_us)| *start_us = start_us.or(Some(now_us)));
         let has_queue = !intake.queue.is_empty();
         intake.own_stream.update_deficit(elapsed_us, has_queue);
         intake.close_batches(block_interval_us);
@@ -148,7 +159,7 @@ impl Replica {
     }
 
     /// Queues the receipts of the final `block`, whichever sequencer built it. Returns the blocks that it displaces.
-    fn answer_block(&self, block: Arc<Block>, proof: FinalityProof) -> Vec<Arc<RecentBlock>> {
+    fn answer_block(&self, block: Arc<Block>, proof: FinalityProof, now_us: u64) -> Vec<Arc<RecentBlock>> {
         let known = self.intake.lock().recent_blocks.find_block(block.get_height()).cloned();
         let known = known.filter(|recent| recent.get_block().get_hash() == block.get_hash());
         let recent = known.unwrap_or_else(|| RecentBlock::new(block.clone(), None));
@@ -156,6 +167,7 @@ impl Replica {
         let share = recent.get_weight() / self.get_committee().get_sequencers().count();
         let mut intake = self.intake.lock();
         intake.own_stream.final_share += share as u64;
+        intake.time_final_block(&block, now_us);
         for (envelope_index, hash) in recent.hashes.iter().enumerate() {
             intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });
         }

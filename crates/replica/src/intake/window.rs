@@ -6,8 +6,8 @@
 
 use super::limits::{IntakeLimits, MAX_TARGET_LATENCY_US, TARGET_LATENCY_US};
 
-/// For each batch of a nearly empty stream. A mean would follow the queues of the other streams, and raise the target.
-const IDLE_LATENCY_RISE_US: u64 = 10;
+/// For each small block. A mean would follow the load, and a higher target would then add to it.
+const BLOCK_LATENCY_RISE_US: u64 = 100;
 
 /// One batch that has become final.
 pub(super) struct Sample {
@@ -24,22 +24,25 @@ pub(super) struct Sample {
 pub(super) struct Window {
     limits: IntakeLimits,
     pub size: usize,
-    idle_latency_us: u64,
+    /// The lowest recent time from building a block to its finality. It shows the distance between the sites.
+    block_latency_us: u64,
 }
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_max_window() / 3, idle_latency_us: MAX_TARGET_LATENCY_US / 3 }
+        Self { limits, size: limits.get_max_window() / 3, block_latency_us: MAX_TARGET_LATENCY_US / 5 }
+    }
+
+    pub fn record_block_latency(&mut self, block_weight: usize, latency_us: u64) {
+        let rise_us = u64::from(block_weight <= self.limits.get_min_window()) * BLOCK_LATENCY_RISE_US;
+        self.block_latency_us = latency_us.min(self.block_latency_us + rise_us);
     }
 
     pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
         let (min_size, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
-        let is_idle = sample.stream_weight <= min_size / 2 || self.size == min_size;
-        self.idle_latency_us =
-            sample.latency_us.min(self.idle_latency_us + u64::from(is_idle) * IDLE_LATENCY_RISE_US);
-        // Across sites, the wait for a block and jitter can double the lowest latency. A smaller window would not help.
-        let target_us = (3 * self.idle_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
-        let target_us = target_us.max(self.idle_latency_us * 3 / 2) + block_interval_us;
+        // Across sites, an envelope's hops, the wait for a block and jitter take that long without any queue.
+        let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
+        let target_us = target_us.max(2 * self.block_latency_us) + block_interval_us;
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
         let served_weight = sample.stream_weight.max(sample.equal_share) as u64;
@@ -74,7 +77,7 @@ mod tests {
 
     /// Returns the size after a long overload of a cluster that finalizes `weight_per_second` of this stream.
     fn run_overload(window: &mut Window, idle_latency_us: u64, weight_per_second: u64) -> usize {
-        (0..20_000).for_each(|_| record_own_sample(window, 8, 8, idle_latency_us));
+        (0..20_000).for_each(|_| window.record_block_latency(8, idle_latency_us));
         for _ in 0..2_000 {
             let latency_us = idle_latency_us.max(window.size as u64 * 1_000_000 / weight_per_second);
             record_own_sample(window, 1_000, window.size, latency_us);
@@ -125,7 +128,7 @@ mod tests {
     #[test]
     fn small_window_keeps_an_equal_share_while_other_streams_raise_the_latency() {
         let mut window = Window::new(LIMITS);
-        record_own_sample(&mut window, 8, 8, 20_000);
+        window.record_block_latency(8, 20_000);
         for _ in 0..2_000 {
             let (stream_weight, latency_us) = (window.size, 240_000);
             let sample = Sample {
@@ -138,6 +141,18 @@ mod tests {
             window.record_sample(sample, 0);
         }
         assert!(window.size.abs_diff(25_000) <= 500, "{}", window.size);
+    }
+
+    #[test]
+    fn slow_full_blocks_do_not_raise_the_target() {
+        let mut window = Window::new(LIMITS);
+        window.record_block_latency(0, 12_000);
+        for _ in 0..2_000 {
+            window.record_block_latency(LIMITS.block_operations, 100_000);
+            let stream_weight = window.size;
+            record_own_sample(&mut window, 1_000, stream_weight, 4 * stream_weight as u64);
+        }
+        assert!(window.size.abs_diff(30_000) <= 600, "{}", window.size);
     }
 
     #[test]

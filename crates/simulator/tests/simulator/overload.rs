@@ -12,7 +12,9 @@ fn measure_load(model: CostModel, transfers_per_second: u64) -> OverloadOutcome 
 fn load_below_the_capacity_is_carried() {
     for (model, rate) in [(CostModel::new(100, 10), 4_000), (CostModel::new(50, 50), 800)] {
         let outcome = measure_load(model, rate);
-        assert!(outcome.final_rate.abs_diff(rate) < rate / 10, "{outcome:?}");
+        // The offered rate is random, and includes the small submitter's.
+        assert!(outcome.offered_rate > rate * 19 / 20, "{outcome:?}");
+        assert!(outcome.final_rate.abs_diff(outcome.offered_rate) < rate / 20, "{outcome:?}");
         assert!(outcome.p99_us.max(outcome.small_submitter_p99_us) <= MAX_NORMAL_P99_US, "{outcome:?}");
         assert_eq!(outcome.resend_ratio, 0.0, "{outcome:?}");
         assert_eq!((outcome.listed_sequencer_count, outcome.recovery_us), (0, Some(0)), "{outcome:?}");
