@@ -34,6 +34,8 @@ pub(super) struct Urgency {
     /// When the current view's oldest block will have waited unusually long for its lock or its finality.
     vote_deadline_us: Option<u64>,
     suspects_leaders: bool,
+    /// The leader may be the only honest sequencer, and its term is short.
+    is_leader_starved: bool,
 }
 
 impl Fetch {
@@ -229,7 +231,9 @@ impl Urgency {
     pub fn poll_height(&self, context: &mut Context, protocol: &ProtocolState, height: u64) -> bool {
         let is_inherited = context.role == Role::Verifier && height <= protocol.view.opening_height;
         let deadline_us = self.vote_deadline_us.filter(|_| is_inherited);
-        self.is_preparing_term || deadline_us.is_some_and(|it| context.clock.poll_deadline(it))
+        self.is_preparing_term
+            || (is_inherited && self.is_leader_starved)
+            || deadline_us.is_some_and(|it| context.clock.poll_deadline(it))
     }
 
     /// A block is usually missing only because it is still in transit, and a request would double that load.
@@ -256,6 +260,9 @@ impl Core {
                 .flatten()
                 .min(),
             suspects_leaders: self.overdue.suspects_leaders(&self.context),
+            is_leader_starved: self
+                .overdue
+                .has_starved_stream(&self.context, self.protocol.get_view_sequencer(&self.context)),
         }
     }
 }

@@ -262,3 +262,17 @@ fn false_claims_that_ids_are_logged_cost_no_further_rotation() {
         RESUME_TIMEOUT_US,
     );
 }
+
+/// The faulty verifiers do not vote, so the honest term needs the verifier that the liars have kept behind.
+#[test]
+fn verifier_fetches_inherited_blocks_at_once_for_a_starved_leader() {
+    let strategy = "first_proposal=1400 proposal_targets=minority lock_delay=never end_term_delay=never \
+        certificate_targets=blocking_set reply_delay=never false_term_ending=yes heartbeat_claim=behind \
+        envelope_delay=never overdue_delay=never credit_claim=alternating false_reports=own \
+        batch_delay=290 stream_flood=copies bulk_claim=clients verifier_behavior=ExtremeValues \
+        vote_delay=never";
+    require_max_delay(
+        Attack { block_interval_ms: Some(200), ..create_attack(3, strategy) },
+        RESUME_TIMEOUT_US,
+    );
+}
