@@ -23,6 +23,8 @@ own stream, and the client's copy bypasses it. The harm came from terms that the
 | 3 | The same. The honest leader proposes the liars' blocks again, and those lack the liars' false reports, so a verifier ends its term. | 7.8 s | Only blocks after a view's first lock are evidence. | 4.0 s |
 | 3 | Across sites, the honest sequencer's skip certificate is complete just before its stream counts as starved. | 5.9 s | Verifiers ignore it then. Alone that gave 6.2 s, because a faulty verifier's timeout ended the term after 200 ms. A starved leader now ignores that too. | 4.0 s |
 | 3 | The last liar ends an epoch, and the rotation restarts at the first. | 5.1 s | While a stream is starved, verifiers time out until the last leader's view. Measured together with the row above. | 3.3 s |
+| 3 | A false `PartlyLogged` removes operations from an envelope. They waited for the receipt of the rest, and could be removed again. | 6.2 s | They are looked up when the rest is copied, and never removed twice. | 2.8 s |
+| 3 | The liars keep one verifier behind and withhold their votes. It waited 400 ms to fetch, in two honest terms. | 6.4 s | It fetches inherited blocks at once for a starved leader. | 3.1 s |
 | 3 | `--busy`: each relayed envelope gets a receipt, which ended the client's batching in a stall. | 38 s | A stall is the age of the middle unresolved envelope. | 6.0 s |
 | 1 | It refuses envelopes, which were copied after 500 ms, and then stalls its term. | 1.2 s | Copy when the first lookup finds nothing. | 0.66 s |
 | 1 | Its stalled term raises the retry timeout to 500 ms, and it then holds the payments that had waited for credit. | 1.05 s | One stall raises the timeout only fourfold. | 0.70 s |
@@ -64,7 +66,19 @@ A seed's run changes with any edit, so one seed says little. Each candidate ran 
 | The same up to 300 ms (chosen) | 0; 0 | 4.0 s |
 
 The floor does best, but a sequencer that restarts into an overload of slow machines would take their queue for distance, and hold over a second of work. A
-target bounds that at 300 ms.
+target bounds that at 300 ms. [intake-credits.md](intake-credits.md) has the rule as it is now.
+
+## The last searches
+
+Most searches before these found a new cause within about 200 runs, and the margins are thin. A longer search may well exceed 5 s. At commit `7644e96`:
+
+| Condition | Runs | Slowest | Strategy |
+| --- | --- | --- | --- |
+| One liar, seed 3 | 130 | 0.80 s | `short_term=never first_proposal=950 proposal_targets=sequencers omits_bodies=yes lock_delay=90 finality_delay=never end_term_delay=290 certificate_targets=blocking_set reply_delay=190 pong_delay=90 padding=honest envelope_delay=190 ramps_delay=yes refusal=exceeds_credit overdue_delay=never false_reports=forged batch_delay=never equivocates_batches=yes stream_flood=gaps bulk_claim=clients client_flood=no_backlog verifier_behavior=ExtremeValues vote_delay=never timeout_delay=290 false_relays=yes` |
+| Three, seed 2 | 145 | 4.22 s | `proposal_delay=never proposal_targets=blocking_set handover_delay=never end_term_delay=never certificate_targets=verifiers reply_delay=never false_proposals=yes heartbeat_interval=420 heartbeat_claim=ahead pong_delay=10 padding=continuous envelope_delay=never victim_ratio=256 overdue_delay=190 receipt_delay=40 accepting_claim=always false_reports=latest batch_delay=never equivocates_batches=yes stream_flood=expired verifier_behavior=FalseDissent timeout_delay=40 false_relays=yes` |
+| Three, `--epoch` | 143 | 4.88 s | `sequencer_behavior=StarveStandbys first_proposal=190 proposal_targets=blocking_set omits_bodies=yes lock_delay=10 end_term_delay=never reply_delay=never false_proposals=yes heartbeat_interval=420 heartbeat_claim=behind pong_delay=190 envelope_delay=10 overdue_delay=never receipt_delay=never accepting_claim=alternating false_reports=own batch_delay=190 equivocates_batches=yes stream_flood=supersets client_flood=unlimited_backlog verifier_behavior=ExtremeValues vote_delay=never false_relays=yes` |
+| Three, `--sites`, seed 3 | 147 | 4.90 s | `honest_period=8000 first_proposal=90 proposal_targets=blocking_set omits_bodies=yes lock_delay=never finality_delay=950 handover_delay=290 end_term_delay=never certificate_targets=blocking_set reply_delay=never false_term_ending=yes false_proposals=yes heartbeat_claim=ahead pong_delay=never padding=honest ramps_delay=yes victim_ratio=256 refusal=partly_logged overdue_delay=190 receipt_delay=90 false_reports=forged batch_delay=never equivocates_batches=yes stream_flood=expired verifier_behavior=ExtremeValues vote_delay=never timeout_delay=950 false_relays=yes` |
+| Three, `--block-interval 200` | 146 | 4.12 s | `idle_spacing=290 finality_delay=never handover_delay=190 certificate_targets=blocking_set reply_delay=never false_term_ending=yes heartbeat_claim=behind pong_delay=950 padding=own envelope_delay=never refusal=partly_logged overdue_delay=never receipt_delay=290 credit_claim=alternating false_reports=own batch_delay=290 stream_flood=valid bulk_claim=clients verifier_behavior=ExtremeValues vote_delay=never timeout_delay=never` |
 
 ## Tried and dropped
 
@@ -77,7 +91,8 @@ target bounds that at 300 ms.
 ## What remains
 
 - Payments that wait in the client for credit during a stall can go to a liar afterwards, and their copy can miss the honest term. That costs one more rotation.
-- With `--busy`, which offers over twice the promised weight, three liars and a flooding client reach 6 s in one site, and the backlog grows without bound across sites.
+- With `--busy`, which offers over twice the promised weight, three liars and a flooding client reach 4.8 s in one site and 8.5 s across sites, without a search.
+- The final searches across sites and with a block interval left out the flooding client, whose load exceeds the promised one. Earlier ones with it reached 6.6 and 10 s. Those two strategies now take 4.0 and 2.5 s.
 - One liar with a signer's key keeps its turns, by accusing the others or by filling their blocks, which excuses its own stalls. The p99 is then 0.6 s. With 400 payments a second its slowest payment
   took 1.01 s, and 1.25 s across sites: the retry timeout and a short term can add up.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
