@@ -31,7 +31,7 @@ pub struct CoreConfig {
     pub early_rotation_interval_us: u64,
     /// How long a sequencer that is far behind at the start of its view catches up before it declines.
     pub catch_up_wait_us: u64,
-    /// The length of a term in which an envelope is overdue. Verifiers allow two `resend_interval_us` more.
+    /// The length of a term in which an envelope is overdue. Verifiers allow a grace of 200 to 300 ms.
     pub short_term_us: u64,
     /// The least time for which an envelope may wait. Three times the latency of finality applies if that is longer.
     pub min_overdue_timeout_us: u64,

@@ -15,6 +15,11 @@ use crate::{
     TipReport,
 };
 
+/// How long a leader may overrun a short term, and the most that a busy pipeline adds to that. Each liar can use both,
+/// so the 5 s bound does not let them grow with the cluster.
+const SHORT_TERM_GRACE_US: u64 = 200_000;
+const MAX_DRAIN_US: u64 = 100_000;
+
 #[derive(Debug)]
 pub(super) struct VerifierState {
     writer: SafetyWriter,
@@ -447,9 +452,8 @@ impl Core {
             return true;
         }
         // An overloaded cluster needs longer to drain the leader's pipeline, but a leader can choose heavy blocks.
-        let drain_us = (3 * self.monitor.latency.get_last_local_us()).min(context.config.resend_interval_us);
-        let grace_us =
-            2 * context.config.resend_interval_us + drain_us.max(self.verifier.get_disk_allowance_us());
+        let drain_us = (3 * self.monitor.latency.get_last_local_us()).min(MAX_DRAIN_US);
+        let grace_us = SHORT_TERM_GRACE_US + drain_us.max(self.verifier.get_disk_allowance_us());
         let short_limit_us =
             self.overdue.find_short_term_end_us(context, protocol).map(|end_us| end_us + grace_us);
         let has_overrun = context.clock.poll_deadline(

@@ -1,5 +1,6 @@
 //! The worst strategies that the search has found. See `journal/adversaries.md`.
 
+use attestlog_consensus::CoreConfig;
 use attestlog_simulator::{Attack, AttackOutcome, SECOND, Setup, Simulation, Usage, ViolationKind};
 
 use attestlog_storage::CrashMode;
@@ -275,4 +276,32 @@ fn verifier_fetches_inherited_blocks_at_once_for_a_starved_leader() {
         Attack { block_interval_ms: Some(200), ..create_attack(3, strategy) },
         RESUME_TIMEOUT_US,
     );
+}
+
+/// Above 100 verifiers a node scales these timers. The simulated cluster keeps its seven.
+#[test]
+fn timers_of_301_verifiers_keep_the_bounds() {
+    let one_liar = "term=never short_term=never envelope_delay=never credit_claim=zero false_reports=own";
+    let three_liars = "short_term=never first_proposal=950 proposal_targets=blocking_set omits_bodies=yes \
+        reply_delay=never false_term_ending=yes false_proposals=yes heartbeat_claim=ahead pong_delay=950 \
+        overdue_delay=90 accepting_claim=alternating false_reports=distinct batch_delay=never \
+        equivocates_batches=yes verifier_behavior=ExtremeValues vote_delay=never timeout_delay=950 \
+        false_relays=yes";
+    for (attack, max_us) in [
+        (Attack { seed: 3, has_sites: true, ..create_attack(3, three_liars) }, RESUME_TIMEOUT_US),
+        (create_attack(1, one_liar), SECOND),
+    ] {
+        let (mut setup, scaled) = (attack.create_setup(), CoreConfig::for_verifier_count(301));
+        setup.core = CoreConfig {
+            heartbeat_interval_us: scaled.heartbeat_interval_us,
+            min_overdue_timeout_us: scaled.min_overdue_timeout_us,
+            resend_interval_us: scaled.resend_interval_us,
+            progress_timeout_us: scaled.progress_timeout_us,
+            short_term_us: scaled.progress_timeout_us * 4 / 5,
+            starvation_us: 2 * scaled.progress_timeout_us,
+            ..setup.core
+        };
+        let outcome = attack.run_with_setup(setup).unwrap();
+        assert!(outcome.max_us <= max_us, "{attack:?} achieved {outcome:?}");
+    }
 }
