@@ -1,0 +1,105 @@
+# Independent check of the intake, retries and signed blocks
+
+A model that wrote none of this code checked commit 3e7f5c7, and again 4990e42, which has the fixes below.
+No record shows a lost, moved or repeated transfer, or a false answer.
+
+## Violations and limits found
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **The 5 s bound failed in large clusters.** A short term's grace was two to three resend intervals, and that interval grows above 100 verifiers. 4fc387a has the same formula. | The simulator's stored attacks, with 7 verifiers and a larger cluster's timers. Three liars: 4.1 s with the default timers, 4.6 s with those of 150 verifiers, 5.3 s of 200 and **6.8 s** of 301. One liar: 1.08 s with those of 301. | Fixed in f36829b: the grace is constant, which gave 4.5 s. `timers_of_301_verifiers_keep_the_bounds` fails without the fix. No real cluster of over 100 verifiers has run with it, so it is unknown whether an overloaded honest leader there now overruns its term. Above 250 verifiers the short term itself still grows. |
+| One of 60 signed blocks was replaced. | One verifier, with 17% of the stake, had signed it. Then every node was killed. The signer restarted last, and the other 83% had formed a quorum without its report. No client had a receipt. | Open, and within the rule of `docs/protocol.md`: a signer must be among the reports. The row of `docs/promises.md` omits that condition. No protocol can both wait for one signer and tolerate its crash. |
+| A client sends operations whose ids expire in its backlog. | With an id window of 10 s and a long overload, the final rate fell from about 2,500/s to 1,300/s, with one interval at 400/s. With 60 s it stayed near 2,400/s. One run each. | Open. It needs a timeout above the id window; the defaults are 10 s and 60 s. Every answer was right. |
+| The harness's `resolved` failed in one run. | 20,000/s for 25 s on a capacity of 2,500/s left 363,874 transfers `pending` at the drain timeout. | As `docs/intake.md` describes an overload. Every other check passed. |
+
+## Promises and what checked them
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| An acknowledged transfer keeps its position, and a dropped one is never reported as committed. | The brief, README | `acknowledged`, `audit`, `expired` |
+| Nodes agree. Reads are certified, monotonic and fresh. | The brief, README | `agreement`, `certified_reads`, `monotonic_reads`, `fresh_reads` |
+| A copy or retry pays once and returns the first outcome. So does an idempotency key. | promises.md, intake.md | `exactly_once`, `conflict`, `idempotency_keys`, `linked_groups` |
+| An origin cannot change an outcome or add a transfer. | promises.md | `ledger_rules`, `submitted` |
+| Writes stall for under 5 s. | The brief, README | `receipt_gap` |
+| Crashed or lying sequencers delay no payment by 5 s. | promises.md, intake.md | The slowest row of `history.csv`. **The harness does not check this**, only the gaps between any receipts. |
+| An overload waits in the clients, and a small submitter overtakes it. | intake.md | The slowest gateway request beside the overload |
+| No other block is certified at a signed block's height. | The brief, promises.md | The logged attestations against the final hash |
+
+## Runs
+
+Each had 4 sequencers, 7 verifiers with stakes 17, 16, 17, 13, 13, 12 and 12, two gateways and 208 accounts, and lasted 20 to 70 s. The one machine has 32 cores,
+and its load average was 28 to 135. The 23 runs recorded 6,175,010 transfers and 36,215 keyed requests. A script that is not in the repository added these scenarios to the harness:
+
+- **Churn** kills or pauses one to three sequencers, chosen by their distance from the leader, and often a minority, for 0.05 to 6 s. Some die again as they recover.
+- **Liars** gives three sequencers and a minority new random faults every 2 to 7 s, from all of `sequencer`, `censored_signer`, `votes`, and the `client_lie`s about results and absence.
+- **Stalling liars** draws only from `censor`, `hoard_certificates`, `hide_lock`, and `starve_standbys` or false results.
+- **Signed** crashes the leader after 1 to 7 verifiers have its proposal or lock. It then pauses or kills the other sequencers, or kills every node, for 0.2 to 4.5 s.
+
+Seeds from 7301 ran on 4990e42. Times are in ms, and each is one run.
+
+| Scenario | Seed | Transfers/s | Longest gap | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| Churn | 7101; 7302 | 3,000; 25,000 | 223; 341 | 699; 488 |
+| Churn, `flood`, blocks of 1,024 | 7107 | 3,000 | 286 | 446 |
+| `epochs` with `flood`; with `overload` | 7102; 7304 | 2,000 | 348; 113 | 458; 249 |
+| Liars; with `flood` | 7103; 7109 | 2,000; 3,000 | 171; 743 | 746; 993 |
+| Liars, 6 epoch changes | 7104 | 2,000 | 294 | 701 |
+| Liars, blocks every 200 ms | 7108 | 2,000 | 257 | 894 |
+| Liars, `flood`, blocks of 32 | 7205 | 15,000 | 178 | 900 |
+| Liars that are also killed and paused; with `flood` | 7106; 7303 | 2,000; 3,000 | 242; 796 | 798; 738 |
+| Stalling liars | 7203 | 10,000 | 1,591 | 1,964 |
+| Stalling liars, 4 epoch changes, blocks every 200 ms | 7204 | 5,000 | 1,242 | 2,171 |
+| Stalling liars, 5 epoch changes | 7305 | 25,000 | 1,275 | 1,693 |
+| Signed, 60 crashes | 7201; 7206; 7301 | 2,000 | 76; 98; 79 after an outage | 5,225; 5,840; 5,153, outages of 4.5 s included |
+
+The overloads use small blocks to lower the capacity. The gateways' clients are the small submitters.
+
+| Scenario | Seed | Offered/s | Longest gap | Slowest operation request at a gateway |
+| --- | --- | --- | --- | --- |
+| Churn, blocks of 256 every 50 ms, just above the capacity | 7105 | 8,000 | 226 | 578 |
+| Churn, blocks of 16 | 7202 | 20,000 | 740 | 641 |
+| `epochs`, blocks of 16 | 7207 | 20,000 | 638 | 695 |
+| No faults, blocks of 16, id window of 10 s; of 60 s | 7208 | 20,000 | 259; 57 | 510; 440 |
+
+## Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `whole_committee_is_replaced_...` | **Its limit never applied**, before or after the change from 60 to 30 ms. It took the larger of that and the wait during the cluster's start, 112 to 116 ms. 263c13c applies 30 ms, and the waits are 14 to 20 ms. It still omits lookups, which can go to a spare node that has not started. |
+| `load_below_the_capacity_is_carried` | As strict. The final rate must still exceed 90% of the nominal one, and now 95% of the offered one. The old test compared 886/s with 800, where 888 were offered. |
+| `false_reports_of_censorship_only_shorten_terms` | As strict. 17 to 20 views instead of 33 to 37 follows from the reporter's full term. The complaints and the gap keep their bounds. |
+| `test_burst_of_large_replies_...` | As strict: all requests are still in flight before the sequencers resume. |
+| `test_promises_hold_under_a_flood_...` | The same assertions. `PartlyLogged` is now tested only with small blocks. With default blocks and 40% retries (seed 7102), 23,789 of about 62,400 entries were duplicates. |
+| `test_only_fresh_reads_need_a_quorum`, `test_history_equals_the_feed`, `test_changed_or_removed_segment` | As strict. Only a racy precondition changed. |
+| `test_sink_stops_on_a_pruned_log_...` | Exact unless a segment is pruned between two commands, and then bounded on both sides. |
+| `test_unknown_account_needs_...` | Stricter: it has both old cases and two more. |
+| `test_flooding_members_...` | Stricter: the old memory bound stays, and a second case is new. |
+| `test_intake.py`, which replaces `test_forwarding.py` | Stricter: the 5 s limit and a bound on copies now apply in every run. |
+| The seeds always have a state sync threshold. | A workload change after failures, but right: a node cannot run without one. The faster replay and the raised threshold beside liars are gone, which is stricter. |
+| The simulated link to a removed sequencer | Right. It uses the production constant, and no check changed. |
+| The seeds' check of block time | **Weaker by design.** It has no lower bound, and allows a step that a quorum's clocks made. One fixed test checks the bound by id time, and the seeds do not. |
+| `one_byzantine_sequencer_delays_...` | The 5 s bound stays. Its proof that the censor acted fell from 2 s to 200 ms. The censor causes 545 ms and the start about 110 ms, so it still discriminates. |
+
+## Changed promises
+
+| Row | Verdict |
+| --- | --- |
+| The load of the 5 s bound | It had narrowed to 25,000/s of real traffic. Restored to the derived 163,840 weight a second. **That is only 10,240/s with a signature on every transfer.** The old condition, a seventh of the capacity, was about 11,400/s. |
+| Forgeries are refused on arrival; each connection gets a share | Dropped although the code and its tests keep them. Restored for tokens and for credits. A sequencer's forgery is now found by the builder, which then ignores that stream. |
+| No block is stamped over 4 s behind | **Weakened.** That rule replaced signed blocks. A payment can now be dated 5 s before its id's time, so a late retry by up to 65 s. |
+| A clock step stops no payment and expires no valid id | **Narrowed** to new ids of the true time. The old text was false for ids from a stepped clock. |
+| Signed blocks, backups, imports, procedures, cluster time | Stronger, or equal. |
+
+## The tables of `docs/intake.md`
+
+Every constant equals the code. Corrected: B doubles with a block interval; the block interval adds to the overdue time, the priority delay and the stall;
+the reported lag is at most 1 s; a credit grows up to fivefold, not fourfold; the smallest grant is a minimum of three values; the linger has a floor;
+a slow disk extends the grace; and timers grow with the cluster.
+
+## Not checked
+
+- Separate machines, sites, packet loss, partitions, power loss, more than 7 real verifiers, and the latency targets.
+- An overload of default-sized blocks, a signature on every transfer at 25,000/s, and `PartlyLogged` on the wire.
+- That no honest sequencer is listed, and the shares among several tokens. The records hold neither.
+- Keyed retries after the key period, and the Python and Java clients.
+- That each drawn lie acted. Real liars do not adapt or collude, as the simulator's do.
