@@ -19,7 +19,9 @@ repaired a consequence of that. They read lateness both as overload and as censo
 
 The client keeps one sequencer, and has one timer. Three details came from failures:
 
-- The timer rises at once and decays slowly. It starts at its maximum, because a client that starts in an overload would otherwise copy everything.
+- The timer rises at once and decays slowly. It starts high, because a client that starts in an overload would otherwise copy everything. Starting at
+  500 ms, one liar delayed a new client's first payments by up to 1.04 s in 6 of 8 seeds. Three limits that followed the lowest recent latency did not help, because
+  a trace then showed that only the very first payments were slow. With 390 ms, 2 of 40 seeds still took over 1 s. It starts at 330 ms.
 - Avoidance grows from 2 s straight to 32 s. Each new attempt at a censor delays the envelopes of one timeout, and doubling kept those above 1%
   for too long.
 - In an overload of 60 s, the oldest waiting operation is always just before its timeout. Sending in order then gave almost no receipts in

@@ -98,6 +98,20 @@ fn one_lying_sequencer_keeps_the_p99_and_delays_no_payment_by_a_second() {
 }
 
 #[test]
+fn accusing_liar_delays_the_first_payments_of_a_client_by_under_a_second() {
+    for seed in 0..4 {
+        let setup = Setup {
+            submitter_count: 4,
+            payment_interval_us: 10 * MILLISECOND,
+            ..Setup::new(seed, &[1; 7], 4)
+        };
+        let outcome =
+            run_sequencer_fault(setup, SequencerFault::OneLiar(Behavior::Frame), 12 * SECOND).unwrap();
+        assert!(outcome.max_us <= SECOND, "seed {seed}: {outcome:?}");
+    }
+}
+
+#[test]
 fn three_lying_sequencers_and_their_verifiers_delay_no_payment_by_five_seconds() {
     for &behavior in Behavior::OF_SEQUENCERS {
         let outcome = run_fault(create_setup(1), SequencerFault::ThreeLiars(behavior));

@@ -6,6 +6,8 @@ use tokio::time::Instant;
 
 /// Beyond the block interval. It is the client's part of the 5 s bound, and exceeds the latency of an overload.
 const MAX_TIMEOUT: Duration = Duration::from_millis(500);
+/// Before the first receipt. With the report and the handover that follow a copy, one liar then costs under 1 s.
+const INITIAL_PEAK_LATENCY: Duration = Duration::from_millis(160);
 /// Covers the scheduling noise that does not shrink with the latency.
 const SLACK: Duration = Duration::from_millis(10);
 /// The peak latency moves a sixteenth of the way to a lower sample, at most once in this time.
@@ -28,7 +30,7 @@ impl RetryTimer {
         Self {
             block_interval,
             max_timeout: (MAX_TIMEOUT + block_interval).min(id_window / 2),
-            peak_latency: MAX_TIMEOUT / 2 + block_interval,
+            peak_latency: INITIAL_PEAK_LATENCY + block_interval,
             next_decay_time: None,
             baseline_latency: MAX_TIMEOUT / 2 + block_interval,
             last_slowdown_time: None,

@@ -78,7 +78,7 @@ fn late_envelopes_are_copied_once_to_each_other_sequencer_within_its_credit() {
     let mut client = Client::connect(2);
     client.router.handle_credit(3, 0);
     client.send_envelopes(2);
-    assert_eq!(client.advance_time(499 * MS), []);
+    assert_eq!(client.advance_time(329 * MS), []);
     assert_eq!(client.advance_time(MS), [(1, 0), (1, 1), (2, 0), (2, 1), (3, 0)]);
     assert_eq!(client.advance_time(60_000 * MS), []);
     client.router.handle_credit(3, 1000);
@@ -102,7 +102,7 @@ fn slow_receipts_cannot_raise_the_timeout_above_its_limit() {
     let mut client = Client::connect(100);
     for request_id in 0..20 {
         client.send_envelopes(1);
-        assert_eq!(client.advance_time(499 * MS), []);
+        assert_eq!(client.advance_time(if request_id == 0 { 329 } else { 499 } * MS), []);
         client.deliver_receipt(0, request_id);
     }
     client.send_envelopes(1);
@@ -113,7 +113,7 @@ fn slow_receipts_cannot_raise_the_timeout_above_its_limit() {
 fn closed_connection_moves_its_envelopes_without_restarting_their_timer() {
     let mut client = Client::connect(10);
     client.send_envelopes(1);
-    client.advance_time(400 * MS);
+    client.advance_time(230 * MS);
     client.router.handle_disconnect(0, client.now);
     assert_eq!(client.advance_time(Duration::ZERO), [(1, 0)]);
     assert_eq!(client.advance_time(100 * MS), [(2, 0), (3, 0)]);
