@@ -94,5 +94,6 @@ Most searches before these found a new cause within about 200 runs, and the marg
 - With `--busy`, which offers over twice the promised weight, three liars and a flooding client reach 4.8 s in one site and 8.5 s across sites, without a search.
 - The final searches across sites and with a block interval left out the flooding client, whose load exceeds the promised one. Earlier ones with it reached 6.6 and 10 s. Those two strategies now take 4.0 and 2.5 s.
 - One liar with a signer's key keeps its turns, by accusing the others or by filling their blocks, which excuses its own stalls. The p99 is then 0.6 s. With 400 payments a second its slowest payment
-  took 1.01 s, and 1.25 s across sites: the retry timeout and a short term can add up.
+  took 1.01 s, and 1.25 s across sites: the retry timeout and a short term can add up. The timeout started at its maximum of 500 ms, and since `3f92ae0` it starts at 330 ms.
+  That gives at most 718 ms in 40 seeds, and 1.03 s across sites.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.

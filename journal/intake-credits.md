@@ -63,3 +63,12 @@ for room in the window, the next cut, 25 ms of building and 55 ms to finality.
 An origin sends a receipt only after it has executed the block. One that took 18.8 s of 25 s for execution sent late receipts, reported its own
 lag, and then wasted its turns. It now asks its clients to go elsewhere once it is 200 ms behind, where the limit was 32 blocks. The gain was
 not separable from the machines' noise. Giving such a sequencer fewer turns is the real fix, and is not built.
+
+## The healthy tail
+
+The first complete intake had a p99 of 70 and 69 ms at 25,000/s of real traffic, against 49 and 48 for 4fc387a. Two causes were found.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| The leader verified every signature while it built the block. | It verifies up to 2,048 for each block on arrival. An unbounded check on arrival had halved the rate in overload. | Building takes 1.4 ms instead of 2.7 (4fc387a: 1.0). |
+| A payroll burst waited a whole receipt for more credit. | A grant is sent at once when half of the credit is spent, and grows fourfold with a backlog. | Not separable from the machines' noise. |
