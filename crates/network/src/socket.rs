@@ -15,13 +15,6 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Includes one SYN retransmission (after 1 s) but not the later ones, whose back-off would delay
 /// reconnection after a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
-/// Linux's default is 200 ms, which a message on a quiet connection waits after one lost packet. This is
-/// just above the 40 ms of a delayed acknowledgement, so it adds no packets. See `journal/packet-loss.md`.
-#[cfg(target_os = "linux")]
-const MIN_RETRANSMISSION_TIMEOUT_US: libc::c_int = 45_000;
-/// From `linux/tcp.h`, since Linux 6.15.
-#[cfg(target_os = "linux")]
-const TCP_RTO_MIN_US: libc::c_int = 45;
 
 /// How soon the kernel reports an unreachable remote end.
 #[derive(Clone, Copy)]
@@ -33,7 +26,7 @@ pub(crate) struct FailureDetection {
 }
 
 impl FailureDetection {
-    /// TCP doubles the interval between its retransmissions. Closing at 3 s and dialing again keeps the
+    /// TCP retransmits 0.2, 0.6, 1.4 and 3 s after a loss. Closing at 3 s and dialing again keeps the
     /// longest wait after a partition heals at 1.6 s.
     pub const FAST: Self =
         Self { keepalive_idle: Duration::from_secs(1), user_timeout: Duration::from_secs(3) };
@@ -53,26 +46,9 @@ pub(crate) fn configure_socket(stream: &TcpStream, detection: FailureDetection) 
     // The system's default stays if cubic is not permitted. See `journal/reference-cluster.md`.
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_congestion(b"cubic");
-    // An older kernel refuses the option, and keeps its default.
-    #[cfg(target_os = "linux")]
-    let _ = set_min_retransmission_timeout(stream);
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(detection.keepalive_idle).with_interval(Duration::from_secs(1)),
     )
-}
-
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "neither socket2 nor rustix has this option")]
-fn set_min_retransmission_timeout(stream: &TcpStream) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
-    let timeout_us = MIN_RETRANSMISSION_TIMEOUT_US;
-    let (value, length) = ((&raw const timeout_us).cast(), size_of_val(&timeout_us) as libc::socklen_t);
-    // SAFETY: `stream` keeps the descriptor open, and `value` points to `length` readable bytes.
-    match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
 }
 
 /// Binds `address` (`host:port`) on the current runtime.
