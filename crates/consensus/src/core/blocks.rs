@@ -68,6 +68,7 @@ impl Core {
         let retained_ids: BTreeSet<BlockId> = chain_tips
             .flat_map(|tip| self.protocol.tree.iter_ancestors(tip).take(RETAINED_DEPTH as usize))
             .map(|node| get_block_id(&node.block))
+            .filter(|id| id.height <= self.protocol.get_max_speculative_height())
             .chain(self.protocol.executor.iter_chain())
             .chain(self.protocol.proposals.iter_all().map(Proposal::get_block))
             .collect();

@@ -81,7 +81,9 @@ impl Core {
             let mut tips =
                 self.sequencer.get_carry_over_target().into_iter().chain(proposed_tips).chain([base]);
             let path = tips.find_map(|tip| self.protocol.tree.get_path(certified_tip, tip));
-            chain.extend(path.into_iter().flatten().map(|node| get_block_id(&node.block)));
+            let max_height = self.protocol.get_max_speculative_height();
+            let ids = path.into_iter().flatten().map(|node| get_block_id(&node.block));
+            chain.extend(ids.take_while(|id| id.height <= max_height));
         }
         chain
     }

@@ -93,6 +93,12 @@ impl ProtocolState {
         context.committee.get_view_sequencer(self.rules.get_view())
     }
 
+    /// A chain above this height proves that this node has missed finality certificates. Until one arrives, executing
+    /// and retaining the chain would take memory without bound. Replay fetches it afterwards.
+    pub fn get_max_speculative_height(&self) -> u64 {
+        self.get_certified_height() + RETAINED_DEPTH
+    }
+
     pub fn has_long_backlog(&self) -> bool {
         self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
     }

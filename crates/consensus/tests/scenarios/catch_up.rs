@@ -168,3 +168,28 @@ fn retired_keys_cannot_finalize_a_block_below_a_known_boundary() {
         assert_eq!(cluster.get_status(0).final_height, final_height);
     }
 }
+
+/// Relays can deliver the proposals and the locks to a verifier that is cut off from the sequencers.
+#[cfg(feature = "fault-injection")]
+#[test]
+fn verifier_without_finality_certificates_retains_a_bounded_number_of_blocks() {
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 1), CoreConfig::default(), 0);
+    cluster.filter = Box::new(|from, to, message| match message {
+        Message::Proposal { .. } => true,
+        Message::Certificate(lock) if lock.vote.phase == attestlog_types::Phase::Attest => true,
+        _ => from != 0 && to != 0,
+    });
+    let height = cluster.get_height() + 500;
+    let mut max_block_count = 0;
+    while cluster.get_height() < height {
+        let next_height = cluster.get_height() + 1;
+        cluster.wait_until(SECOND, |cluster| cluster.get_height() >= next_height);
+        max_block_count = max_block_count.max(cluster.get_process(0).core.count_uncertified_blocks());
+    }
+    // 64 above the certified height, 32 proposals of each sequencer, and 16 between two garbage collections.
+    assert!((64..=144).contains(&max_block_count), "verifier 0 retained {max_block_count} blocks");
+
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.wait_until(SECOND, |cluster| cluster.get_status(0).final_height > height);
+    cluster.wait_until_healthy(5 * SECOND);
+}
