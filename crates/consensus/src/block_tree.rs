@@ -13,6 +13,8 @@ pub(crate) type BlockId = crate::rules::BlockId<Hash>;
 pub(crate) const MAX_ATTESTED_DEPTH: u64 = 24;
 /// Garbage collection keeps this many ancestors of a block that consensus refers to.
 pub(crate) const RETAINED_DEPTH: u64 = 64;
+// A new leader must be able to execute a base and the blocks that it carries over, each up to the attested depth.
+const _: () = assert!(RETAINED_DEPTH >= 2 * MAX_ATTESTED_DEPTH);
 /// Certified blocks are buffered up to this far above the final height.
 pub(crate) const REPLAY_WINDOW_BLOCKS: u64 = 4096;
 /// Recent final blocks are kept for peers that missed one, and for late dissent.

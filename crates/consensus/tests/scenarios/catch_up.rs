@@ -9,7 +9,7 @@ use attestlog_consensus::{Certificates, CoreConfig, Input, Message, StateSyncRea
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
-use attestlog_types::{BlockBody, FinalityProof, Membership};
+use attestlog_types::{BlockBody, FinalityProof, Membership, Phase};
 
 use crate::cluster::{Cluster, MS, SECOND};
 
@@ -176,7 +176,7 @@ fn verifier_without_finality_certificates_retains_a_bounded_number_of_blocks() {
     let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 1), CoreConfig::default(), 0);
     cluster.filter = Box::new(|from, to, message| match message {
         Message::Proposal { .. } => true,
-        Message::Certificate(lock) if lock.vote.phase == attestlog_types::Phase::Attest => true,
+        Message::Certificate(lock) if lock.vote.phase == Phase::Attest => true,
         _ => from != 0 && to != 0,
     });
     let height = cluster.get_height() + 500;
@@ -192,4 +192,36 @@ fn verifier_without_finality_certificates_retains_a_bounded_number_of_blocks() {
     cluster.filter = Box::new(|_, _, _| true);
     cluster.wait_until(SECOND, |cluster| cluster.get_status(0).final_height > height);
     cluster.wait_until_healthy(5 * SECOND);
+}
+
+/// Only verifiers 2 and 3 keep a finality certificate within 64 heights of the lock, and the quorum needs verifier 0.
+#[test]
+fn sequencer_and_verifier_with_locks_far_above_their_finality_certificates_resume_the_log() {
+    for restarted_nodes in [&[][..], &[2, 3], &[0, 5], &[0, 2, 3, 5]] {
+        for height_count in [40, 64, 65, 90, 200] {
+            let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 0), CoreConfig::default(), 0);
+            cluster.load_interval_us = Some(4 * MS);
+            cluster.filter = Box::new(|from, to, message| match message {
+                Message::Proposal { .. } => from != 5,
+                Message::Certificate(lock) if lock.vote.phase == Phase::Attest => true,
+                _ => ![from, to].iter().any(|node| [0, 5].contains(node)),
+            });
+            cluster.run_for(10 * MS);
+            let (_, _, certified_height) = cluster.get_process(0).core.get_progress();
+            while cluster.get_process(0).core.get_progress().1.height < certified_height + height_count {
+                let next_height = cluster.get_height() + 1;
+                cluster.wait_until(5 * SECOND, |cluster| cluster.get_height() >= next_height);
+            }
+            assert_eq!(cluster.get_status(0).certified_height, certified_height);
+            assert!(cluster.get_status(5).certified_height <= certified_height + 8);
+
+            [1, 4].into_iter().for_each(|node| cluster.kill_node(node));
+            restarted_nodes.iter().for_each(|node| cluster.kill_node(*node));
+            restarted_nodes.iter().for_each(|node| cluster.start_node(*node));
+            cluster.filter = Box::new(|_, _, _| true);
+            let height = cluster.get_height() + 25;
+            cluster.wait_until(2 * SECOND, |cluster| cluster.get_height() >= height);
+            cluster.wait_until_healthy(SECOND);
+        }
+    }
 }

@@ -152,19 +152,7 @@ struct Inbox {
     timeouts: BTreeMap<u64, BTreeMap<NodeIndex, TimeoutSignature>>,
 }
 
-/// While the honest sequencers are down, the liar hides one lock, and has so many rivals attested that the
-/// locked block leaves every verifier's memory.
-#[test]
-fn log_resumes_after_a_hidden_lock_and_many_rivals() {
-    let mut cluster = Cluster::start_default(4);
-    cluster.load_interval_us = None;
-    cluster.run_for(310 * MS);
-    let (liar, verifiers) = (cluster.get_sequencer(0), cluster.committee.get_verifiers());
-    cluster.pause_node(liar);
-    let honest: Vec<_> = cluster.committee.get_sequencers().filter(|node| *node != liar).collect();
-    honest.iter().for_each(|node| cluster.kill_node(*node));
-    let parent = *cluster.final_headers.last().unwrap();
-    let base = cluster.get_process(0).core.get_highest_finality().cloned();
+fn capture_messages(cluster: &mut Cluster, liar: NodeIndex) -> Rc<RefCell<Inbox>> {
     let inbox = Rc::new(RefCell::new(Inbox::default()));
     let recorded = inbox.clone();
     cluster.filter = Box::new(move |from, to, message| {
@@ -180,6 +168,37 @@ fn log_resumes_after_a_hidden_lock_and_many_rivals() {
         }
         to != liar
     });
+    inbox
+}
+
+/// The liar ends `view`, and hands over with `base` until it leads again.
+fn skip_to_next_term(cluster: &mut Cluster, inbox: &RefCell<Inbox>, view: u64, base: &Option<Certificate>) {
+    let (liar, verifiers) = (cluster.committee.get_view_sequencer(view), cluster.committee.get_verifiers());
+    send_message(cluster, liar, verifiers.clone(), Message::EndTerm { view, lock: None });
+    for view in view..view + 4 {
+        while inbox.borrow().timeouts.get(&view).is_none_or(|timeouts| timeouts.len() < 3) {
+            run_with_heartbeats(cluster, liar, 10 * MS);
+        }
+        let signatures = inbox.borrow().timeouts[&view].values().copied().collect();
+        let handover = HandoverCertificate { timeouts: TimeoutSet { view, signatures }, lock: base.clone() };
+        send_message(cluster, liar, verifiers.clone(), Message::Handover(handover));
+    }
+}
+
+/// While the honest sequencers are down, the liar hides one lock, and has so many rivals attested that the
+/// locked block leaves every verifier's memory.
+#[test]
+fn log_resumes_after_a_hidden_lock_and_many_rivals() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.load_interval_us = None;
+    cluster.run_for(310 * MS);
+    let (liar, verifiers) = (cluster.get_sequencer(0), cluster.committee.get_verifiers());
+    cluster.pause_node(liar);
+    let honest: Vec<_> = cluster.committee.get_sequencers().filter(|node| *node != liar).collect();
+    honest.iter().for_each(|node| cluster.kill_node(*node));
+    let parent = *cluster.final_headers.last().unwrap();
+    let base = cluster.get_process(0).core.get_highest_finality().cloned();
+    let inbox = capture_messages(&mut cluster, liar);
     let mut hidden_lock = None;
     for round in 0..=34 {
         let (view, block) = (cluster.get_status(0).view, build_block(&mut cluster, &parent, round, &[]));
@@ -188,16 +207,7 @@ fn log_resumes_after_a_hidden_lock_and_many_rivals() {
         propose_block(&mut cluster, view, block);
         run_with_heartbeats(&mut cluster, liar, 10 * MS);
         hidden_lock.get_or_insert(Certificate::new(vote, inbox.borrow().votes[&vote].clone()));
-        send_message(&mut cluster, liar, verifiers.clone(), Message::EndTerm { view, lock: None });
-        for view in view..view + 4 {
-            while inbox.borrow().timeouts.get(&view).is_none_or(|timeouts| timeouts.len() < 3) {
-                run_with_heartbeats(&mut cluster, liar, 10 * MS);
-            }
-            let signatures = inbox.borrow().timeouts[&view].values().copied().collect();
-            let handover =
-                HandoverCertificate { timeouts: TimeoutSet { view, signatures }, lock: base.clone() };
-            send_message(&mut cluster, liar, verifiers.clone(), Message::Handover(handover));
-        }
+        skip_to_next_term(&mut cluster, &inbox, view, &base);
     }
     let hidden_lock = hidden_lock.unwrap();
     send_message(&mut cluster, liar, verifiers, Message::Certificate(hidden_lock.clone()));
@@ -205,6 +215,49 @@ fn log_resumes_after_a_hidden_lock_and_many_rivals() {
     honest.iter().for_each(|node| cluster.start_node(*node));
     cluster.wait_until_healthy(2 * SECOND);
     assert_eq!(cluster.final_headers[parent.height as usize + 1].compute_hash(), hidden_lock.vote.block_hash);
+}
+
+/// No node executes more than 64 heights above its finality certificate, so a base that high would stop the log.
+#[test]
+fn leader_that_forms_only_locks_cannot_raise_the_base_beyond_execution() {
+    for has_power_cut in [false, true] {
+        let mut cluster = Cluster::start_default(4);
+        cluster.load_interval_us = None;
+        cluster.run_for(310 * MS);
+        let (liar, verifiers) = (cluster.get_sequencer(0), cluster.committee.get_verifiers());
+        cluster.pause_node(liar);
+        let honest: Vec<_> = cluster.committee.get_sequencers().filter(|node| *node != liar).collect();
+        honest.iter().for_each(|node| cluster.kill_node(*node));
+        let mut parent = *cluster.final_headers.last().unwrap();
+        let (final_height, mut base) = (parent.height, None);
+        let inbox = capture_messages(&mut cluster, liar);
+        // In each term the liar offers 20 more blocks on its highest lock.
+        for _ in 0..5 {
+            let view = cluster.get_status(0).view;
+            for _ in 0..20 {
+                let block = build_block(&mut cluster, &parent, 0, &[]);
+                let (header, block_hash) = (*block.get_header(), block.get_hash());
+                let vote = Vote { phase: Phase::Attest, view, height: header.height, block_hash };
+                propose_block(&mut cluster, view, block);
+                run_with_heartbeats(&mut cluster, liar, 10 * MS);
+                let Some(signatures) = inbox.borrow().votes.get(&vote).cloned() else { break };
+                let lock = Certificate::new(vote, signatures);
+                send_message(&mut cluster, liar, verifiers.clone(), Message::Certificate(lock.clone()));
+                (parent, base) = (header, Some(lock));
+            }
+            skip_to_next_term(&mut cluster, &inbox, view, &base);
+        }
+        assert_eq!((cluster.get_height(), parent.height), (final_height, final_height + 24));
+
+        cluster.kill_node(liar);
+        if has_power_cut {
+            verifiers.clone().for_each(|node| cluster.kill_node(node));
+            verifiers.for_each(|node| cluster.start_node(node));
+        }
+        honest.iter().for_each(|node| cluster.start_node(*node));
+        cluster.wait_until(2 * SECOND, |cluster| cluster.get_height() > parent.height);
+        assert_eq!(cluster.final_headers[parent.height as usize], parent);
+    }
 }
 
 /// The first liar collects finality certificates and shows them to nobody. The second releases one at a time.
