@@ -39,7 +39,9 @@ const MAX_REPLAY_US: u64 = 3 * SECOND;
 const MAX_USAGE: Usage = Usage {
     retained_blocks: 160,
     queued_jobs: 100,
-    executed_entries: 30_000,
+    // A valid flood can fill every block, and each verifier must execute those.
+    executed_entries: u64::MAX,
+    speculative_entries: 30_000,
     verified_signatures: 60_000,
     sent_bytes: 8_000_000,
 };
@@ -231,7 +233,7 @@ impl RandomRun {
             final_height: self.simulation.get_certifiable_height(),
             resume_us,
             slowest_payment_us,
-            usage: world.usage.peak,
+            usage: self.simulation.get_peak_usage(),
             coverage: world.coverage.clone(),
         })
     }

@@ -12,7 +12,7 @@ use crate::operators::Operators;
 use crate::process::Process;
 use crate::submitters::Submitters;
 use crate::world::{Event, World};
-use crate::{MILLISECOND, Payment, Setup, Violation, ViolationKind};
+use crate::{MILLISECOND, Payment, Setup, Usage, Violation, ViolationKind};
 
 /// A running cluster under client load. Every method that advances time checks safety after each event.
 pub struct Simulation {
@@ -95,6 +95,10 @@ impl Simulation {
         }
         self.submitters.deliver_frames(&mut self.world, &self.processes);
         self.world.checker.violation.clone().map_or(Ok(true), Err)
+    }
+
+    pub fn get_peak_usage(&self) -> Usage {
+        self.world.usage.peak
     }
 
     pub fn get_genesis(&self) -> Arc<Genesis> {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use attestlog_types::{Block, Hash};
+
 use crate::world::{ProcessIndex, World};
 use crate::{SECOND, ViolationKind};
 
@@ -13,6 +15,8 @@ pub struct Usage {
     pub queued_jobs: u64,
     /// In one second, of blocks without a finality certificate. Catching up is exempt, because it runs at full speed.
     pub executed_entries: u64,
+    /// `executed_entries` without one execution of each block that is final by now. The load determines that part.
+    pub speculative_entries: u64,
     /// In one second. Only mock signatures are counted.
     pub verified_signatures: u64,
     /// In one second.
@@ -24,6 +28,7 @@ impl Usage {
         retained_blocks: u64::MAX,
         queued_jobs: u64::MAX,
         executed_entries: u64::MAX,
+        speculative_entries: u64::MAX,
         verified_signatures: u64::MAX,
         sent_bytes: u64::MAX,
     };
@@ -34,9 +39,33 @@ impl Usage {
             retained_blocks: self.retained_blocks.max(other.retained_blocks),
             queued_jobs: self.queued_jobs.max(other.queued_jobs),
             executed_entries: self.executed_entries.max(other.executed_entries),
+            speculative_entries: self.speculative_entries.max(other.speculative_entries),
             verified_signatures: self.verified_signatures.max(other.verified_signatures),
             sent_bytes: self.sent_bytes.max(other.sent_bytes),
         }
+    }
+}
+
+/// The executions of one process that count as speculative until their blocks are final.
+#[derive(Default)]
+struct PendingExecutions {
+    /// By height and hash, the entry count of each block that was executed in the current second.
+    entry_counts: BTreeMap<(u64, Hash), u64>,
+    /// The highest block that was deducted, so that none is deducted twice.
+    deducted_height: u64,
+}
+
+impl PendingExecutions {
+    /// Returns the entry count of the blocks that have become final, to be deducted from `speculative_entries`.
+    fn take_final_entries(&mut self, is_final: impl Fn(u64, Hash) -> bool) -> u64 {
+        let mut entry_count = 0;
+        for ((height, _), count) in self.entry_counts.extract_if(.., |id, _| is_final(id.0, id.1)) {
+            if height > self.deducted_height {
+                self.deducted_height = height;
+                entry_count += count;
+            }
+        }
+        entry_count
     }
 }
 
@@ -46,18 +75,40 @@ pub(crate) struct UsageMeter {
     second: u64,
     /// Of `second`.
     usages: BTreeMap<ProcessIndex, Usage>,
+    executions: BTreeMap<ProcessIndex, PendingExecutions>,
+}
+
+impl UsageMeter {
+    fn advance_time(&mut self, now_us: u64) {
+        if std::mem::replace(&mut self.second, now_us / SECOND) != self.second {
+            self.usages.clear();
+            self.executions.values_mut().for_each(|executions| executions.entry_counts.clear());
+        }
+    }
 }
 
 impl World {
+    /// Process `index` executes `block` without holding a finality certificate for it.
+    pub fn record_uncertified_execution(&mut self, index: ProcessIndex, block: &Block) {
+        self.usage.advance_time(self.now_us);
+        let entry_count = block.get_results().len() as u64;
+        let executions = self.usage.executions.entry(index).or_default();
+        executions.entry_counts.insert((block.get_height(), block.get_hash()), entry_count);
+        let final_count = executions
+            .take_final_entries(|height, hash| self.checker.chain.find_final_hash(height) == Some(hash));
+        self.record_usage(index, |usage| {
+            usage.executed_entries += entry_count;
+            usage.speculative_entries = usage.speculative_entries + entry_count - final_count;
+        });
+    }
+
     /// Reports a violation if `update` takes an honest process above `Setup::max_usage`.
     pub fn record_usage(&mut self, index: ProcessIndex, update: impl FnOnce(&mut Usage)) {
         if self.checker.is_byzantine(self.network.get_node(index)) {
             return;
         }
         let (meter, limit) = (&mut self.usage, self.setup.max_usage);
-        if std::mem::replace(&mut meter.second, self.now_us / SECOND) != meter.second {
-            meter.usages.clear();
-        }
+        meter.advance_time(self.now_us);
         let usage = meter.usages.entry(index).or_default();
         update(usage);
         meter.peak = meter.peak.merge(*usage);
@@ -65,5 +116,26 @@ impl World {
             let detail = format!("process {index} has {usage:?}, and the limit is {limit:?}");
             self.checker.report_violation(ViolationKind::ExcessiveUsage, detail);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_execution_of_each_final_block_is_deducted() {
+        let (final_hash, rival_hash) = (Hash([1; 32]), Hash([2; 32]));
+        let mut executions = PendingExecutions::default();
+        let mut execute_blocks = |blocks: &[(u64, Hash, u64)], final_height: u64| {
+            executions
+                .entry_counts
+                .extend(blocks.iter().map(|&(height, hash, count)| ((height, hash), count)));
+            executions.take_final_entries(|height, hash| height <= final_height && hash == final_hash)
+        };
+        assert_eq!(execute_blocks(&[(1, final_hash, 1), (1, rival_hash, 10), (2, final_hash, 100)], 0), 0);
+        assert_eq!(execute_blocks(&[(1, final_hash, 1)], 1), 1);
+        assert_eq!(execute_blocks(&[(1, final_hash, 1), (1, rival_hash, 10)], 1), 0);
+        assert_eq!(execute_blocks(&[(3, rival_hash, 1_000)], 3), 100);
     }
 }

@@ -111,7 +111,7 @@ impl Attack {
             deposed_percent,
             view_count,
             epoch: simulation.get_epoch(),
-            usage: simulation.world.usage.peak,
+            usage: simulation.get_peak_usage(),
         })
     }
 }

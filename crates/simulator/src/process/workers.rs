@@ -174,8 +174,7 @@ impl NodeRuntime {
                 ledger.set_fault(machine.execution_fault.clone());
             }
             if let ExecutionRequest::Execute { block, check_signatures: true, .. } = &request {
-                let entry_count = block.get_results().len() as u64;
-                world.record_usage(machine.index, |usage| usage.executed_entries += entry_count);
+                world.record_uncertified_execution(machine.index, block);
             }
             let executed_block = match &request {
                 ExecutionRequest::Execute { block, .. } | ExecutionRequest::Trace { block } => {

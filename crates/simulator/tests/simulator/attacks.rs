@@ -1,7 +1,9 @@
 //! The worst strategies that the search has found. See `journal/adversaries.md`.
 
 use attestlog_consensus::CoreConfig;
-use attestlog_simulator::{Attack, AttackOutcome, SECOND, Setup, Simulation, Usage, ViolationKind};
+use attestlog_simulator::{
+    Attack, AttackOutcome, MILLISECOND, SECOND, Setup, Simulation, Usage, ViolationKind,
+};
 
 use attestlog_storage::CrashMode;
 
@@ -81,16 +83,36 @@ fn three_censors_exceed_five_seconds_only_without_overdue_reports() {
     }
 }
 
+#[test]
+fn executed_entries_stay_speculative_only_if_their_blocks_do_not_become_final() {
+    let measure_usage = |crashed_verifier_count| {
+        let setup = Setup { submission_interval_us: 2 * MILLISECOND, ..Setup::new(1, &[1; 4], 1) };
+        let mut simulation = Simulation::new(setup);
+        simulation.set_submitting(false);
+        simulation.run_for(SECOND).unwrap();
+        (0..crashed_verifier_count).for_each(|node| simulation.crash_node(node, CrashMode::KeepUnsynced));
+        simulation.set_submitting(true);
+        simulation.run_for(2 * SECOND).unwrap();
+        simulation.get_peak_usage()
+    };
+    let usage = measure_usage(0);
+    assert!(usage.speculative_entries * 5 < usage.executed_entries, "with a quorum: {usage:?}");
+    let usage = measure_usage(2);
+    assert!(usage.executed_entries > 0, "without a quorum: {usage:?}");
+    assert_eq!(usage.speculative_entries, usage.executed_entries);
+}
+
 /// The strategies come from the search for each field. Only the coalition's own valid payments raise the entries.
 #[test]
 fn usage_of_honest_nodes_is_bounded_and_each_limit_can_fail() {
     type GetField = fn(&mut Usage) -> &mut u64;
     let flood = "proposal_delay=never false_proposals=yes heartbeat_claim=behind accepting_claim=always \
         false_reports=latest stream_flood=forged vote_delay=never false_relays=yes";
-    let cases: [(GetField, u64, &str); 5] = [
+    let cases: [(GetField, u64, &str); 6] = [
         (|it| &mut it.retained_blocks, 12, "proposal_targets=minority finality_delay=950 reply_delay=never"),
         (|it| &mut it.queued_jobs, 12, flood),
         (|it| &mut it.executed_entries, 80, "padding=continuous"),
+        (|it| &mut it.speculative_entries, 400, "padding=continuous lock_delay=never"),
         (|it| &mut it.verified_signatures, 3, flood),
         (
             |it| &mut it.sent_bytes,
