@@ -158,3 +158,47 @@ The origin judged ids at the timestamp of its executor's tip, which no verifier 
 settings: it sends the standbys only a child of each block, dated an hour ahead. Three such sequencers delayed a payment by 7.6 to 8.0 s in six runs,
 where plain censors achieve 1.8 s. Origins and verifiers now clamp the tip's timestamp to their own time plus `max_clock_skew`. Using the final
 block's timestamp instead would let verifiers blame an honest leader for an id that expired before its block.
+
+## Locks without finality
+
+Seed 9250532 with `--epochs` at 3e7f5c7: a partitioned verifier got proposals and locks through relays, executed them all, and held 161 blocks against
+the check's 160. Nodes now execute and retain at most 64 heights above the certified one, and the seed peaks at 111.
+
+A second model read that change for a permanent stall, which needs a base more than 64 above every certificate that honest nodes hold. Verifiers attest
+at most 24 above their certificate, or the base itself, and sync the certificate with the vote. So a blocking set of honest verifiers holds a certificate
+within 24 of every lock. Carry-over adds at most 24, and a compile-time assertion keeps the sum within 64.
+
+| Test | Result of a mutation |
+| --- | --- |
+| `leader_that_forms_only_locks_...` | Fails if the depth counts from the base instead of the certificate. |
+| `sequencer_and_verifier_with_locks_far_above_...` | Still passes without the answers to heartbeats and the new leader's requests, so certificates have another path too. |
+
+`attestlog recover` is outside that argument. If every holder of the later certificates is lost, it can adopt a lock more than 64 above the highest remaining
+one, which no node then executes. The limit on fetching by hash had nearly the same effect before. This was read from the code, and not run.
+
+## Executed entries that become final
+
+Seed 9241827 with `--epochs` at 65893f9 executed 30,242 uncertified entries in a second, against 30,000. They were 48 blocks at 48 heights under a valid
+flood. The node had finalized 46 of them, with 29,301 entries. The seed's settings allow 250,000 entries a second, and a verifier must execute
+them all, so the limit measured the load. Seed 2081319 had exceeded it in the same way.
+
+**The check changed.** It still allows 30,000, but deducts one execution of each block once that block is final. Blocks that are abandoned or not final yet,
+and every repeated execution, count as before. The seed then peaks at 1,989. `attacks.rs` keeps its limit on the total.
+
+## A verifier that lying leaders leave out
+
+Seed 9253604 with `--epochs` fails with `NoProgress`, because verifier 1 commits nothing for 30 s. **It is open, and the check is unchanged.**
+
+The only honest sequencer was a twin until the faults ended. It equivocated at 6.1 s, so every verifier rightly lists it for 120 s, and it gets a turn only if its
+stream starves. The two liars serve that stream. They send verifier 1 proposals without blocks, in terms of about 100 ms. The verifier is ready, and follows by replay about
+250 ms behind. It never requests a block by hash, because each new proposal restarts the fetch delay of 200 ms.
+
+| Experiment at 3e7f5c7 | Result |
+| --- | --- |
+| A penalty of 16 s instead of 120 s | The verifier commits 0.3 s after the penalty ends, and the seed passes. |
+| The faulty verifier crashes, so that the quorum needs verifier 1. Seven different times. | It has committed, and new blocks are final, after 208 to 411 ms. |
+| A timeout of 300 s for the vote | It commits once at 98 s, and every other check passes. |
+
+No promise is broken. A leader can always leave out verifiers that its quorum does not need, and their complaints are no quorum. So the check holds only if an honest
+sequencer gets a turn within 30 s. Fetching the newest block at once while an older one is overdue might give this verifier an occasional vote. It was not
+built: it would also duplicate the blocks of a verifier on a congested link, and a leader could withhold the proposals and locks too.

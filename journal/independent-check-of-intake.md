@@ -79,6 +79,7 @@ The overloads use small blocks to lower the capacity. The gateways' clients are 
 | The simulated link to a removed sequencer | Right. It uses the production constant, and no check changed. |
 | The seeds' check of block time | **Weaker by design.** It has no lower bound, and allows a step that a quorum's clocks made. One fixed test checks the bound by id time, and the seeds do not. |
 | `one_byzantine_sequencer_delays_...` | The 5 s bound stays. Its proof that the censor acted fell from 2 s to 200 ms. The censor causes 545 ms and the start about 110 ms, so it still discriminates. |
+| The router's three tests with the retry timeout of 330 ms (3f92ae0, read by another model) | As strict. The first copy is still pinned to one millisecond, now 329 to 330. Slow receipts still raise the timeout to exactly 500 ms: only the first of 20 waits changed. The closed connection's copies are still due exactly at the original deadline, 230 + 100 ms, where a restarted timer would take 560 ms. |
 
 ## Changed promises
 
