@@ -119,3 +119,11 @@ can be dated back.
   and starting with an empty budget would ignore a right step for 50 minutes after each start. A new node still starts with a whole budget.
 - A node whose wall clock is far off anchors at the near end of the range, up to one round trip from its peers. That adds up over successive reboots
   (20 ms after two), until the wall clocks are right again.
+
+## Anchors that disagree
+
+In seed 13074642, two wrong forward steps left two of four verifiers anchored 3.9 and 4.3 s ahead, while the other two rebooted with right clocks. The anchors
+differed by more than the tolerance, so the rebooted half adopted neither, refused every block as early, and the log stopped.
+
+A node without an anchor now votes with any time that the anchors of a blocking set have reached, since one of them is honest. Taking that time as an anchor was
+rejected: a liar could then anchor a rebooted node with a slow clock at any time before the honest one.

@@ -29,7 +29,8 @@ impl Survey<'_> {
     }
 
     /// Returns the latest time that a quorum's clocks have reached. One slow clock in that quorum would stop the
-    /// log, so a later time counts too if every anchor and more than half of all stake have reached it.
+    /// log, so a later time counts too if every anchor and more than half of all stake have reached it. So does
+    /// one that the anchors of a blocking set have reached, since one of them is honest even if they disagree.
     pub fn estimate_offset_us(&self) -> Option<i64> {
         let find_offset_us = |samples: &Samples, is_sufficient: &dyn Fn(u64) -> bool| {
             Some(samples.find_latest_reached(is_sufficient)?.clamp_offset(self.wall_offset_us))
@@ -38,7 +39,8 @@ impl Survey<'_> {
         let quorum_us = find_offset_us(&self.clocks, &|stake| self.committee.is_quorum(stake))?;
         let majority_us = find_offset_us(&self.clocks, &|stake| stake > total_stake / 2)?;
         let anchors_us = find_offset_us(&self.anchors, &|stake| stake == anchor_stake);
-        Some(quorum_us.max(majority_us.min(anchors_us.unwrap_or(i64::MAX))))
+        let blocking_us = find_offset_us(&self.anchors, &|stake| self.committee.is_blocking(stake));
+        blocking_us.max(Some(quorum_us.max(majority_us.min(anchors_us.unwrap_or(i64::MAX)))))
     }
 
     pub fn is_cold_start(&self) -> bool {

@@ -308,6 +308,23 @@ fn few_anchors_and_one_right_clock_outvote_a_fast_majority() {
 }
 
 #[test]
+fn rebooted_half_follows_two_anchors_that_disagree() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    for (node, error_us) in [(0, 4 * SECOND), (1, 4 * SECOND + 400 * MS)] {
+        let (now, anchor_us) =
+            (cluster.read_clocks(node), cluster.machines[node].clock.get_offset_us() + error_us);
+        let state = DurableClockState { anchor_us: Some(anchor_us), spent_step_budget_us: 0 };
+        let (genesis, committee) = (&cluster.keys.genesis, cluster.keys.committee.clone());
+        cluster.machines[node].clock = NodeClock::new(genesis, committee, node as NodeIndex, state, now);
+    }
+    (2..4).for_each(|node| cluster.restart_node(node, true));
+    cluster.run_for(SECOND);
+    for node in 0..5 {
+        assert!((cluster.get_error_us(node) - 4 * SECOND).abs() < 500 * MS, "node {node}");
+    }
+}
+
+#[test]
 fn cold_start_counts_missing_verifiers_against_a_wrong_minority() {
     for error_us in [HOUR, -HOUR] {
         let mut cluster = Cluster::new(&[1; 7]);
