@@ -46,6 +46,8 @@ pub(super) struct Replay {
     /// At most one request for each peer.
     requests: BTreeMap<NodeIndex, RangeRequest>,
     retry_times_us: BTreeMap<NodeIndex, u64>,
+    /// When each peer may get its next hedged request, which `retry_times_us` does not delay.
+    hedge_times_us: BTreeMap<NodeIndex, u64>,
     first_gap: Option<FirstGap>,
     last_peer: NodeIndex,
     /// The range length that fills one reply, judged from the last reply.
@@ -66,6 +68,7 @@ impl Replay {
         Self {
             requests: BTreeMap::new(),
             retry_times_us: BTreeMap::new(),
+            hedge_times_us: BTreeMap::new(),
             first_gap: None,
             last_peer: node,
             range_length: 32,
@@ -312,10 +315,17 @@ impl Replay {
         let (heights, is_late) =
             (height..latest.heights.end, context.clock.get_now_us() >= latest.sent_us + delay_us);
         if is_late && (is_urgent || context.role == Role::Sequencer) && protocol.is_ready(context) {
-            let leader = Some(protocol.get_view_sequencer(context))
-                .filter(|leader| is_urgent && *leader != context.node && !self.requests.contains_key(leader));
+            let (node, now_us) = (context.node, context.clock.get_now_us());
+            let is_available = |peer: &NodeIndex| {
+                *peer != node
+                    && !self.requests.contains_key(peer)
+                    && self.hedge_times_us.get(peer).is_none_or(|time| *time <= now_us)
+            };
+            let leader =
+                Some(protocol.get_view_sequencer(context)).filter(|it| is_urgent && is_available(it));
             let peer = leader.unwrap_or_else(|| context.sampler.draw_verifier(&context.committee));
-            if peer != context.node && !self.requests.contains_key(&peer) {
+            if is_available(&peer) {
+                self.hedge_times_us.insert(peer, now_us + delay_us);
                 self.request_range(context, protocol, peer, heights);
             }
         }

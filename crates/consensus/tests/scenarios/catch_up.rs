@@ -225,3 +225,32 @@ fn sequencer_and_verifier_with_locks_far_above_their_finality_certificates_resum
         }
     }
 }
+
+#[test]
+fn refusals_of_a_hedged_request_cause_a_bounded_number_of_requests() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.load_interval_us = Some(4 * MS);
+    cluster.run_for(5 * SECOND);
+    cluster.filter = Box::new(|_, to, _| to != 0);
+    cluster.run_for(50 * MS);
+    let request_count = Rc::new(RefCell::new(0));
+    let recorded_count = request_count.clone();
+    cluster.filter = Box::new(move |from, to, message| {
+        let is_request = from == 0 && matches!(message, Message::FinalBlocksRequest { .. });
+        *recorded_count.borrow_mut() += usize::from(is_request);
+        to != 0 || !matches!(message, Message::Block(_) | Message::FinalBlocks { .. })
+    });
+    cluster.run_for(100 * MS);
+    // The quorum now needs verifier 0, so it hedges its requests to the leader.
+    cluster.kill_node(1);
+    for _ in 0..200 {
+        cluster.run_for(10 * MS);
+        let status = cluster.get_status(0);
+        for _ in 0..50 {
+            let message =
+                Message::BlocksUnavailable { from_height: status.final_height + 1, final_height: 0 };
+            cluster.apply_input(0, Input::Message { from: status.sequencer, message });
+        }
+    }
+    assert!((10..500).contains(&*request_count.borrow()), "{request_count:?}");
+}
