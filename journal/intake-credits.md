@@ -72,3 +72,28 @@ The first complete intake had a p99 of 70 and 69 ms at 25,000/s of real traffic,
 | --- | --- | --- |
 | The leader verified every signature while it built the block. | It verifies up to 2,048 for each block on arrival. An unbounded check on arrival had halved the rate in overload. | Building takes 1.4 ms instead of 2.7 (4fc387a: 1.0). |
 | A payroll burst waited a whole receipt for more credit. | A grant is sent at once when half of the credit is spent, and grows fourfold with a backlog. | Not separable from the machines' noise. |
+
+With both changes, six alternating runs had a p99 of 98, 64, 58, 44, 36 and 101 ms, against 66, 48, 53, 32, 54 and 118 for 4fc387a. The tail follows the leader:
+in one run it was 35 to 45 ms in the terms of two sequencers, and 55 to 90 ms in those of the two whose hosts withheld a third of a core. Two settings that
+save the leader packets were tried in the last three rounds, and neither differs from the default beyond the noise.
+
+| Setting | p99, ms | TCP segments that a sequencer's machine sends a second, with its tunnel's |
+| --- | --- | --- |
+| Default | 44, 36, 101 | 38,600 |
+| A batch every 2.5 ms | 41, 77, 84 | 37,200 |
+| Blocks 11 ms apart instead of 7.75 | 35, 93, 87 | 35,100 |
+| 4fc387a | 32, 54, 118 | 37,200 |
+
+A sequencer's own sockets sent only 8,000 of those segments, but 15 MB/s to its peers, averaged over a rotation. The tunnel splits those bytes into the other 29,000.
+So the leader's cost is the bytes of its proposals more than their count, and a faster leader or a smaller proposal is the next thing to try.
+
+## A latency above the target without a queue
+
+Seed 13069696 has terms of 200 ms, hops of up to 30 ms and syncs of up to 20 ms, so nearly empty blocks take over 300 ms. The one live sequencer's window stayed at its minimum,
+each client got credit for about one operation in a round trip, and a payment waited over 5 s at a fortieth of the capacity.
+
+| Option | Why |
+| --- | --- |
+| Raise the target with the block latency | The lowest block latency was only about a third of the envelopes', and a higher multiple lets an overload hold more. |
+| Let an idle connection send 45 operations without credit | With 400 clients that queues four windows at the origin, whose retry timers would fire. |
+| Share the minimum among the busy streams (chosen) | The minimum was derived for four streams on two cores, so one stream may use all of it. Four busy streams behave as before. |

@@ -18,8 +18,8 @@ struct OpenBatch {
     /// The weight of the stream with this batch.
     stream_weight: usize,
     append_us: u64,
-    /// `OwnStream::final_share` at that time.
-    final_share: u64,
+    /// `OwnStream::final_weight` at that time.
+    final_weight: u64,
 }
 
 #[derive(Default)]
@@ -38,8 +38,9 @@ pub(super) struct OwnStream {
     batches: VecDeque<OpenBatch>,
     weight: usize,
     pub window: Window,
-    /// The weight of all final blocks so far, divided by the number of sequencers.
-    pub final_share: u64,
+    /// The weight of all final blocks so far.
+    final_weight: u64,
+    sequencer_count: usize,
     is_leading: bool,
     /// The time of the first step of this sequencer's current term.
     term_start_us: Option<u64>,
@@ -57,7 +58,8 @@ impl OwnStream {
             batches: VecDeque::new(),
             weight: 0,
             window: Window::new(limits),
-            final_share: 0,
+            final_weight: 0,
+            sequencer_count: 1,
             is_leading: false,
             term_start_us: None,
             deficit_us: 0,
@@ -105,7 +107,7 @@ impl OwnStream {
             weight,
             stream_weight,
             append_us: now_us,
-            final_share: self.final_share,
+            final_weight: self.final_weight,
         });
     }
 
@@ -114,6 +116,11 @@ impl OwnStream {
         self.batches.iter().flat_map(|batch| {
             batch.envelopes[batch.first_open_index..].iter().map(|hashed| (hashed, batch.append_us))
         })
+    }
+
+    pub fn record_final_block(&mut self, weight: usize, sequencer_count: usize) {
+        self.final_weight += weight as u64;
+        self.sequencer_count = sequencer_count;
     }
 
     /// Drops the leading batches without an open envelope.
@@ -132,10 +139,12 @@ impl OwnStream {
             }
             // A refusal takes no block, so its latency says nothing about the capacity.
             if is_included(&batch.envelopes[0].hash) {
-                let OpenBatch { weight, stream_weight, append_us, final_share, .. } = *batch;
-                let equal_share = (self.final_share - final_share) as usize;
+                let OpenBatch { weight, stream_weight, append_us, final_weight, .. } = *batch;
+                let final_weight = (self.final_weight - final_weight) as usize;
+                let equal_share = final_weight / self.sequencer_count;
                 let (latency_us, own_term_us) = (now_us - append_us, now_us - append_us.max(term_start_us));
-                let sample = Sample { weight, stream_weight, equal_share, latency_us, own_term_us };
+                let sample =
+                    Sample { weight, stream_weight, final_weight, equal_share, latency_us, own_term_us };
                 self.window.record_sample(sample, block_interval_us);
             }
             let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();

@@ -164,9 +164,9 @@ impl Replica {
         let known = known.filter(|recent| recent.get_block().get_hash() == block.get_hash());
         let recent = known.unwrap_or_else(|| RecentBlock::new(block.clone(), None));
         let _ = recent.finality_frame.set(encode_frame(&ServerMessage::Finality(Box::new(proof))));
-        let share = recent.get_weight() / self.get_committee().get_sequencers().count();
+        let sequencer_count = self.get_committee().get_sequencers().count();
         let mut intake = self.intake.lock();
-        intake.own_stream.final_share += share as u64;
+        intake.own_stream.record_final_block(recent.get_weight(), sequencer_count);
         intake.time_final_block(&block, now_us);
         for (envelope_index, hash) in recent.hashes.iter().enumerate() {
             intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });

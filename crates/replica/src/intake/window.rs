@@ -14,7 +14,9 @@ pub(super) struct Sample {
     pub weight: usize,
     /// What the stream held once the batch was appended.
     pub stream_weight: usize,
-    /// An equal share of what all streams had finalized during `latency_us`.
+    /// What all streams had finalized during `latency_us`.
+    pub final_weight: usize,
+    /// `final_weight` divided by the number of sequencers.
     pub equal_share: usize,
     pub latency_us: u64,
     /// The part of `latency_us` in which this sequencer led.
@@ -39,7 +41,11 @@ impl Window {
     }
 
     pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
-        let (min_size, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
+        // The latency can exceed the target without any queue. So the window keeps what the other streams leave unused
+        // of the four smallest windows that even two cores carry.
+        let (min_window, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
+        let other_weight = sample.final_weight.saturating_sub(sample.stream_weight);
+        let min_size = min_window + (3 * min_window).saturating_sub(other_weight);
         // Across sites, an envelope's hops, the wait for a block and jitter take that long without any queue.
         let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
         let target_us = target_us.max(2 * self.block_latency_us) + block_interval_us;
@@ -70,7 +76,14 @@ mod tests {
 
     fn record_own_sample(window: &mut Window, weight: usize, stream_weight: usize, latency_us: u64) {
         window.record_sample(
-            Sample { weight, stream_weight, equal_share: 0, latency_us, own_term_us: latency_us },
+            Sample {
+                weight,
+                stream_weight,
+                final_weight: 4 * stream_weight,
+                equal_share: 0,
+                latency_us,
+                own_term_us: latency_us,
+            },
             0,
         );
     }
@@ -94,6 +107,7 @@ mod tests {
                 Sample {
                     weight: 1_000,
                     stream_weight: size,
+                    final_weight: size,
                     equal_share: 0,
                     latency_us: 3_000_000,
                     own_term_us,
@@ -134,6 +148,7 @@ mod tests {
             let sample = Sample {
                 weight: 1_000,
                 stream_weight,
+                final_weight: 200_000,
                 equal_share: 50_000,
                 latency_us,
                 own_term_us: latency_us,
@@ -141,6 +156,28 @@ mod tests {
             window.record_sample(sample, 0);
         }
         assert!(window.size.abs_diff(25_000) <= 500, "{}", window.size);
+    }
+
+    #[test]
+    fn streams_share_four_smallest_windows_if_the_latency_always_exceeds_the_target() {
+        for (stream_count, expected) in [(1, 24_576), (2, 12_288), (4, 6_144)] {
+            let mut window = Window::new(LIMITS);
+            for _ in 0..2_000 {
+                let (stream_weight, latency_us) = (window.size, 400_000);
+                let final_weight = stream_count * stream_weight;
+                let equal_share = final_weight / 4;
+                let sample = Sample {
+                    weight: 1_000,
+                    stream_weight,
+                    final_weight,
+                    equal_share,
+                    latency_us,
+                    own_term_us: latency_us,
+                };
+                window.record_sample(sample, 0);
+            }
+            assert!(window.size.abs_diff(expected) <= expected / 50, "{} of {stream_count}", window.size);
+        }
     }
 
     #[test]
