@@ -9,7 +9,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | Healthy p99 at 25,000/s no worse than 4fc387a; later 0.7 times | 98, 64, 58, 44, 36, 101 ms against 66, 48, 53, 32, 54, 118 | The tail follows the leader's machine, whose cost is the bytes of its proposals. Slow machines lead equally often. [Four attempts](intake-credits.md#the-healthy-tail). |
 | Overload at 1.5 times the rate of 4fc387a | Batched 1.3 to 1.4 in runs of 60 s (1.4 to 1.6 in runs of 16 s); single signatures 1.3 to 1.7 | One block is built at a time, and a sequencer on a slow machine trails the log. |
 | A small submitter's p99 of 250 ms in overload | Batched 258 to 296, once 652; met with single signatures | The same. The pipeline alone takes about 170 ms with full blocks. |
-| One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. The cause for false credit is not found. The hosts were noisy. |
+| One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
 | One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, and 1.03 s across sites | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
 | One liar: 90% of the rate | Censor 91 to 97%; floods 82 to 98% | As above. The flooder's own transfers were not counted. |
