@@ -48,6 +48,11 @@ impl Link {
         self.is_connected && (self.unanswered.is_empty() || weight <= self.get_available_weight())
     }
 
+    /// Returns the oldest copy from `first_recent_id` on, or else the oldest of all.
+    pub fn find_next_copy(&self, first_recent_id: RequestId) -> Option<RequestId> {
+        self.copies.range(first_recent_id..).next().or(self.copies.first()).copied()
+    }
+
     pub fn is_holding(&self, request_id: RequestId) -> bool {
         self.unanswered.contains_key(&request_id)
     }

@@ -184,3 +184,16 @@ fn one_stall_raises_the_timeout_fourfold() {
     client.send_envelopes(1);
     assert_eq!([client.advance_time(149 * MS).len(), client.advance_time(MS).len()], [0, 3]);
 }
+
+#[test]
+fn recent_copies_go_before_those_of_an_earlier_outage() {
+    let mut client = Client::connect(4);
+    (1..4).for_each(|index| client.router.handle_credit(index, 0));
+    client.send_envelopes(3);
+    assert_eq!(client.advance_time(5_000 * MS), [(1, 0), (2, 0), (3, 0)]);
+    client.router.handle_credit(0, 1_000);
+    assert_eq!(client.send_envelopes(2), [0, 0]);
+    assert_eq!(client.advance_time(1_000 * MS), []);
+    client.router.handle_credit(1, 1_000);
+    assert_eq!(client.advance_time(MS), [(1, 3), (1, 4), (1, 1), (1, 2)]);
+}
