@@ -97,3 +97,18 @@ Most searches before these found a new cause within about 200 runs, and the marg
   took 1.01 s, and 1.25 s across sites: the retry timeout and a short term can add up. The timeout started at its maximum of 500 ms, and since `3f92ae0` it starts at 330 ms.
   That gives at most 718 ms in 40 seeds, and 1.03 s across sites.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
+
+## The backlog of an outage
+
+Seeds 15021790 and 15045008 have an outage of 5 and 15 s, then two or three liars, hops of up to 30 ms and syncs of up to 20 ms. The honest term of about 400 ms held two or three round trips
+of its initial window, and the clients spent those on the oldest copies, many of which had expired. A payment that was sent just after the outage waited over 5 s.
+
+| Change, each added to those above it | 15021790 | 15045008 | Of three other seeds, those above 4 s |
+| --- | --- | --- | --- |
+| None | fails | fails | 3 |
+| A leader whose stream was stalled for 1 s has the largest window for that term | under 4 s | fails | 0 |
+| Copies older than 5 s go last | under 4 s | 4.3 s | 1 |
+| The credits for that window are sent when the term starts | under 4 s | under 4 s | 0 |
+
+The order of the copies alone fixed neither seed. Opening the window had been dropped before, when it applied to all four streams after 400 ms and stayed open. Now only one stream opens, for one term.
+A simulated overload was identical with the first change. With all three, recovery from a pause takes 2.8 s as before, with 0.04 to 0.07 copies for each transfer instead of 0.03 to 0.04.

@@ -140,7 +140,7 @@ impl Intake {
     }
 
     fn get_total_credit(&self) -> usize {
-        IntakeLimits::get_total_credit(self.own_stream.window.size)
+        IntakeLimits::get_total_credit(self.own_stream.get_window_size())
     }
 
     pub fn add_client(&mut self, sink: Arc<dyn ClientSink>, token: TokenId) -> ClientId {
@@ -161,7 +161,7 @@ impl Intake {
         IntakeStatistics {
             queued_operations: self.queue.get_operation_count(),
             stream_weight: self.own_stream.get_weight(),
-            window_weight: self.own_stream.window.size,
+            window_weight: self.own_stream.get_window_size(),
         }
     }
 

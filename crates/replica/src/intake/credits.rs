@@ -178,6 +178,10 @@ impl Credits {
         }
     }
 
+    pub fn list_backlogged_clients(&self) -> Vec<ClientId> {
+        self.connections.iter().filter(|(_, it)| it.backlog_weight > 0).map(|(client, _)| *client).collect()
+    }
+
     fn get_spare_credit(&self, token: &Token) -> usize {
         self.limits.get_spare_credit() / (self.tokens.len() * token.connection_count).max(8)
     }

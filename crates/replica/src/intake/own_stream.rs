@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US};
+use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US, STALL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -44,6 +44,8 @@ pub(super) struct OwnStream {
     is_leading: bool,
     /// The time of the first step of this sequencer's current term.
     term_start_us: Option<u64>,
+    /// Whether that term began with a stalled stream, less than `STALL_US` ago.
+    pub is_clearing_stall: bool,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
     pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
@@ -62,6 +64,7 @@ impl OwnStream {
             sequencer_count: 1,
             is_leading: false,
             term_start_us: None,
+            is_clearing_stall: false,
             deficit_us: 0,
             recipients: BTreeMap::new(),
         }
@@ -73,10 +76,16 @@ impl OwnStream {
 
     pub fn set_leading(&mut self, is_leading: bool) {
         (self.is_leading, self.term_start_us) = (is_leading, self.term_start_us.filter(|_| is_leading));
+        self.is_clearing_stall &= is_leading;
+    }
+
+    /// After liars' terms, one short term must clear the clients' backlog, and the window would take too long to grow.
+    pub fn get_window_size(&self) -> usize {
+        if self.is_clearing_stall { self.limits.get_max_window() } else { self.window.size }
     }
 
     pub fn get_room(&self) -> usize {
-        self.window.size.saturating_sub(self.weight)
+        self.get_window_size().saturating_sub(self.weight)
     }
 
     /// `has_queue` says whether envelopes waited for the stream during `elapsed_us`.
@@ -130,7 +139,13 @@ impl OwnStream {
         is_included: impl Fn(&Hash) -> bool,
         (now_us, block_interval_us): (u64, u64),
     ) {
+        if self.is_leading && self.term_start_us.is_none() {
+            let stall_us = STALL_US + block_interval_us;
+            self.is_clearing_stall = self.batches.front().is_some_and(|it| it.append_us + stall_us <= now_us);
+        }
         let term_start_us = if self.is_leading { *self.term_start_us.get_or_insert(now_us) } else { now_us };
+        // The only remaining sequencer leads without an end.
+        self.is_clearing_stall &= now_us < term_start_us + STALL_US;
         while let Some(batch) = self.batches.front_mut() {
             let remaining = &batch.envelopes[batch.first_open_index..];
             batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();

@@ -91,7 +91,14 @@ impl Intake {
             self.open_envelopes.get(&hashed.hash).is_some_and(|open| Arc::ptr_eq(&open.hashed, hashed))
         };
         let is_included = |hash: &_| self.recent_blocks.contains_envelope(hash);
+        let was_clearing_stall = self.own_stream.is_clearing_stall;
         self.own_stream.close_batches(is_open, is_included, (self.now_us, block_interval_us));
+        // The first receipts would bring the larger credits only halfway through the term.
+        if self.own_stream.is_clearing_stall && !was_clearing_stall {
+            for client in self.credits.list_backlogged_clients() {
+                self.list_answers(client);
+            }
+        }
     }
 
     fn has_next_batch(&self) -> bool {

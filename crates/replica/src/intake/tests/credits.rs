@@ -69,3 +69,32 @@ fn reconnecting_exhausts_the_limit_of_the_own_token_only() {
     assert_eq!(admitted_count, LIMITS.get_max_token_weight().div_ceil(envelope.get_weight()));
     assert!(is_admitted(1));
 }
+
+#[test]
+fn stalled_origin_has_the_largest_window_and_grants_credit_at_the_start_of_its_term() {
+    for (wait_us, is_stalled, keeps_leading) in
+        [(900_000, false, false), (1_100_000, true, false), (1_100_000, true, true)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.set_leader(2);
+        let mut client = cluster.connect_client(1, 0);
+        for _ in 0..10 {
+            spend_credit(&mut cluster, &mut client);
+            cluster.advance_time(2_000);
+        }
+        cluster.advance_time(wait_us);
+        assert!(client.get_unused_credit() < UNIT_WEIGHT);
+        let get_window_size = |cluster: &Cluster| cluster.lock_intake(1).own_stream.get_window_size();
+        let size = get_window_size(&cluster);
+        cluster.set_leader(1);
+        cluster.advance_time(2_000);
+        assert_eq!(get_window_size(&cluster), if is_stalled { LIMITS.get_max_window() } else { size });
+        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, is_stalled);
+        if keeps_leading {
+            cluster.advance_time(1_000_000)
+        } else {
+            cluster.set_leader(2)
+        }
+        assert_eq!(get_window_size(&cluster), size);
+    }
+}
