@@ -187,7 +187,8 @@ and every repeated execution, count as before. The seed then peaks at 1,989. `at
 
 ## A verifier that lying leaders leave out
 
-Seed 9253604 with `--epochs` fails with `NoProgress`, because verifier 1 commits nothing for 30 s. **It is open, and the check is unchanged.**
+Seed 9253604 with `--epochs` fails with `NoProgress`, because verifier 1 commits nothing for 30 s. Seed 15029758 is alike. The check now waits for the end of such a penalty,
+and then allows the same 30 s. A verifier that lying leaders leave out still does not vote until the quorum needs it.
 
 The only honest sequencer was a twin until the faults ended. It equivocated at 6.1 s, so every verifier rightly lists it for 120 s, and it gets a turn only if its
 stream starves. The two liars serve that stream. They send verifier 1 proposals without blocks, in terms of about 100 ms. The verifier is ready, and follows by replay about

@@ -121,3 +121,9 @@ capacity below about 4,400 operations a second; with a 3 s window, below 87,000.
 sequencer had just restarted, declined the view below its fence, and the liar led twice in a row.
 
 Seeds 0 to 39,999 pass with all of this.
+
+## Sent bytes and the serving limit
+
+Seeds 15011332 and 15058940 exceeded the limit of 8 MB a second while a verifier served state syncs under a valid flood. The node was configured to serve 40 MB a second, so it had broken no limit of its own.
+The seeds now set `serve_bytes_per_second` to 4 MB. The check is unchanged, and the seeds reach the limiter for the first time. In 15011332, a sequencer whose execution always diverges started a state sync
+every 50 to 100 ms. Only that limiter bounds it.

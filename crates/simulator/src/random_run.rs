@@ -3,6 +3,7 @@
 mod epochs;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use attestlog_consensus::StateSyncThreshold;
@@ -110,6 +111,8 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     let stakes: Vec<u64> = (0..verifier_count).map(|_| rng.random_range(1..=max_stake)).collect();
     let mut setup = Setup::new(seed, &stakes, choose(rng, &[1, 2, 2, 2, 3, 3, 4]));
     setup.max_usage = MAX_USAGE;
+    // The default alone would permit five times the limit on sent bytes.
+    setup.tuning.serve_bytes_per_second = NonZeroU64::new(MAX_USAGE.sent_bytes / 2);
     setup.observer_count = choose(rng, &[0, 0, 0, 1]);
     setup.id_window_after_ms = choose(rng, &[600, 1_000, 2_000, TIMED_ID_WINDOW_MS]);
     setup.block_interval_ms = choose(rng, &[None, None, None, Some(100)]);
@@ -223,8 +226,8 @@ impl RandomRun {
 
     fn run_phases(&mut self) -> Result<RunSummary, Violation> {
         self.inject_faults()?;
-        self.remove_faults();
-        let (resume_us, slowest_payment_us) = self.check_progress()?;
+        let former_adversaries = self.remove_faults();
+        let (resume_us, slowest_payment_us) = self.check_progress(&former_adversaries)?;
         let world = &self.simulation.world;
         Ok(RunSummary {
             digest: world.compute_digest(),
@@ -258,8 +261,9 @@ impl RandomRun {
         self.simulation.run_for(self.rng.random_range(0..max_interval_us))
     }
 
-    /// Adversaries stay active, except that one sequencer must be honest.
-    fn remove_faults(&mut self) {
+    /// Adversaries stay active, except that one sequencer must be honest. Returns those that this makes honest.
+    fn remove_faults(&mut self) -> Vec<NodeIndex> {
+        let mut former_adversaries = Vec::new();
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.world.setup.backfill_delay_us = 0;
@@ -270,6 +274,7 @@ impl RandomRun {
                 config.nodes.iter().filter(|it| it.role == Role::Sequencer).map(|it| it.id).collect();
             if sequencers.iter().all(|node| simulation.world.checker.is_byzantine(*node)) {
                 simulation.replace_with_honest_node(sequencers[0]);
+                former_adversaries.push(sequencers[0]);
             }
         }
         for (index, process) in simulation.processes.iter_mut().enumerate() {
@@ -282,10 +287,11 @@ impl RandomRun {
             simulation.world.schedule_event(0, Event::Resume(index));
             simulation.world.schedule_event(0, Event::Start(index));
         }
+        former_adversaries
     }
 
     /// Returns `RunSummary::resume_us` and `RunSummary::slowest_payment_us`.
-    fn check_progress(&mut self) -> Result<(u64, u64), Violation> {
+    fn check_progress(&mut self, former_adversaries: &[NodeIndex]) -> Result<(u64, u64), Violation> {
         let simulation = &mut self.simulation;
         let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
         let first_index = simulation.get_payments().len();
@@ -300,7 +306,17 @@ impl RandomRun {
         simulation.wait_for_epoch_change(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
-        simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
+        if let Err(violation) = simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US) {
+            let is_penalized =
+                |it: &Simulation| former_adversaries.iter().any(|node| it.is_listed_for_lying(*node));
+            if violation.kind != ViolationKind::NoProgress || !is_penalized(simulation) {
+                return Err(violation);
+            }
+            // Only liars lead until the penalty of a former adversary ends, and they can leave a verifier out.
+            let penalty_us = 4 * simulation.world.setup.core.penalty_us;
+            simulation.run_until(penalty_us, "the end of a penalty", |it| !is_penalized(it))?;
+            simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
+        }
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
         simulation.check_history();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use attestlog_consensus::{CoreStatus, Report};
+use attestlog_consensus::{ComplaintReason, CoreStatus, Report};
 use attestlog_storage::LogReader;
 use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, TransferId, Vote, mock_signature};
 
@@ -158,6 +158,13 @@ impl Simulation {
     fn iter_honest_members(&self) -> impl Iterator<Item = &Process> {
         self.iter_honest_processes()
             .filter(|process| self.world.checker.get_committee().is_member(process.machine.node))
+    }
+
+    /// Returns whether some honest node skips `sequencer` as `Lying`.
+    pub fn is_listed_for_lying(&self, sequencer: NodeIndex) -> bool {
+        self.iter_honest_members().any(|process| {
+            process.machine.skipped_sequencers.get(&sequencer) == Some(&ComplaintReason::Lying)
+        })
     }
 
     /// Starts or stops the client's random envelopes and the submitters' payments. Resending and reading continue.
