@@ -104,3 +104,35 @@ a slow disk extends the grace; and timers grow with the cluster.
 - That no honest sequencer is listed, and the shares among several tokens. The records hold neither.
 - Keyed retries after the key period, and the Python and Java clients.
 - That each drawn lie acted. Real liars do not adapt or collude, as the simulator's do.
+
+## Commits 0fcdd46..57663c7
+
+Read by another model. No change breaks safety. **3ace222 lets an overload collapse the rate of a slow cluster.** Each of the five new tests passes,
+and fails without its fix.
+
+| Change | Verdict |
+| --- | --- |
+| The clock estimate | Right. It never exceeds an honest anchor's reading, and becomes an anchor only by the unchanged rules. |
+| The limit on hedged requests | Right. It is per peer, so a liar cannot spend an honest peer's. The test sends 8,306 requests without it. |
+| The smallest window | Right, and equal to the docs. A lying leader can move it only between one and four times the old minimum. |
+| The order of copies | Safe, but the docs overstate it. Old copies go last only among copies. `select_sequencer` skips a link with any copy, so they still take the credit before a new payment (confirmed in a router test). |
+| The largest window after a stall | **A regression**, shown below. The table of the 5 s bound also says that no liar can deny that window. By the code, one can: it finalizes the stream's old batches just before the honest term, while the clients keep their backlog. That attack was not run. |
+| `serve_bytes_per_second` in the seeds | **Weaker**, although the old limit contradicted the default. Serving alone can no longer exceed 8 MB, so no check sees the state sync every 50 to 100 ms of seed 15011332. That seed and 15058940 fail without the setting. |
+| The vote check | **Weaker**, only while a former adversary is listed at the timeout: up to 180 s instead of 30 s. It also extends the time for every node's readiness, while `docs/simulator.md` names only the votes. `known-gaps.md` still says that seed 9253604 fails, but it passes. |
+
+The new constants in `docs/intake.md` equal the code. Its "about 90 ms" is 86 ms.
+
+### The collapse
+
+The runs use the `overload` example with `--pause --seconds 24`, seeds 0 to 3 and rates of 1,600 and 3,200. After `create_overload_setup`, `cost_model` is
+replaced by `CostModel::new(500, 50)`: the default limits on nodes that are five times slower.
+
+| Window of a stalled origin | Final transfers a second | Copies for each |
+| --- | --- | --- |
+| The largest (57663c7) | 160 to 205 in seven runs, 801 in one | 3.3 to 3.8 in those seven |
+| Unchanged (`STALL_US` out of reach) | 812 to 849 | 0.9 to 1.0 |
+| At most 3 times `window.size` | 656 to 853 | 1.0 to 1.2 |
+
+One of six such overloads collapsed without a pause, and one of six with a pause on nodes four times slower. None did at the model's own speed.
+The likely cause is that the cluster needs over 1 s for a largest window, so every origin is stalled again at its next term. Seeds 15021790 and 15045008 pass with
+the cap of the last row. No other test was run with it.
