@@ -112,3 +112,13 @@ of its initial window, and the clients spent those on the oldest copies, many of
 
 The order of the copies alone fixed neither seed. Opening the window had been dropped before, when it applied to all four streams after 400 ms and stayed open. Now only one stream opens, for one term.
 A simulated overload was identical with the first change. With all three, recovery from a pause takes 2.8 s as before, with 0.04 to 0.07 copies for each transfer instead of 0.03 to 0.04.
+
+The largest window was a mistake, which the [second reader](independent-check-of-intake.md#the-collapse) found. Nodes that are five times slower need over 1 s for it, so it caused the next
+origin's stall, and that one the next. The window is sized to take at most 300 ms, so the term now gets three times the window instead. An unshrunk window is a third of the largest, so the two seeds run as before.
+
+| Window after a stall | Final transfers a second after a pause in overload, on those nodes (8 seeds) |
+| --- | --- |
+| The largest | 179 to 313 in six, 801 and 856 |
+| Three times the window | 811 to 857 |
+| Twice | 811 to 883 |
+| Unchanged | 812 to 868 |

@@ -21,6 +21,8 @@ pub(super) const MAX_LAG_US: u64 = 400_000;
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
 /// A stream whose oldest batch has waited this long is stalled. An overload holds one for about a third of that.
 pub(super) const STALL_US: u64 = 1_000_000;
+/// A stalled stream gets this many windows. They take less than `STALL_US`, so they cannot cause the next stall.
+pub(super) const STALL_WINDOW_FACTOR: usize = (STALL_US / MAX_TARGET_LATENCY_US) as usize;
 /// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US, STALL_US};
+use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US, STALL_US, STALL_WINDOW_FACTOR};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -81,7 +81,8 @@ impl OwnStream {
 
     /// After liars' terms, one short term must clear the clients' backlog, and the window would take too long to grow.
     pub fn get_window_size(&self) -> usize {
-        if self.is_clearing_stall { self.limits.get_max_window() } else { self.window.size }
+        let factor = if self.is_clearing_stall { STALL_WINDOW_FACTOR } else { 1 };
+        (factor * self.window.size).min(self.limits.get_max_window())
     }
 
     pub fn get_room(&self) -> usize {

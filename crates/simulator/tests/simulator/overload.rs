@@ -1,7 +1,7 @@
 //! A heavy load on nodes whose work costs processor time.
 
 use attestlog_simulator::{
-    CostModel, MAX_NORMAL_P99_US, OverloadOutcome, SECOND, create_overload_setup, run_overload,
+    CostModel, MAX_NORMAL_P99_US, OverloadOutcome, SECOND, Setup, create_overload_setup, run_overload,
 };
 
 fn measure_load(model: CostModel, transfers_per_second: u64) -> OverloadOutcome {
@@ -72,4 +72,19 @@ fn overload_of_batched_transfers_keeps_the_rate_and_lists_nobody() {
 #[test]
 fn overload_of_single_signatures_keeps_the_rate_and_lists_nobody() {
     check_overload(CostModel::new(50, 50), 75);
+}
+
+#[test]
+fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
+    // The default limits, on nodes that need over 1 s for the largest window.
+    let create_setup = |seed| Setup {
+        cost_model: Some(CostModel::new(500, 50)),
+        ..create_overload_setup(seed, CostModel::new(100, 10), 1_600)
+    };
+    for seed in 0..2 {
+        let [steady, paused] =
+            [false, true].map(|pauses| run_overload(create_setup(seed), 24 * SECOND, pauses).unwrap());
+        // The pause itself takes 5% of the time.
+        assert!(paused.final_rate * 100 >= steady.final_rate * 85, "{paused:?} after {steady:?}");
+    }
 }
