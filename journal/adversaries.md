@@ -187,8 +187,9 @@ and every repeated execution, count as before. The seed then peaks at 1,989. `at
 
 ## A verifier that lying leaders leave out
 
-Seed 9253604 with `--epochs` fails with `NoProgress`, because verifier 1 commits nothing for 30 s. Seed 15029758 is alike. The check now waits for the end of such a penalty,
-and then allows the same 30 s. A verifier that lying leaders leave out still does not vote until the quorum needs it.
+Seed 9253604 with `--epochs` failed with `NoProgress`, because verifier 1 committed nothing for 30 s. Seed 15029758 is alike. Commit `57663c7` made the check wait for the end of the
+penalty below, which allowed 180 s for readiness too, and a second reader rightly called that weaker. The limit is 30 s again. In this one case the liars crash after 25 s, once every node is ready, and every
+verifier must vote in the remaining time. A verifier that lying leaders leave out still does not vote until the quorum needs it.
 
 The only honest sequencer was a twin until the faults ended. It equivocated at 6.1 s, so every verifier rightly lists it for 120 s, and it gets a turn only if its
 stream starves. The two liars serve that stream. They send verifier 1 proposals without blocks, in terms of about 100 ms. The verifier is ready, and follows by replay about

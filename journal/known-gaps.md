@@ -20,7 +20,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. |
 | The other rows of latency and highest rate, and the peers | Not measured with this intake | There is no trace of a payment's stages yet. |
 
-The cluster figures precede commits `93a013a` to `5a0bf21`, which change the window of a lone busy stream, replay and clocks, and which ran only in tests and seeds.
+The cluster figures precede commit `93a013a`. Later commits change the window of a lone or stalled stream, the order of copies, replay and clocks, and ran only on one machine.
 
 ## The 5 s bound
 
@@ -29,21 +29,24 @@ The cluster figures precede commits `93a013a` to `5a0bf21`, which change the win
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
+- A liar can deny the tripled window by finalizing the stream's old batches just before the honest term. Read from the code.
+- After an outage, old copies take a client's credit before its new payments.
 - The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run, nor were the two large model checks.
 
 ## Consensus and time
 
 - A block whose honest signers hold under a third of the stake is replaced if none of them reports to the next sequencer (1 of 60 runs that killed every node). No client was told about it.
 - Two promises are weaker than in 4fc387a, by design: a block's time has no bound of 4 s behind, and clock steps cover only new ids of the true time.
-- Seed 9253604 with `--epochs` fails. Liars keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
+- Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
 - If half of the stake reboots while the remaining anchors differ by over `max_clock_skew`, and every sequencer has the later one, blocks wait for that difference. Read from the code.
 - A new verifier, or one without its `clock.toml`, has a whole step budget.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
-- A state sync cannot be abandoned for a replay.
+- A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
 
 ## Intake
 
+- Simulated nodes that are five times slower than the reference keep their rate in overload, but each transfer is copied about once.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.

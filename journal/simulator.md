@@ -125,5 +125,7 @@ Seeds 0 to 39,999 pass with all of this.
 ## Sent bytes and the serving limit
 
 Seeds 15011332 and 15058940 exceeded the limit of 8 MB a second while a verifier served state syncs under a valid flood. The node was configured to serve 40 MB a second, so it had broken no limit of its own.
-The seeds now set `serve_bytes_per_second` to 4 MB. The check is unchanged, and the seeds reach the limiter for the first time. In 15011332, a sequencer whose execution always diverges started a state sync
-every 50 to 100 ms. Only that limiter bounds it.
+In both, three or four nodes had just lost their disks. Commit `57663c7` set `serve_bytes_per_second` to 4 MB in the seeds, which was weaker: no amount of serving could fail the check any more.
+The setting has its default again. The check now leaves out only the replies to an honest node that has no block and is downloading a state. Repeated downloads, backfill and replies to liars count as before.
+
+In 15011332, a sequencer whose execution always diverges also started a state sync every 50 to 100 ms, 157 in all. That stayed below the limit.

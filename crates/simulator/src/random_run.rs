@@ -3,7 +3,6 @@
 mod epochs;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use attestlog_consensus::StateSyncThreshold;
@@ -111,8 +110,6 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     let stakes: Vec<u64> = (0..verifier_count).map(|_| rng.random_range(1..=max_stake)).collect();
     let mut setup = Setup::new(seed, &stakes, choose(rng, &[1, 2, 2, 2, 3, 3, 4]));
     setup.max_usage = MAX_USAGE;
-    // The default alone would permit five times the limit on sent bytes.
-    setup.tuning.serve_bytes_per_second = NonZeroU64::new(MAX_USAGE.sent_bytes / 2);
     setup.observer_count = choose(rng, &[0, 0, 0, 1]);
     setup.id_window_after_ms = choose(rng, &[600, 1_000, 2_000, TIMED_ID_WINDOW_MS]);
     setup.block_interval_ms = choose(rng, &[None, None, None, Some(100)]);
@@ -306,17 +303,7 @@ impl RandomRun {
         simulation.wait_for_epoch_change(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
-        if let Err(violation) = simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US) {
-            let is_penalized =
-                |it: &Simulation| former_adversaries.iter().any(|node| it.is_listed_for_lying(*node));
-            if violation.kind != ViolationKind::NoProgress || !is_penalized(simulation) {
-                return Err(violation);
-            }
-            // Only liars lead until the penalty of a former adversary ends, and they can leave a verifier out.
-            let penalty_us = 4 * simulation.world.setup.core.penalty_us;
-            simulation.run_until(penalty_us, "the end of a penalty", |it| !is_penalized(it))?;
-            simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
-        }
+        check_honest_nodes(simulation, former_adversaries)?;
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
         simulation.check_history();
@@ -514,4 +501,30 @@ impl RandomRun {
     fn reset_connections(&mut self, node: NodeIndex) {
         self.simulation.world.disconnect_process(node.into(), true);
     }
+}
+
+/// Requires that every honest node is ready, and every honest verifier votes, within `RECOVERY_TIMEOUT_US`.
+///
+/// While the only honest sequencer is listed for its earlier lies, liars lead, and they can leave out a verifier that
+/// their quorum does not need. They therefore crash before the last part of that time, once every node is ready.
+fn check_honest_nodes(
+    simulation: &mut Simulation,
+    former_adversaries: &[NodeIndex],
+) -> Result<(), Violation> {
+    const TAKEOVER_US: u64 = 5 * SECOND;
+    let is_listed = |it: &Simulation| former_adversaries.iter().any(|node| it.is_listed_for_lying(*node));
+    if !is_listed(simulation) {
+        return simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US);
+    }
+    let deadline_us = simulation.get_now_us() + RECOVERY_TIMEOUT_US;
+    match simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US - TAKEOVER_US) {
+        Err(violation) if violation.kind == ViolationKind::NoProgress => {}
+        result => return result,
+    }
+    if is_listed(simulation) {
+        simulation.wait_for_members(deadline_us - simulation.get_now_us(), false)?;
+        simulation.world.record_coverage("liars left a verifier out");
+        simulation.remove_lying_sequencers(former_adversaries);
+    }
+    simulation.wait_for_honest_nodes(deadline_us - simulation.get_now_us())
 }

@@ -251,14 +251,19 @@ impl Simulation {
 
     /// Runs until every honest member is ready above the current height, and every honest verifier votes.
     pub fn wait_for_honest_nodes(&mut self, timeout_us: u64) -> Result<(), Violation> {
+        self.wait_for_members(timeout_us, true)
+    }
+
+    pub(crate) fn wait_for_members(&mut self, timeout_us: u64, needs_votes: bool) -> Result<(), Violation> {
         let (committee, height) = (self.world.checker.get_committee().clone(), self.get_certifiable_height());
         let mut waiting: Vec<_> = self.iter_honest_members().map(|process| process.machine.node).collect();
-        self.run_until(timeout_us, "every honest node to be ready and to vote", |simulation| {
+        let goal = format!("every honest node to be ready{}", if needs_votes { " and to vote" } else { "" });
+        self.run_until(timeout_us, &goal, |simulation| {
             waiting.retain(|node| {
                 let has_voted = simulation.world.checker.has_committed_above(*node, height);
                 let is_ready =
                     simulation.get_status(*node).is_some_and(|it| it.ready && it.final_height > height);
-                !is_ready || (committee.is_verifier(*node) && !has_voted)
+                !is_ready || (needs_votes && committee.is_verifier(*node) && !has_voted)
             });
             waiting.is_empty()
         })

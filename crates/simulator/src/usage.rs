@@ -1,8 +1,9 @@
 //! The memory and the work of each honest process, and their limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_types::{Block, Hash};
+use attestlog_consensus::{CoreStatus, StallReason, StateSyncReason};
+use attestlog_types::{Block, Hash, NodeIndex};
 
 use crate::world::{ProcessIndex, World};
 use crate::{SECOND, ViolationKind};
@@ -19,7 +20,7 @@ pub struct Usage {
     pub speculative_entries: u64,
     /// In one second. Only mock signatures are counted.
     pub verified_signatures: u64,
-    /// In one second.
+    /// In one second, without the state for an honest node that has no block. `serve_bytes_per_second` limits that.
     pub sent_bytes: u64,
 }
 
@@ -72,6 +73,8 @@ impl PendingExecutions {
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub peak: Usage,
+    /// The honest nodes that download a state because they have no block.
+    pub empty_nodes: BTreeSet<NodeIndex>,
     second: u64,
     /// Of `second`.
     usages: BTreeMap<ProcessIndex, Usage>,
@@ -100,6 +103,19 @@ impl World {
             usage.executed_entries += entry_count;
             usage.speculative_entries = usage.speculative_entries + entry_count - final_count;
         });
+    }
+
+    pub fn record_status(&mut self, node: NodeIndex, status: &CoreStatus) {
+        let is_behind = matches!(status.stall_reason, Some(StallReason::StateSync(StateSyncReason::Behind)));
+        if is_behind && status.final_height == 0 && !self.checker.is_byzantine(node) {
+            self.usage.empty_nodes.insert(node);
+        } else {
+            self.usage.empty_nodes.remove(&node);
+        }
+    }
+
+    pub fn record_sent_bytes(&mut self, index: ProcessIndex, byte_count: usize) {
+        self.record_usage(index, |usage| usage.sent_bytes += byte_count as u64);
     }
 
     /// Reports a violation if `update` takes an honest process above `Setup::max_usage`.

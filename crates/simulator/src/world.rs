@@ -196,7 +196,6 @@ impl World {
     }
 
     pub fn draw_uplink_delay(&mut self, from: ProcessIndex, byte_count: usize) -> u64 {
-        self.record_usage(from, |usage| usage.sent_bytes += byte_count as u64);
         let loss_probability = self.network.get_uplink(from).loss_probability;
         let is_lost = loss_probability > 0.0 && self.rng.random_bool(loss_probability);
         self.network.reserve_uplink(from, byte_count, self.now_us)
@@ -249,6 +248,10 @@ impl World {
         };
         let create_task = |from| Task::Frame { from, frame: Box::new(frame.clone()) };
         let size = FrameSize { byte_count: frame.compute_length(), contents: Contents::from_frame(&frame) };
+        if !(matches!(frame, PeerFrame::Sync(SyncMessage::Reply(..))) && self.usage.empty_nodes.contains(&to))
+        {
+            self.record_sent_bytes(from, size.byte_count);
+        }
         self.send_task(from, to, delay_us, frame.select_lane(), size, create_task);
     }
 

@@ -96,6 +96,7 @@ impl Host for SimulatedHost<'_> {
 
     fn publish_status(&mut self, status: &CoreStatus) {
         self.world.print_trace(format_args!("process {} is {status:?}", self.machine.index));
+        self.world.record_status(self.machine.node, status);
         if status.ready {
             self.world.checker.observe_readable_height(self.machine.index, status.final_height);
         }

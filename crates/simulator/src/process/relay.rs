@@ -145,5 +145,6 @@ fn send_message(machine: &Machine, world: &mut World, to: NodeIndex, mut message
     }
     let create_task = |from| Task::Relay(RelayTask::Message { from, message: message.clone() });
     let size = FrameSize { byte_count: message.len(), contents: Contents::default() };
+    world.record_sent_bytes(machine.index, size.byte_count);
     world.send_task(machine.index, to, 0, Lane::Bulk, size, create_task);
 }

@@ -141,6 +141,7 @@ impl Submitters {
             if let Some(link) = link.filter(|link| link.id == id && !link.is_broken) {
                 let lie_delay_us = alter_frames(world, &processes[id.get_process_index()], &mut frames);
                 let byte_count = frames.iter().map(Bytes::len).sum();
+                world.record_sent_bytes(id.get_process_index(), byte_count);
                 let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(), byte_count);
                 let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us) + lie_delay_us;
                 let connection =
