@@ -127,3 +127,10 @@ differed by more than the tolerance, so the rebooted half adopted neither, refus
 
 A node without an anchor now votes with any time that the anchors of a blocking set have reached, since one of them is honest. Taking that time as an anchor was
 rejected: a liar could then anchor a rebooted node with a slow clock at any time before the honest one.
+
+## Steps that added up
+
+Seed 18048410 certified a block 5.7 s ahead with a step limit of 4 s. All wall clocks stepped by 2.7 s for 160 ms, so only one of three honest verifiers saw it. With the liar it was half of the
+stake, and the other two followed. A node was charged for a step only while it saw stepped wall clocks, so those two kept their budgets, and one of them paid for a second step of 3 s.
+
+Every forward step that a budget could have covered is now charged. The condition had been meant to spare a paused machine that catches up, but such a machine sees later wall clocks and was charged anyway.

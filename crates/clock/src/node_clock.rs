@@ -231,9 +231,8 @@ impl NodeClock {
         {
             let step_us = median.clamp_offset(self.offset_us) - self.offset_us;
             self.offset_us += step_us;
-            if self.stepped_offset_us.is_some()
-                || self.find_stepped_offset_us(self.offset_us - step_us).is_some()
-            {
+            // The wall clocks may have changed again since others spent their budgets. No budget covers a larger step.
+            if step_us <= self.max_step_us + self.get_max_clock_skew_us() {
                 self.step_budget_us -= step_us.clamp(0, self.step_budget_us);
             }
         }

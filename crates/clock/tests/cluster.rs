@@ -381,6 +381,20 @@ fn successive_steps_do_not_add_up_to_more_than_half_of_the_id_window() {
 }
 
 #[test]
+fn node_that_follows_a_step_after_the_wall_clocks_were_corrected_spends_its_budget() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    cluster.machines[3].is_up = false;
+    for error_us in [20 * SECOND, 0] {
+        cluster.set_wall_errors(0..5, error_us);
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.machines[3].is_up = true;
+    cluster.run_for(SECOND);
+    assert!(cluster.get_error_us(3) > 19 * SECOND);
+    assert!(cluster.machines[3].clock.get_durable_state().spent_step_budget_us > 19 * SECOND);
+}
+
+#[test]
 fn restarts_and_reboots_do_not_refill_the_step_budget() {
     for is_reboot in [false, true] {
         let mut cluster = Cluster::start(&[1; 7]);

@@ -10,6 +10,7 @@ impl Simulation {
     /// Steps the wall clock of `node` to the true time plus `error_us`.
     pub fn set_wall_clock_error(&mut self, node: NodeIndex, error_us: i64) {
         self.processes[usize::from(node)].machine.clock.wall_error_us = error_us;
+        self.world.print_trace(format_args!("the wall clock of node {node} is off by {error_us} us"));
         self.world.checker.record_wall_clock_error(node, error_us);
     }
 
