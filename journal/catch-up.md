@@ -96,3 +96,8 @@ My first version shortened a round only if most peers had replied, so silent pee
 The same kind had a worse case. While the log is stopped, a liar can be alone in holding the last certificate. Its head was the highest in every attempt, so it
 stayed the only source. Heads now rank first by how few targets their peer has offered in vain. The timeout still doubles, because a few honest peers on a slow
 link need that. So after a long outage in which only such a liar was reachable, the node can wait about as long again.
+
+## Repeated requests
+
+In seed 18016733 backfill requests were held for 5 s. Each was repeated every second, and all copies arrived together, so a server sent the same blocks up to eight times: 8.3 MB in one second, above the seeds' limit.
+The server now drops a request that equals one of that peer in its queue, and the peak is 4.5 MB. A backoff at the sender was not tried, because it would delay the recovery from a real loss.

@@ -42,7 +42,7 @@ pub struct ServingQueue<T> {
     current: Option<(NodeIndex, usize)>,
 }
 
-impl<T> ServingQueue<T> {
+impl<T: PartialEq> ServingQueue<T> {
     pub fn new(bytes_per_second: u64) -> Self {
         Self {
             queues: Default::default(),
@@ -55,16 +55,19 @@ impl<T> ServingQueue<T> {
     }
 
     /// Returns false, and drops `request`, if the share of `peer` is full. A limit shared by all peers would
-    /// let faulty ones exclude the others.
+    /// let faulty ones exclude the others. A repetition of a waiting request is dropped too, because a link that was
+    /// stalled delivers all retransmissions at once.
     pub fn push_request(&mut self, peer: NodeIndex, priority: Priority, request: T) -> bool {
         let queue = &mut self.queues[priority as usize];
-        let has_capacity = queue.iter().filter(|(sender, _)| *sender == peer).count() < MAX_PEER_REQUESTS;
-        if has_capacity {
+        let mut waiting = queue.iter().filter(|(sender, _)| *sender == peer);
+        let is_accepted =
+            waiting.clone().count() < MAX_PEER_REQUESTS && waiting.all(|(_, it)| *it != request);
+        if is_accepted {
             queue.push_back((peer, request));
             let usage = self.usages.entry(peer).or_default();
             *usage = self.min_usage.max(*usage);
         }
-        has_capacity
+        is_accepted
     }
 
     /// Returns when `pop_request` will next return a request, or `None` if the queue is empty.

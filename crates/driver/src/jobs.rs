@@ -61,7 +61,7 @@ impl ExecutionBatch {
 }
 
 /// A request of a lagging peer.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub enum ServerJob {
     Sync(SyncRequest),
     /// `Action::ServeBlocks`.

@@ -1,15 +1,38 @@
 use attestlog_catchup::{Priority, ServingQueue, SyncReply, SyncRequest, answer_request};
+use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Query, QueryError};
 
 use crate::cluster::{Cluster, SECOND_US};
+
+/// Offers more distinct requests than the share of `peer` holds.
+fn fill_queue<T: Copy + PartialEq>(
+    queue: &mut ServingQueue<(u32, T)>,
+    peer: NodeIndex,
+    priority: Priority,
+    value: T,
+) {
+    let accepted_count =
+        (0..20).filter(|number| queue.push_request(peer, priority, (*number, value))).count();
+    assert!(accepted_count <= 8);
+}
+
+#[test]
+fn repeated_request_is_answered_once_while_it_waits() {
+    let mut queue = ServingQueue::new(10_000_000);
+    let results = [(1, 'a'), (1, 'a'), (2, 'a'), (1, 'b')]
+        .map(|(peer, request)| queue.push_request(peer, Priority::Normal, request));
+    assert_eq!(results, [true, false, true, true]);
+    assert_eq!(queue.pop_request(0), Some((1, 'a')));
+    assert!(queue.push_request(1, Priority::Normal, 'a'));
+}
 
 #[test]
 fn two_saturating_peers_share_the_rate_equally() {
     let (mut queue, mut served_bytes) = (ServingQueue::new(10_000_000), [0; 2]);
     for now_us in (0..10 * SECOND_US).step_by(1_000) {
-        while queue.push_request(0, Priority::Normal, ()) {}
-        while queue.push_request(1, Priority::Normal, ()) {}
-        while let Some((peer, ())) = queue.pop_request(now_us) {
+        fill_queue(&mut queue, 0, Priority::Normal, ());
+        fill_queue(&mut queue, 1, Priority::Normal, ());
+        while let Some((peer, _)) = queue.pop_request(now_us) {
             queue.record_reply(100_000, now_us);
             served_bytes[usize::from(peer)] += 100_000;
         }
@@ -20,16 +43,17 @@ fn two_saturating_peers_share_the_rate_equally() {
 #[test]
 fn urgent_requests_overtake_and_exceed_the_rate_by_a_bounded_amount() {
     let mut queue = ServingQueue::new(1_000_000);
-    for priority in [Priority::Background, Priority::Normal, Priority::Urgent, Priority::Urgent] {
-        assert!(queue.push_request(1, priority, priority));
+    let priorities = [Priority::Background, Priority::Normal, Priority::Urgent, Priority::Urgent];
+    for (index, priority) in priorities.into_iter().enumerate() {
+        assert!(queue.push_request(1, priority, index));
     }
     queue.record_reply(400_000, 0);
-    assert_eq!(queue.pop_request(0), Some((1, Priority::Urgent)));
+    assert_eq!(queue.pop_request(0), Some((1, 2)));
     queue.record_reply(400_000, 0);
     assert_eq!(queue.pop_request(0), None);
-    assert_eq!(queue.pop_request(280_000), Some((1, Priority::Urgent)));
+    assert_eq!(queue.pop_request(280_000), Some((1, 3)));
     assert_eq!(queue.get_ready_us(), Some(780_000));
-    assert_eq!(queue.pop_request(780_000), Some((1, Priority::Normal)));
+    assert_eq!(queue.pop_request(780_000), Some((1, 1)));
 }
 
 #[test]
@@ -71,9 +95,9 @@ fn saturating_peer_cannot_starve_a_lower_priority() {
     {
         let (mut queue, mut served_bytes) = (ServingQueue::new(10_000_000), [0; 2]);
         for now_us in (0..10 * SECOND_US).step_by(1_000) {
-            while queue.push_request(0, Priority::Urgent, 2_000_000) {}
-            while queue.push_request(1, priority, 100_000) {}
-            while let Some((peer, reply_bytes)) = queue.pop_request(now_us) {
+            fill_queue(&mut queue, 0, Priority::Urgent, 2_000_000);
+            fill_queue(&mut queue, 1, priority, 100_000);
+            while let Some((peer, (_, reply_bytes))) = queue.pop_request(now_us) {
                 queue.record_reply(reply_bytes, now_us);
                 served_bytes[usize::from(peer)] += reply_bytes;
             }
@@ -108,10 +132,10 @@ fn peer_whose_small_replies_take_long_gets_a_quarter_of_the_time() {
     const SLOW_REPLY_US: u64 = 50_000;
     let (mut queue, mut now_us, mut reply_counts) = (ServingQueue::new(10_000_000), 0, [0; 2]);
     while now_us < 100 * SECOND_US {
-        while queue.push_request(0, Priority::Urgent, (100, SLOW_REPLY_US)) {}
-        while queue.push_request(1, Priority::Normal, (100_000, 100)) {}
+        fill_queue(&mut queue, 0, Priority::Urgent, (100, SLOW_REPLY_US));
+        fill_queue(&mut queue, 1, Priority::Normal, (100_000, 100));
         now_us = now_us.max(queue.get_ready_us().unwrap());
-        let (peer, (reply_bytes, duration_us)) = queue.pop_request(now_us).unwrap();
+        let (peer, (_, (reply_bytes, duration_us))) = queue.pop_request(now_us).unwrap();
         queue.record_reply(queue.convert_time_to_bytes(duration_us).max(reply_bytes), now_us);
         now_us += duration_us;
         reply_counts[usize::from(peer)] += 1;
@@ -122,6 +146,6 @@ fn peer_whose_small_replies_take_long_gets_a_quarter_of_the_time() {
 #[test]
 fn full_queues_of_a_hundred_peers_exclude_no_other() {
     let mut queue = ServingQueue::new(10_000_000);
-    (0..100).for_each(|peer| while queue.push_request(peer, Priority::Normal, ()) {});
-    assert!(queue.push_request(100, Priority::Normal, ()));
+    (0..100).for_each(|peer| fill_queue(&mut queue, peer, Priority::Normal, ()));
+    assert!(queue.push_request(100, Priority::Normal, (0, ())));
 }
