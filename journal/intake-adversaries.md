@@ -122,3 +122,16 @@ origin's stall, and that one the next. The window is sized to take at most 300 m
 | Three times the window | 811 to 857 |
 | Twice | 811 to 883 |
 | Unchanged | 812 to 868 |
+
+## An overload with a short id window
+
+In seed 18005129, one submitter had no receipt for 30 s. Its cluster finalizes about 3 envelopes a second under two liars and is offered over ten times as many, and ids expire after 2 s. The copies reached the
+honest sequencer when they were about to expire. The table shows that seed's cluster and faults with 400 different seeds for the delays.
+
+| Copies that go last | Median wait until both submitters have a receipt | 90th percentile | Over 30 s |
+| --- | --- | --- | --- |
+| Older than 5 s | 6.2 s | 17.4 s | 4 |
+| Or than the id window | 6.2 s | 17.1 s | 3 |
+| Or than half of it (kept) | 5.6 s | 11.9 s | 1 |
+
+So the seed passes, but the case is only rarer. Credit is shared fairly, and receipts are not once the queue is as long as the id window.

@@ -11,7 +11,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | A small submitter's p99 of 250 ms in overload | Batched 258 to 296, once 652; met with single signatures | The same. The pipeline alone takes about 170 ms with full blocks. |
 | One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
-| One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, and 1.03 s across sites | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
+| One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, 1.03 s across sites, and 1.04 s in a search | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
 | One liar: 90% of the rate | Censor 91 to 97%; floods 82 to 98% | As above. The flooder's own transfers were not counted. |
 | 1% loss: p99 within twice the healthy one | 72, 84, 87 on calm hosts, but 171, 204, 439 on noisy ones | [packet-loss.md](packet-loss.md) |
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
@@ -47,6 +47,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 ## Intake
 
 - Simulated nodes that are five times slower than the reference keep their rate in overload, but each transfer is copied about once.
+- When queues are as long as the id window, one submitter's ids can all expire while another's pay. Seed 18005129 passes, but 1 of 400 variants of it has no receipt for 30 s.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.

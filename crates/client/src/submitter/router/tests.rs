@@ -12,7 +12,11 @@ struct Client {
 impl Client {
     /// Four sequencers each grant credit for `envelope_count` envelopes.
     fn connect(envelope_count: usize) -> Self {
-        let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO, 60_000 * MS);
+        Self::connect_with_id_window(envelope_count, 60_000 * MS)
+    }
+
+    fn connect_with_id_window(envelope_count: usize, id_window: Duration) -> Self {
+        let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO, id_window);
         for index in 0..4 {
             router.handle_credit(index, (envelope_count * WEIGHT) as u64);
             router.handle_accepting(index, true);
@@ -187,13 +191,15 @@ fn one_stall_raises_the_timeout_fourfold() {
 
 #[test]
 fn recent_copies_go_before_those_of_an_earlier_outage() {
-    let mut client = Client::connect(4);
-    (1..4).for_each(|index| client.router.handle_credit(index, 0));
-    client.send_envelopes(3);
-    assert_eq!(client.advance_time(5_000 * MS), [(1, 0), (2, 0), (3, 0)]);
-    client.router.handle_credit(0, 1_000);
-    assert_eq!(client.send_envelopes(2), [0, 0]);
-    assert_eq!(client.advance_time(1_000 * MS), []);
-    client.router.handle_credit(1, 1_000);
-    assert_eq!(client.advance_time(MS), [(1, 3), (1, 4), (1, 1), (1, 2)]);
+    for (id_window_ms, outage_ms) in [(60_000, 5_000), (4_000, 2_000)] {
+        let mut client = Client::connect_with_id_window(4, id_window_ms * MS);
+        (1..4).for_each(|index| client.router.handle_credit(index, 0));
+        client.send_envelopes(3);
+        assert_eq!(client.advance_time(outage_ms * MS), [(1, 0), (2, 0), (3, 0)]);
+        client.router.handle_credit(0, 1_000);
+        assert_eq!(client.send_envelopes(2), [0, 0]);
+        assert_eq!(client.advance_time(1_000 * MS), []);
+        client.router.handle_credit(1, 1_000);
+        assert_eq!(client.advance_time(MS), [(1, 3), (1, 4), (1, 1), (1, 2)]);
+    }
 }
