@@ -134,3 +134,6 @@ Seed 18048410 certified a block 5.7 s ahead with a step limit of 4 s. All wall c
 stake, and the other two followed. A node was charged for a step only while it saw stepped wall clocks, so those two kept their budgets, and one of them paid for a second step of 3 s.
 
 Every forward step that a budget could have covered is now charged. The condition had been meant to spare a paused machine that catches up, but such a machine sees later wall clocks and was charged anyway.
+
+Seed 18074256 failed alike and passes too. It also shows what remains: a verifier that rebooted during the first step took the new time as its anchor, and kept its budget. Adopting the
+peers' spent budget was not built. Liars in the anchoring set could report none, and adopting it continuously would let old readings stop the refill.
