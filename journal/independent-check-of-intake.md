@@ -136,3 +136,26 @@ replaced by `CostModel::new(500, 50)`: the default limits on nodes that are five
 One of six such overloads collapsed without a pause, and one of six with a pause on nodes four times slower. None did at the model's own speed.
 The likely cause is that the cluster needs over 1 s for a largest window, so every origin is stalled again at its next term. Seeds 15021790 and 15045008 pass with
 the cap of the last row. No other test was run with it.
+
+## Commits b84db79 and 6b4fffb
+
+Read by a model that wrote neither. **The collapse is fixed on nodes five times slower, but remains on nodes seven times slower.** The new test passes, and fails
+with the largest window (205 transfers/s after 920). The table has final transfers a second in the overloads above, with seeds 10 to 13: eight runs for each cell.
+
+| Window of a stalled origin | 5 times slower | 6 | 7 | 10 |
+| --- | --- | --- | --- | --- |
+| Tripled (6b4fffb) | 751 to 867 | 117 to 648 | 115 to 288 | 41 to 66 |
+| Unchanged, which fails seed 15045008 | 767 to 869 | 573 to 666 | 394 to 517 | 145 to 222 |
+| Tripled only above four smallest windows | 767 to 853 | 270 to 633 | 276 to 467 | 41 to 86 |
+| Tripled only from a third of the largest on | 776 to 853 | 514 to 674 | 331 to 493 | 62 to 140 |
+
+At seven times, it needs no pause (118 to 453, against 432 to 555). In one paused run, 40 of 47 terms began stalled, against 4 of 51. So "they cannot cause the next stall",
+in `docs/intake.md` and `limits.rs`, is **false**. The last two rows pass `overload.rs`, `outages.rs`, `attacks.rs` and `seeds_that_once_failed_pass`, but neither is a complete fix.
+The new test compares with an unpaused run, so it would pass if both collapsed.
+
+| Check | Compared with 3ace222 | Mutations |
+| --- | --- | --- |
+| Readiness and votes | As strict, apart from the stated case, which seed 15029758 reaches. The limit is 30 s again. By the code, one node's listing enables that case, and it does not test whether an epoch has added an honest sequencer. | A verifier that stops being ready fails seeds 0 to 19. One that stops committing fails all but seed 12, which the old check misses too. Both fail 15029758 and 9253604 at 30 s, the latter also after the liars' crash. |
+| Sent bytes | **Still weaker in one case.** Sync replies to an empty honest node, blocks included, have no limit in the check, not even `serve_bytes_per_second`. Every other byte counts as before. | Sending each sync reply 20 times to other nodes fails 15011332 and 15058940. Doing so to empty nodes passes both and seeds 0 to 199, while the old check detects it in seed 97. |
+
+`docs/simulator.md` omits that `--epochs` doubles the limits on bytes and signatures. The other changed lines of both pages match the code.
