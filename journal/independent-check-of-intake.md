@@ -159,3 +159,20 @@ The new test compares with an unpaused run, so it would pass if both collapsed.
 | Sent bytes | **Still weaker in one case.** Sync replies to an empty honest node, blocks included, have no limit in the check, not even `serve_bytes_per_second`. Every other byte counts as before. | Sending each sync reply 20 times to other nodes fails 15011332 and 15058940. Doing so to empty nodes passes both and seeds 0 to 199, while the old check detects it in seed 97. |
 
 `docs/simulator.md` omits that `--epochs` doubles the limits on bytes and signatures. The other changed lines of both pages match the code.
+
+### The promise check on 6b4fffb
+
+Each row is the only run of its seed: 4 sequencers, 31 verifiers, 1,000,000 accounts and 25,000 transfers/s, over loopback on 32 cores. Times are in ms.
+
+| Scenario | Seed | Transfers | Longest gap | With outages | Slowest transfer | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 64001 | 1,500,001 | 101 | 2,298 | 6,508 | None |
+| `random` | 64002 | 1,500,000 | 96 | 5,322 | 9,332 | None |
+| `worst-case` | 64003 | 1,000,002 | 626 | 626 | 706 | None |
+| `kill-all` | 64004 | 750,000 | 11 | 2,186 | 2,378 | None |
+| `no-quorum` | 64005 | 750,000 | 50 | 14,539 | 15,294 | None |
+| `disks` | 64006 | 1,000,000 | 62 | 62 | 165 | None |
+| `kill-sequencers` | 64007 | 750,000 | 91 | 91 | 139 | None |
+| `epochs` | 64008 | 750,000 | 62 | 62 | 235 | None |
+
+Every transfer above 5 s was sent during a declared outage. In seed 64001, 35,151 took that long although receipts paused for only 2.3 s. The cause was not investigated.
