@@ -176,3 +176,6 @@ Each row is the only run of its seed: 4 sequencers, 31 verifiers, 1,000,000 acco
 | `epochs` | 64008 | 750,000 | 62 | 62 | 235 | None |
 
 Every transfer above 5 s was sent during a declared outage. In seed 64001, 35,151 took that long although receipts paused for only 2.3 s. The cause was not investigated.
+
+The author's reading of that record: the quorum was killed twice, 4 s apart, and receipts resumed 6.5 s after the first kill. The collapse is answered in
+[intake-adversaries.md](intake-adversaries.md#when-to-open-the-window). Repeated replies to an empty node now count, and that mutation fails seed 97 again.

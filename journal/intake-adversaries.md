@@ -135,3 +135,27 @@ honest sequencer when they were about to expire. The table shows that seed's clu
 | Or than half of it (kept) | 5.6 s | 11.9 s | 1 |
 
 So the seed passes, but the case is only rarer. Credit is shared fairly, and receipts are not once the queue is as long as the id window.
+
+## When to open the window
+
+Tripling was wrong twice. Nodes seven times slower still collapsed, because their smallest window takes over 300 ms. And seed 17093809, which passed with 4.7 s, broke the bound in 33 of 400 variants
+(`--variants-of`): the liars served the stream 0.8 s before the honest term, so it did not count as stalled. One passing seed says little, and I should have varied the near misses earlier.
+
+The first column counts failures in 400 variants each of 15021790, 15045008 and 17093809. Recovery follows a pause at 80% of the capacity. The rates are final transfers a second after a pause in overload, in eight runs.
+"Capacity" means that the window has its initial size or more, and that the last own term of 300 ms closed the batches that preceded it.
+
+| The window opens | Over 5 s | Recovery | 7 times slower | 10 times slower |
+| --- | --- | --- | --- | --- |
+| Never | 127, 259, 103 | | 394 to 527 | 145 to 222 |
+| After a wait of 1 s (tripled) | 0, 2, 33 | | 115 to 288 | 41 to 66 |
+| After 1 s without any final batch | 0, 2, 65 | | 378 to 496 | 64 to 183 |
+| After a wait of 650 ms, with capacity | 1, 0, 14 | 4.3 to 6.3 s | 403 to 504 | 125 to 187 |
+| With a lag or a wait of 1 s | 0, 2, 1 | | 109 to 261 | 41 to 71 |
+| With a lag and the initial size | 0, 1, 0 | | 300 to 490 | 67 to 145 |
+| With a lag and capacity | 0, 0, 0 | 12 to 21 s | 390 to 511 | 125 to 219 |
+| With a lag and the initial size, once until the lag ends | 0, 1, 0 | 6.8 to 9.8 s | 390 to 504 | 126 to 205 |
+| With a lag, if under two windows became final during the wait | 0, 3, 2 | 4.3 to 7.3 s | 128 to 274 | 60 to 88 |
+| With a lag and capacity, if the cluster carried under twice the promised load or the wait was 1 s (kept) | 0, 0, 0 | 4.3 to 6.3 s | 390 to 511 | 125 to 219 |
+
+A lag is the signal that liars cannot hide, but every stream also lags after an honest pause. The cluster's recent rate tells the two apart. The whole mechanism exists because a node starts with a third of the largest window
+and learns better only in its own terms. A window that the node derived from its measured execution rate might replace it.

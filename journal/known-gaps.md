@@ -20,7 +20,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. |
 | The other rows of latency and highest rate, and the peers | Not measured with this intake | There is no trace of a payment's stages yet. |
 
-The cluster figures precede commit `93a013a`. Later commits change the window of a lone or stalled stream, the order of copies, replay and clocks, and ran only on one machine.
+The cluster figures precede commit `93a013a`. Later commits change the window of a lone or held-back stream, the order of copies, replay and clocks, and ran only on one machine.
 
 ## The 5 s bound
 
@@ -29,7 +29,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
-- A liar can deny the tripled window by finalizing the stream's old batches just before the honest term. Read from the code.
+- Liars can deny a held-back stream the largest window, if they finalize twice the promised load of their own and serve that stream at least once a second. Read from the code.
 - After an outage, old copies take a client's credit before its new payments.
 - The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run, nor were the two large model checks.
 
@@ -47,7 +47,8 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 
 ## Intake
 
-- Simulated nodes that are five times slower than the reference keep their rate in overload, but each transfer is copied about once.
+- The default limits suit only nodes about as fast as the reference. In a simulated overload, nodes at half of that speed copy 0.1 to 0.25 of the transfers, and a small submitter waits seconds.
+  At a third they copy half, and it waits over 20 s. At a tenth, the rate falls to under half of the capacity.
 - When queues are as long as the id window, one submitter's ids can all expire while another's pay. Seed 18005129 passes, but 1 of 400 variants of it has no receipt for 30 s.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.

@@ -55,6 +55,8 @@ pub struct RunOptions {
     pub disables_history_gate: bool,
     /// Adds, removes and rekeys nodes and changes stakes during the faults.
     pub changes_epochs: bool,
+    /// Draws the cluster and the faults from this seed, so that the run's own seed varies the load and the delays.
+    pub scenario_seed: Option<u64>,
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
 }
@@ -207,7 +209,7 @@ struct RandomRun {
 
 impl RandomRun {
     fn new(seed: u64, options: RunOptions) -> Self {
-        let mut rng = SmallRng::seed_from_u64(!seed);
+        let mut rng = SmallRng::seed_from_u64(!options.scenario_seed.unwrap_or(seed));
         let mut setup = generate_setup(seed, &mut rng);
         if options.changes_epochs {
             add_spare_nodes(&mut setup, &mut rng);

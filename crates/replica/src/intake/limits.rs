@@ -19,10 +19,8 @@ pub(super) const MAX_TARGET_LATENCY_US: u64 = 300_000;
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
-/// A stream whose oldest batch has waited this long is stalled. An overload holds one for about a third of that.
+/// No overload holds a batch this long. A leader that was held back has the largest window for as long.
 pub(super) const STALL_US: u64 = 1_000_000;
-/// A stalled stream gets this many windows. They take less than `STALL_US`, so they cannot cause the next stall.
-pub(super) const STALL_WINDOW_FACTOR: usize = (STALL_US / MAX_TARGET_LATENCY_US) as usize;
 /// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
@@ -48,6 +46,10 @@ impl IntakeLimits {
     /// Four streams of this size hold what 2,000,000 operations a second have in flight.
     pub(super) fn get_max_window(&self) -> usize {
         3 * self.block_operations.max(16 * ENVELOPE_WEIGHT)
+    }
+
+    pub(super) fn get_initial_window(&self) -> usize {
+        self.get_max_window() / 3
     }
 
     /// Four streams of this size take two cores 150 ms.

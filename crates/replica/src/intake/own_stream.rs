@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, REPAIR_INTERVAL_US, STALL_US, STALL_WINDOW_FACTOR};
+use super::limits::{IntakeLimits, MAX_LAG_US, MAX_TARGET_LATENCY_US, REPAIR_INTERVAL_US, STALL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -44,8 +44,10 @@ pub(super) struct OwnStream {
     is_leading: bool,
     /// The time of the first step of this sequencer's current term.
     term_start_us: Option<u64>,
-    /// Whether that term began with a stalled stream, less than `STALL_US` ago.
-    pub is_clearing_stall: bool,
+    /// Whether that term has the largest window, because it began with a lag.
+    pub is_clearing_backlog: bool,
+    /// Whether the last own term that was long enough left batches open that preceded it.
+    is_cluster_slow: bool,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
     pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
@@ -64,7 +66,8 @@ impl OwnStream {
             sequencer_count: 1,
             is_leading: false,
             term_start_us: None,
-            is_clearing_stall: false,
+            is_clearing_backlog: false,
+            is_cluster_slow: false,
             deficit_us: 0,
             recipients: BTreeMap::new(),
         }
@@ -76,13 +79,12 @@ impl OwnStream {
 
     pub fn set_leading(&mut self, is_leading: bool) {
         (self.is_leading, self.term_start_us) = (is_leading, self.term_start_us.filter(|_| is_leading));
-        self.is_clearing_stall &= is_leading;
+        self.is_clearing_backlog &= is_leading;
     }
 
     /// After liars' terms, one short term must clear the clients' backlog, and the window would take too long to grow.
     pub fn get_window_size(&self) -> usize {
-        let factor = if self.is_clearing_stall { STALL_WINDOW_FACTOR } else { 1 };
-        (factor * self.window.size).min(self.limits.get_max_window())
+        if self.is_clearing_backlog { self.limits.get_max_window() } else { self.window.size }
     }
 
     pub fn get_room(&self) -> usize {
@@ -133,6 +135,17 @@ impl OwnStream {
         self.sequencer_count = sequencer_count;
     }
 
+    /// Returns whether the stream has a lag that the load on the cluster does not explain.
+    fn is_held_back(&self, now_us: u64, block_interval_us: u64) -> bool {
+        let Some(oldest) = self.batches.front().filter(|_| self.deficit_us >= MAX_LAG_US) else {
+            return false;
+        };
+        let wait_us = (now_us - oldest.append_us).max(REPAIR_INTERVAL_US);
+        let weight_per_second = (self.final_weight - oldest.final_weight) * 1_000_000 / wait_us;
+        weight_per_second < 2 * self.limits.get_promised_weight_per_second()
+            || wait_us >= STALL_US + block_interval_us
+    }
+
     /// Drops the leading batches without an open envelope.
     pub fn close_batches(
         &mut self,
@@ -141,17 +154,18 @@ impl OwnStream {
         (now_us, block_interval_us): (u64, u64),
     ) {
         if self.is_leading && self.term_start_us.is_none() {
-            let stall_us = STALL_US + block_interval_us;
-            self.is_clearing_stall = self.batches.front().is_some_and(|it| it.append_us + stall_us <= now_us);
+            // In a cluster that lags by itself, the largest window would only cause copies and more lag.
+            let has_capacity = !self.is_cluster_slow && self.window.size >= self.limits.get_initial_window();
+            self.is_clearing_backlog = has_capacity && self.is_held_back(now_us, block_interval_us);
         }
         let term_start_us = if self.is_leading { *self.term_start_us.get_or_insert(now_us) } else { now_us };
         // The only remaining sequencer leads without an end.
-        self.is_clearing_stall &= now_us < term_start_us + STALL_US;
+        self.is_clearing_backlog &= now_us < term_start_us + STALL_US;
         while let Some(batch) = self.batches.front_mut() {
             let remaining = &batch.envelopes[batch.first_open_index..];
             batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();
             if batch.first_open_index < batch.envelopes.len() {
-                return;
+                break;
             }
             // A refusal takes no block, so its latency says nothing about the capacity.
             if is_included(&batch.envelopes[0].hash) {
@@ -168,6 +182,10 @@ impl OwnStream {
             self.weight -= batch.weight;
             self.first_open_number += 1;
             self.batches.pop_front();
+        }
+        if self.is_leading {
+            self.is_cluster_slow |= now_us >= term_start_us + MAX_TARGET_LATENCY_US;
+            self.is_cluster_slow &= self.batches.front().is_some_and(|batch| batch.append_us < term_start_us);
         }
     }
 

@@ -91,10 +91,10 @@ impl Intake {
             self.open_envelopes.get(&hashed.hash).is_some_and(|open| Arc::ptr_eq(&open.hashed, hashed))
         };
         let is_included = |hash: &_| self.recent_blocks.contains_envelope(hash);
-        let was_clearing_stall = self.own_stream.is_clearing_stall;
+        let was_clearing_backlog = self.own_stream.is_clearing_backlog;
         self.own_stream.close_batches(is_open, is_included, (self.now_us, block_interval_us));
         // The first receipts would bring the larger credits only halfway through the term.
-        if self.own_stream.is_clearing_stall && !was_clearing_stall {
+        if self.own_stream.is_clearing_backlog && !was_clearing_backlog {
             for client in self.credits.list_backlogged_clients() {
                 self.list_answers(client);
             }

@@ -32,7 +32,7 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_max_window() / 3, block_latency_us: MAX_TARGET_LATENCY_US / 5 }
+        Self { limits, size: limits.get_initial_window(), block_latency_us: MAX_TARGET_LATENCY_US / 5 }
     }
 
     pub fn record_block_latency(&mut self, block_weight: usize, latency_us: u64) {

@@ -42,6 +42,9 @@ struct Arguments {
     /// Change the members, keys and stakes during the faults
     #[arg(long, global = true)]
     epochs: bool,
+    /// Take the cluster and the faults from this seed, and vary only the load and the delays
+    #[arg(long, global = true)]
+    variants_of: Option<u64>,
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
@@ -107,6 +110,7 @@ fn main() -> ExitCode {
         disabled_rule: arguments.disable_rule,
         disables_history_gate: arguments.disable_history_gate,
         changes_epochs: arguments.epochs,
+        scenario_seed: arguments.variants_of,
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };

@@ -77,14 +77,13 @@ fn overload_of_single_signatures_keeps_the_rate_and_lists_nobody() {
 #[test]
 fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
     // The default limits, on nodes that need over 1 s for the largest window.
-    let create_setup = |seed| Setup {
-        cost_model: Some(CostModel::new(500, 50)),
-        ..create_overload_setup(seed, CostModel::new(100, 10), 1_600)
-    };
-    for seed in 0..2 {
-        let [steady, paused] =
-            [false, true].map(|pauses| run_overload(create_setup(seed), 24 * SECOND, pauses).unwrap());
-        // The pause itself takes 5% of the time.
-        assert!(paused.final_rate * 100 >= steady.final_rate * 85, "{paused:?} after {steady:?}");
+    for (slowdown, min_rate) in [(5, 700), (7, 330)] {
+        let setup = Setup {
+            cost_model: Some(CostModel::new(100 * slowdown, 10 * slowdown)),
+            ..create_overload_setup(0, CostModel::new(100, 10), 1_600)
+        };
+        let outcome = run_overload(setup, 24 * SECOND, true).unwrap();
+        // A cluster that keeps opening that window falls below 300.
+        assert!(outcome.final_rate >= min_rate, "{slowdown} times slower: {outcome:?}");
     }
 }

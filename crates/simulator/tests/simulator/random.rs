@@ -20,12 +20,17 @@ fn quick_seeds_pass() {
 
 /// A seed's run changes with the code, so each cause that was fixed also has a scenario.
 #[test]
+fn backlog_of_an_outage_is_cleared_although_liars_serve_the_stream_intermittently() {
+    require_passes(0..48, RunOptions { scenario_seed: Some(17093809), ..RunOptions::default() });
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [
         1009115, 1036749, 1064443, 1079139, 2081319, 3042745, 3057698, 3066814, 3070164, 3073870, 3078222,
         4003868, 4012902, 4013708, 4002502, 4115646, 9002820, 9004623, 9008579, 9006080, 9011953, 9012249,
         9013931, 9015293, 9021331, 9023481, 9023966, 13001496, 13069696, 13074642, 15011332, 15021790,
-        15029758, 15045008, 15058940, 18005129, 18016733, 18048410,
+        15029758, 15045008, 15058940, 18005129, 18016733, 18048410, 18074256, 17093809,
     ];
     require_passes(seeds, RunOptions::default());
 }

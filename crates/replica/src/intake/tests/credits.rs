@@ -71,9 +71,9 @@ fn reconnecting_exhausts_the_limit_of_the_own_token_only() {
 }
 
 #[test]
-fn stalled_origin_triples_its_window_and_grants_credit_at_the_start_of_its_term() {
-    for (wait_us, is_stalled, keeps_leading) in
-        [(900_000, false, false), (1_100_000, true, false), (1_100_000, true, true)]
+fn lagging_origin_has_the_largest_window_and_grants_credit_at_the_start_of_its_term() {
+    for (wait_us, is_lagging, keeps_leading) in
+        [(300_000, false, false), (500_000, true, false), (500_000, true, true)]
     {
         let mut cluster = Cluster::new();
         cluster.set_leader(2);
@@ -88,8 +88,8 @@ fn stalled_origin_triples_its_window_and_grants_credit_at_the_start_of_its_term(
         let size = get_window_size(&cluster);
         cluster.set_leader(1);
         cluster.advance_time(2_000);
-        assert_eq!(get_window_size(&cluster), if is_stalled { 3 * size } else { size });
-        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, is_stalled);
+        assert_eq!(get_window_size(&cluster), if is_lagging { LIMITS.get_max_window() } else { size });
+        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, is_lagging);
         if keeps_leading {
             cluster.advance_time(1_000_000)
         } else {
