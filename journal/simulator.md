@@ -126,6 +126,6 @@ Seeds 0 to 39,999 pass with all of this.
 
 Seeds 15011332 and 15058940 exceeded the limit of 8 MB a second while a verifier served state syncs under a valid flood. The node was configured to serve 40 MB a second, so it had broken no limit of its own.
 In both, three or four nodes had just lost their disks. Commit `57663c7` set `serve_bytes_per_second` to 4 MB in the seeds, which was weaker: no amount of serving could fail the check any more.
-The setting has its default again. The check now leaves out only the replies to an honest node that has no block and is downloading a state. Repeated downloads, backfill and replies to liars count as before.
+The setting has its default again. The check now leaves out only the first copy of each reply to an honest node that has no block and is downloading a state. Repeated downloads, backfill and replies to liars count as before.
 
 In 15011332, a sequencer whose execution always diverges also started a state sync every 50 to 100 ms, 157 in all. That stayed below the limit.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::{CoreStatus, StallReason, StateSyncReason};
+use attestlog_driver::PeerFrame;
 use attestlog_types::{Block, Hash, NodeIndex};
 
 use crate::world::{ProcessIndex, World};
@@ -20,7 +22,7 @@ pub struct Usage {
     pub speculative_entries: u64,
     /// In one second. Only mock signatures are counted.
     pub verified_signatures: u64,
-    /// In one second, without the state for an honest node that has no block. `serve_bytes_per_second` limits that.
+    /// In one second, without one copy of the state for each honest node that has no block.
     pub sent_bytes: u64,
 }
 
@@ -73,8 +75,8 @@ impl PendingExecutions {
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub peak: Usage,
-    /// The honest nodes that download a state because they have no block.
-    pub empty_nodes: BTreeSet<NodeIndex>,
+    /// For each honest node that downloads a state because it has no block, who has sent it which data.
+    initial_downloads: BTreeMap<NodeIndex, BTreeSet<(ProcessIndex, SyncRequest)>>,
     second: u64,
     /// Of `second`.
     usages: BTreeMap<ProcessIndex, Usage>,
@@ -108,9 +110,27 @@ impl World {
     pub fn record_status(&mut self, node: NodeIndex, status: &CoreStatus) {
         let is_behind = matches!(status.stall_reason, Some(StallReason::StateSync(StateSyncReason::Behind)));
         if is_behind && status.final_height == 0 && !self.checker.is_byzantine(node) {
-            self.usage.empty_nodes.insert(node);
+            self.usage.initial_downloads.entry(node).or_default();
         } else {
-            self.usage.empty_nodes.remove(&node);
+            self.usage.initial_downloads.remove(&node);
+        }
+    }
+
+    pub fn record_sent_frame(
+        &mut self,
+        from: ProcessIndex,
+        to: NodeIndex,
+        frame: &PeerFrame,
+        byte_count: usize,
+    ) {
+        let is_necessary = match (frame, self.usage.initial_downloads.get_mut(&to)) {
+            (PeerFrame::Sync(SyncMessage::Reply(request, reply)), Some(replies)) => {
+                !matches!(reply, SyncReply::Unavailable) && replies.insert((from, *request))
+            }
+            _ => false,
+        };
+        if !is_necessary {
+            self.record_sent_bytes(from, byte_count);
         }
     }
 

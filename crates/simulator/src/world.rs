@@ -248,10 +248,7 @@ impl World {
         };
         let create_task = |from| Task::Frame { from, frame: Box::new(frame.clone()) };
         let size = FrameSize { byte_count: frame.compute_length(), contents: Contents::from_frame(&frame) };
-        if !(matches!(frame, PeerFrame::Sync(SyncMessage::Reply(..))) && self.usage.empty_nodes.contains(&to))
-        {
-            self.record_sent_bytes(from, size.byte_count);
-        }
+        self.record_sent_frame(from, to, &frame, size.byte_count);
         self.send_task(from, to, delay_us, frame.select_lane(), size, create_task);
     }
 
