@@ -101,3 +101,8 @@ link need that. So after a long outage in which only such a liar was reachable, 
 
 In seed 18016733 backfill requests were held for 5 s. Each was repeated every second, and all copies arrived together, so a server sent the same blocks up to eight times: 8.3 MB in one second, above the seeds' limit.
 The server now drops a request that equals one of that peer in its queue, and the peak is 4.5 MB. A backoff at the sender was not tried, because it would delay the recovery from a real loss.
+
+## A head without a state
+
+In seed 20006045 the log stopped for good. The only honest sequencer was repairing its state, and a liar alone held the last certificate. It offered that head, but no manifest. A peer was ranked down only after
+a download had begun, so every attempt chose that head again. A failed search now counts against the peers that offered its head. Each liar can still cost one attempt of 1.5 s.

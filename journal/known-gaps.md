@@ -43,6 +43,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars hold half of the stake,
   a second step of a quorum's wall clocks can exceed the limit.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
+- Liars that each hold a different withheld certificate can delay a state sync by 1.5 s each. Read from the code.
 - A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
 
 ## Intake

@@ -152,7 +152,10 @@ impl StateSync {
             Phase::Paused { .. } | Phase::Checkpoint(_) => Ok(StepStatus::Waiting),
             Phase::Searching { search, memory } => match search.run_step(committee, requests) {
                 SearchStatus::InProgress => Ok(StepStatus::Waiting),
-                SearchStatus::Failed => Err(CatchUpError::NoTarget { min_height: self.min_height }),
+                SearchStatus::Failed(peers) => {
+                    self.few_sources = peers;
+                    Err(CatchUpError::NoTarget { min_height: self.min_height })
+                }
                 SearchStatus::Found(target, manifest) => {
                     let memory = std::mem::replace(memory, StateMemory::Empty);
                     let assembly = Box::new(StateAssembly::new(resources, target, manifest, memory, now_us)?);

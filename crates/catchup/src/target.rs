@@ -75,7 +75,8 @@ pub(crate) fn is_representative(
 
 pub(crate) enum SearchStatus {
     InProgress,
-    Failed,
+    /// With the peers that offered the chosen head, whose state nobody provided.
+    Failed(BTreeSet<NodeIndex>),
     Found(Box<Target>, StateManifest),
 }
 
@@ -90,6 +91,7 @@ pub(crate) struct TargetSearch {
     round_start_us: u64,
     /// The peers with a usable reply in this round.
     replied_peers: BTreeSet<NodeIndex>,
+    offered_heights: BTreeMap<NodeIndex, u64>,
     head: Option<(Header, Certificate)>,
     manifest: Option<StateManifest>,
 }
@@ -109,6 +111,7 @@ impl TargetSearch {
             is_head_chosen: false,
             round_start_us: requests.get_now_us(),
             replied_peers: BTreeSet::new(),
+            offered_heights: BTreeMap::new(),
             head: None,
             manifest: None,
         }
@@ -133,6 +136,7 @@ impl TargetSearch {
                     .check_finalizes(&header)
                     .and_then(|()| epochs.verify_certificate(&certificate));
                 check.map_err(|error| format!("head at height {}: {error}", header.height))?;
+                self.offered_heights.insert(peer, header.height);
                 let failure_count = self.failure_counts.get(&peer).copied().unwrap_or(0);
                 let best_rank =
                     self.head.as_ref().map(|(head, _)| (Reverse(self.head_failure_count), head.height));
@@ -172,7 +176,11 @@ impl TargetSearch {
                 (Some(_), None) if !self.is_head_chosen => {
                     (self.is_head_chosen, self.round_start_us) = (true, requests.get_now_us());
                 }
-                _ => return SearchStatus::Failed,
+                (head, _) => {
+                    let height = head.map(|(header, _)| header.height);
+                    let offers = self.offered_heights.iter().filter(|(_, it)| Some(**it) == height);
+                    return SearchStatus::Failed(offers.map(|(peer, _)| *peer).collect());
+                }
             }
         }
         let request = match &self.head {
