@@ -106,3 +106,8 @@ The server now drops a request that equals one of that peer in its queue, and th
 
 In seed 20006045 the log stopped for good. The only honest sequencer was repairing its state, and a liar alone held the last certificate. It offered that head, but no manifest. A peer was ranked down only after
 a download had begun, so every attempt chose that head again. A failed search now counts against the peers that offered its head. Each liar can still cost one attempt of 1.5 s.
+
+## A backfill that never began
+
+In seed 22006178 a lying leader withheld certificates from an observer in each of its terms, so the observer synced its state about every 3 s. Each sync restarted the backfill's delay of 3 s.
+The delay now applies once in 30 s.

@@ -23,6 +23,8 @@ const ACTIVE_STEP_INTERVAL_US: u64 = 20_000;
 const IDLE_STEP_INTERVAL_US: u64 = 1_000_000;
 /// After a state sync, replay has the link and the disk to itself for this long.
 const BACKFILL_DELAY_US: u64 = 3_000_000;
+/// That delay applies once in this time, so that repeated state syncs cannot prevent the backfill.
+const BACKFILL_DELAY_INTERVAL_US: u64 = 30_000_000;
 
 /// The parts of a node that catch-up works on.
 pub struct Resources {
@@ -80,6 +82,7 @@ pub struct CatchUp {
     requests: Requests,
     state_sync: Option<StateSync>,
     backfill: Backfill,
+    next_backfill_delay_us: u64,
     guard: HistoryGuard,
 }
 
@@ -93,6 +96,7 @@ impl CatchUp {
             requests,
             state_sync: None,
             backfill: Backfill::new(config.backfill_bytes_per_second),
+            next_backfill_delay_us: 0,
         }
     }
 
@@ -114,7 +118,10 @@ impl CatchUp {
         self.requests.set_time(now_us);
         let input = self.state_sync.as_mut()?.install_state(&self.resources, &mut self.requests)?;
         self.state_sync = None;
-        self.backfill.pause_until(now_us + BACKFILL_DELAY_US);
+        if now_us >= self.next_backfill_delay_us {
+            self.next_backfill_delay_us = now_us + BACKFILL_DELAY_INTERVAL_US;
+            self.backfill.pause_until(now_us + BACKFILL_DELAY_US);
+        }
         Some(input)
     }
 
