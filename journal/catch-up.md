@@ -111,3 +111,8 @@ a download had begun, so every attempt chose that head again. A failed search no
 
 In seed 22006178 a lying leader withheld certificates from an observer in each of its terms, so the observer synced its state about every 3 s. Each sync restarted the backfill's delay of 3 s.
 The delay now applies once in 30 s.
+
+## A replay that kept asking the liar
+
+In seed 24077930, the only honest sequencer returned from a partition with an empty disk. Every peer had timed out, so none was preferred for 5 s, and the replay asked them in turn. The silent liar cost 1 s for each range, and
+57 of 60 variants broke the 5 s bound. Without a preferred peer, the replay now asks the one whose last failure is oldest.

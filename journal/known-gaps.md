@@ -44,6 +44,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
   a second step of a quorum's wall clocks can exceed the limit.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
 - Liars that each hold a different withheld certificate can delay a state sync by 1.5 s each. Read from the code.
+- A node that is not ready hedges no replay request, so each silent peer can cost it 1 s. Read from the code.
 - A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
 
 ## Intake

@@ -285,8 +285,10 @@ impl Replay {
     ) -> Result<Option<NodeIndex>, StateSyncNeeded> {
         let Some(gap) = &self.first_gap else { return Ok(None) };
         let untried_peers = || self.iter_idle_peers(context).filter(|peer| !gap.failed_peers.contains(peer));
+        // After a partition every peer has timed out, but only a faulty one keeps doing so.
+        let connected_peers = untried_peers().filter(|peer| context.peers.is_connected(*peer));
         let peer = (untried_peers().find(|peer| self.is_preferred_peer(context, protocol, *peer)))
-            .or_else(|| untried_peers().find(|peer| context.peers.is_connected(*peer)));
+            .or_else(|| connected_peers.min_by_key(|peer| self.retry_times_us.get(peer)));
         if peer.is_some() || !self.requests.is_empty() {
             return Ok(peer);
         }
