@@ -137,3 +137,6 @@ Every forward step that a budget could have covered is now charged. The conditio
 
 Seed 18074256 failed alike and passes too. It also shows what remains: a verifier that rebooted during the first step took the new time as its anchor, and kept its budget. Adopting the
 peers' spent budget was not built. Liars in the anchoring set could report none, and adopting it continuously would let old readings stop the refill.
+
+Seed 27001450 with `--epochs` then failed for that reason, with half of the stake rebooted. Each reply now says whether the sender's wall clock exceeds its own budget, and such a clock does not count towards the quorum
+for a step. No budget is copied, and a second step needs a quorum that was not charged.

@@ -40,12 +40,13 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
 - If half of the stake reboots while the remaining anchors differ by over `max_clock_skew`, and every sequencer has the later one, blocks wait for that difference. Read from the code.
-- A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars hold half of the stake,
+- A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars are a quorum, as in a cold start,
   a second step of a quorum's wall clocks can exceed the limit.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
 - Liars that each hold a different withheld certificate can delay a state sync by 1.5 s each. Read from the code.
 - A node that is not ready hedges no replay request, so each silent peer can cost it 1 s. Read from the code.
 - A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
+  **Seed 26073350 fails** the limit on sent bytes (8.3 MB against 8): its only verifier serves two such nodes while an observer replays the whole log.
 
 ## Intake
 

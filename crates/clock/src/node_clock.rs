@@ -44,8 +44,9 @@ pub fn get_max_step_us(id_window_after_ms: u32, committee: &Committee) -> u64 {
 pub enum ClockMessage {
     /// `sent_us` is on the sender's boot clock, and the reply repeats it.
     Request { sent_us: u64 },
-    /// `time_us` is `None` if the sender has no anchor.
-    Reply { sent_us: u64, time_us: Option<u64>, wall_us: u64 },
+    /// `time_us` is `None` if the sender has no anchor. `exceeds_budget` says that `wall_us` is further ahead of its
+    /// anchor than it may step.
+    Reply { sent_us: u64, time_us: Option<u64>, wall_us: u64, exceeds_budget: bool },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +54,7 @@ struct Reading {
     sent_us: u64,
     time: Option<OffsetRange>,
     wall: OffsetRange,
+    exceeds_budget: bool,
 }
 
 /// What a host persists for the next start of the node.
@@ -155,12 +157,12 @@ impl NodeClock {
     ) -> Option<ClockMessage> {
         match message {
             ClockMessage::Request { sent_us } => Some(self.create_reply(sent_us, now)),
-            ClockMessage::Reply { sent_us, time_us, wall_us } => {
+            ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget } => {
                 let is_latest = self.readings.get(&from).is_none_or(|reading| reading.sent_us <= sent_us);
                 if self.committee.is_verifier(from) && sent_us <= now.boot_us && is_latest {
                     let create_range = |time_us| OffsetRange::from_reply(time_us, sent_us, now.boot_us);
                     let (time, wall) = (time_us.map(create_range), create_range(wall_us));
-                    self.readings.insert(from, Reading { sent_us, time, wall });
+                    self.readings.insert(from, Reading { sent_us, time, wall, exceeds_budget });
                 }
                 None
             }
@@ -218,7 +220,8 @@ impl NodeClock {
         let later_offset_us = self.accepted_offset_us.max(self.stepped_offset_us);
         let offset_us = self.get_anchor_us().map(|it| it.max(later_offset_us.unwrap_or(it)));
         let time_us = offset_us.map(|offset_us| now.boot_us.saturating_add_signed(offset_us));
-        ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us }
+        let exceeds_budget = self.is_anchored && now.get_wall_offset_us() > self.get_max_offset_us();
+        ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us, exceeds_budget }
     }
 
     /// Steps only to the other nodes' time, and slews only to the wall clocks. Slewing to the nodes' time as
@@ -245,17 +248,22 @@ impl NodeClock {
         }
         self.offset_us = self.offset_us.max(compute_offset_us(self.min_time_us, now.boot_us));
         self.step_budget_us = self.max_step_us.min(self.step_budget_us + max_change_us);
-        self.stepped_offset_us = self.find_stepped_offset_us(self.offset_us);
+        self.stepped_offset_us = self.find_stepped_offset_us();
+    }
+
+    fn get_max_offset_us(&self) -> i64 {
+        self.offset_us + self.step_budget_us + get_tolerance_us(&self.committee)
     }
 
     /// Returns the latest time that a quorum's wall clocks have reached, if it is too far after `offset_us` to wait
     /// for slewing. Clocks beyond the budget do not count, so that liars cannot turn a large step into a small one.
-    fn find_stepped_offset_us(&self, offset_us: i64) -> Option<i64> {
-        let max_offset_us = offset_us + self.step_budget_us + get_tolerance_us(&self.committee);
-        let walls =
-            self.collect_samples(|it| Some(it.wall).filter(|wall| wall.get_min_us() <= max_offset_us));
+    /// Nor do those beyond their own verifier's budget, because one that rebooted during a step has spent none.
+    fn find_stepped_offset_us(&self) -> Option<i64> {
+        let walls = self.collect_samples(|it| {
+            Some(it.wall).filter(|wall| !it.exceeds_budget && wall.get_min_us() <= self.get_max_offset_us())
+        });
         let reached_us = walls.find_latest_reached(|stake| self.committee.is_quorum(stake))?.get_min_us();
-        (reached_us > offset_us + self.get_max_clock_skew_us()).then_some(reached_us)
+        (reached_us > self.offset_us + self.get_max_clock_skew_us()).then_some(reached_us)
     }
 
     fn seek_anchor(&mut self, now: MachineTime) {

@@ -131,7 +131,12 @@ impl Cluster {
                 Some(lie_us) => {
                     let time_us =
                         (self.true_us + self.get_error_us(node)).saturating_add(lie_us).max(0) as u64;
-                    ClockMessage::Reply { sent_us: now.boot_us, time_us: Some(time_us), wall_us: time_us }
+                    ClockMessage::Reply {
+                        sent_us: now.boot_us,
+                        time_us: Some(time_us),
+                        wall_us: time_us,
+                        exceeds_budget: false,
+                    }
                 }
                 None => {
                     self.machines[peer].clock.handle_message(node as NodeIndex, request, peer_now).unwrap()
@@ -392,6 +397,22 @@ fn node_that_follows_a_step_after_the_wall_clocks_were_corrected_spends_its_budg
     cluster.run_for(SECOND);
     assert!(cluster.get_error_us(3) > 19 * SECOND);
     assert!(cluster.machines[3].clock.get_durable_state().spent_step_budget_us > 19 * SECOND);
+}
+
+#[test]
+fn verifiers_that_rebooted_during_a_step_cannot_add_another() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
+    cluster.set_wall_errors(0..8, 20 * SECOND);
+    cluster.run_for(3 * SECOND);
+    for node in 0..2 {
+        cluster.machines[node].is_up = true;
+        cluster.restart_node(node, true);
+    }
+    cluster.run_for(SECOND);
+    cluster.machines[2..4].iter_mut().for_each(|machine| machine.lie_us = Some(20 * SECOND));
+    cluster.set_wall_errors(0..8, 40 * SECOND);
+    cluster.expect_errors_below(5 * SECOND, 21 * SECOND);
 }
 
 #[test]

@@ -99,9 +99,10 @@ impl Machine {
         let now = self.clock.read_machine_time(world);
         let reply = self.clock.node_clock.as_mut().and_then(|clock| clock.handle_message(from, message, now));
         let Some(mut reply) = reply else { return };
-        if let ClockMessage::Reply { time_us, wall_us, .. } = &mut reply
+        if let ClockMessage::Reply { time_us, wall_us, exceeds_budget, .. } = &mut reply
             && self.adversary.is_some()
         {
+            *exceeds_budget = false;
             // All liars of a run pull in one direction.
             let sign = if world.setup.seed.is_multiple_of(2) { 1 } else { -1 };
             let lie_us = sign * LIES_US[(world.setup.seed / 2) as usize % LIES_US.len()];
