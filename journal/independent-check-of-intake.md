@@ -179,3 +179,28 @@ Every transfer above 5 s was sent during a declared outage. In seed 64001, 35,15
 
 The author's reading of that record: the quorum was killed twice, 4 s apart, and receipts resumed 6.5 s after the first kill. The collapse is answered in
 [intake-adversaries.md](intake-adversaries.md#when-to-open-the-window). Repeated replies to an empty node now count, and that mutation fails seed 97 again.
+
+## Commits 6b4fffb..ac7aa84
+
+A model that wrote none of them read these commits, and ran none of their tests or seeds. **No change breaks safety.**
+
+| Change | Finding |
+| --- | --- |
+| `pause_during_an_overload_of_slow_nodes_...` | **Weaker at five times slower**: one seed instead of two, and 700 transfers/s, where 85% of the unpaused 920 above is about 780. Stricter otherwise: the limit is absolute, and seven times slower is new. |
+| Sent bytes | Stricter. The exemption is one copy for each sender and height, blocks included, which is more than the "one copy of the state" of `docs/simulator.md`. `known-gaps.md` lists seed 26073350 as still failing this limit. |
+| The window of a held-back stream | The constants equal the docs, but **the argument for the 5 s bound overstates it**. `docs/intake.md` lists the window under "Why no liar can extend it", and only `known-gaps.md` says how liars can deny it. |
+| The replay's peer | The order is by retry time, not by the oldest failure. A timeout adds 5 s and an "unavailable" reply 50 ms, so a liar that sends that reply just before the timeout still goes first, as it did before. |
+| Regression tests | 1bca055, 76b683d and 0496f26 add only a seed, although a comment in `random.rs` says that each fixed cause also has a scenario. That comment is now above the wrong test. |
+| The clock reply's new field | It changes the wire format without a new version. Earlier releases cannot connect anyway, but earlier builds of 0.2.0 can, and must not be mixed with this one. |
+
+### The promise check on ac7aa84
+
+Each row is the only run of its seed: 4 sequencers, 31 verifiers, 1,000,000 accounts and 25,000 transfers/s, 8 to 12 an envelope, over loopback on 32 cores.
+**A low-priority simulator run used all cores meanwhile** (load average 26 to 75), so the times, in ms, are not comparable with those on 6b4fffb.
+
+| Scenario | Seed | Transfers | Longest gap | With outages | Slowest transfer | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 65001 | 1,500,000 | 173 | 173 | 378 | None |
+| `worst-case` | 65002 | 1,000,000 | 1,041 | 1,041 | 1,386 | None |
+| `disks` | 65003 | 1,000,001 | 72 | 72 | 395 | None |
+| `kill-all` | 65004 | 750,002 | 46 | 2,420 | 3,202 | None |
