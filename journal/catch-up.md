@@ -115,4 +115,4 @@ The delay now applies once in 30 s.
 ## A replay that kept asking the liar
 
 In seed 24077930, the only honest sequencer returned from a partition with an empty disk. Every peer had timed out, so none was preferred for 5 s, and the replay asked them in turn. The silent liar cost 1 s for each range, and
-57 of 60 variants broke the 5 s bound. Without a preferred peer, the replay now asks the one whose last failure is oldest.
+57 of 60 variants broke the 5 s bound. Without a preferred peer, the replay now asks the one whose retry time is earliest.

@@ -44,7 +44,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
   a second step of a quorum's wall clocks can exceed the limit.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
 - Liars that each hold a different withheld certificate can delay a state sync by 1.5 s each. Read from the code.
-- A node that is not ready hedges no replay request, so each silent peer can cost it 1 s. Read from the code.
+- A node that is not ready hedges no replay request, so each silent peer can cost it 1 s, and one that answers "unavailable" late can do so repeatedly. Read from the code.
 - A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
   **Seed 26073350 fails** the limit on sent bytes (8.3 MB against 8): its only verifier serves two such nodes while an observer replays the whole log.
 
@@ -76,6 +76,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - The units' permissions are applied as directory modes, not through systemd.
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
+- Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 - A test of the web page's reload passes on 4fc387a too, so it shows nothing about that fault.
 

@@ -77,13 +77,19 @@ fn overload_of_single_signatures_keeps_the_rate_and_lists_nobody() {
 #[test]
 fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
     // The default limits, on nodes that need over 1 s for the largest window.
-    for (slowdown, min_rate) in [(5, 700), (7, 330)] {
+    let measure_rate = |seed, slowdown: u64, pauses_verifiers| {
         let setup = Setup {
             cost_model: Some(CostModel::new(100 * slowdown, 10 * slowdown)),
-            ..create_overload_setup(0, CostModel::new(100, 10), 1_600)
+            ..create_overload_setup(seed, CostModel::new(100, 10), 1_600)
         };
-        let outcome = run_overload(setup, 24 * SECOND, true).unwrap();
-        // A cluster that keeps opening that window falls below 300.
-        assert!(outcome.final_rate >= min_rate, "{slowdown} times slower: {outcome:?}");
+        run_overload(setup, 24 * SECOND, pauses_verifiers).unwrap().final_rate
+    };
+    for seed in 0..2 {
+        let [steady_rate, rate] = [false, true].map(|pauses| measure_rate(seed, 5, pauses));
+        // The pause itself takes 5% of the time.
+        assert!(rate >= 700 && rate * 100 >= steady_rate * 85, "seed {seed}: {rate} after {steady_rate}");
     }
+    // A cluster that keeps opening that window falls below 300.
+    let rate = measure_rate(0, 7, true);
+    assert!(rate >= 330, "{rate}");
 }

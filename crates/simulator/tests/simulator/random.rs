@@ -20,11 +20,6 @@ fn quick_seeds_pass() {
 
 /// A seed's run changes with the code, so each cause that was fixed also has a scenario.
 #[test]
-fn backlog_of_an_outage_is_cleared_although_liars_serve_the_stream_intermittently() {
-    require_passes(0..48, RunOptions { scenario_seed: Some(17093809), ..RunOptions::default() });
-}
-
-#[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [
         1009115, 1036749, 1064443, 1079139, 2081319, 3042745, 3057698, 3066814, 3070164, 3073870, 3078222,
@@ -125,4 +120,9 @@ fn removing_the_sync_before_a_vote_loses_a_final_block() {
 #[test]
 fn removing_the_restart_fence_makes_a_verifier_equivocate_or_forks_the_log() {
     require_detection(Rule::RestartFence, &[Equivocation, Fork]);
+}
+
+#[test]
+fn backlog_of_an_outage_is_cleared_although_liars_serve_the_stream_intermittently() {
+    require_passes(0..48, RunOptions { scenario_seed: Some(17093809), ..RunOptions::default() });
 }
