@@ -11,7 +11,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | A small submitter's p99 of 250 ms in overload | Batched 258 to 296, once 652; met with single signatures | The same. The pipeline alone takes about 170 ms with full blocks. |
 | One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
-| One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, 1.03 s across sites, and 1.04 s in a search | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
+| One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, 1.03 s across sites, and 1.05 s in a search | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
 | One liar: 90% of the rate | Censor 91 to 97%; floods 82 to 98% | As above. The flooder's own transfers were not counted. |
 | 1% loss: p99 within twice the healthy one | 72, 84, 87 on calm hosts, but 171, 204, 439 on noisy ones | [packet-loss.md](packet-loss.md) |
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
@@ -24,7 +24,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 
 ## The 5 s bound
 
-- Searches reached 4.2 s with three liars, 4.88 s with an epoch change and 4.90 s across sites. Most earlier searches found a new cause, so a longer one may exceed 5 s.
+- Searches reached 3.96 s with three liars, 3.58 s with an epoch change and 4.85 s across sites. Most earlier searches found a new cause, so a longer one may exceed 5 s.
 - The argument in [docs/intake.md](../docs/intake.md#the-5-s-bound) leaves out two cases that can each cost a rotation.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
@@ -77,6 +77,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
+- Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 - A test of the web page's reload passes on 4fc387a too, so it shows nothing about that fault.
 

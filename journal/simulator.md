@@ -129,3 +129,17 @@ In both, three or four nodes had just lost their disks. Commit `57663c7` set `se
 The setting has its default again. The check now leaves out only the first copy of each reply to an honest node that has no block and is downloading a state. Repeated downloads, backfill and replies to liars count as before.
 
 In 15011332, a sequencer whose execution always diverges also started a state sync every 50 to 100 ms, 157 in all. That stayed below the limit.
+
+## Batches of fresh seeds
+
+| First seed | Commit | Seeds | Failures |
+| --- | --- | --- | --- |
+| 13,000,000 | `0fcdd46` | 100,000 | 3: hedged replay, the smallest window, disagreeing anchors |
+| 15,000,000 | `5a0bf21` | 100,000 | 5: two of the 5 s bound, two of sent bytes, one of votes |
+| 17,000,000 | `57663c7` | 100,000 | None, with two weakened checks |
+| 18,000,000 | `6b4fffb` | 100,000 | 4: two of the step budget, repeated requests, a short id window |
+| 20,000,000 | `9683081` | About 23,000 | 1: a head without a state |
+| 22,000,000 | `1bca055` | About 15,000 | 1: the backfill's delay |
+| 24,000,000 | `76b683d` | 100,000 | 1: the replay's choice of a peer |
+| 26,000,000 | `0496f26` | 100,000, and 9,800 with `--epochs` | 2: sent bytes (open), the step budget after reboots |
+| 28,000,000 | `ac7aa84` | 100,000, and 10,000 with `--epochs` | None |
