@@ -30,6 +30,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
 - Liars can deny a held-back stream the largest window, if they finalize twice the promised load of their own and serve that stream at least once a second. Read from the code.
+  **That probably breaks the bound**: without that window, 103 to 259 of 400 variants of three seeds did ([intake-adversaries.md](intake-adversaries.md#when-to-open-the-window)).
 - After an outage, old copies take a client's credit before its new payments.
 - The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run, nor were the two large model checks.
 
@@ -56,6 +57,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.
+- `is_clearing_backlog` and `is_cluster_slow` override `Window` from outside, because it learns the capacity too late. The fix belongs in `Window`. The comment on `STALL_US` is false for slow nodes.
 - 71 methods still take all of `Core`, and `ProtocolState` is open to every part.
 
 ## Keys, epochs and tools
@@ -76,6 +78,7 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - The units' permissions are applied as directory modes, not through systemd.
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
+- Seed 27001450 with `--epochs` is not among the regression seeds. Its fault has a test in `clock/tests/cluster.rs`.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
