@@ -134,6 +134,9 @@ pub struct LoadOptions {
     /// Also report the rate and p99 of each second.
     #[arg(long, help_heading = "Output")]
     pub series: bool,
+    /// Do not ask the nodes where sampled transfers spent their time.
+    #[arg(long, help_heading = "Output")]
+    pub no_stages: bool,
     /// Write the counts and HDR histograms to this file, for `attestlog bench merge`.
     #[arg(long, help_heading = "Output")]
     pub histogram: Option<PathBuf>,

@@ -13,6 +13,7 @@ mod pacer;
 mod recorder;
 mod report;
 mod run;
+mod stages;
 mod target;
 mod workload;
 
@@ -21,3 +22,4 @@ pub use arguments::{BenchArguments, BenchCommand, LoadOptions};
 pub use measurement::Counts;
 pub use report::{BenchReport, ReadReport, SecondReport};
 pub use run::run_bench;
+pub use stages::StageReport;

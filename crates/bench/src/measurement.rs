@@ -9,6 +9,8 @@ use serde::de::Error as _;
 use serde::ser::Error as _;
 use serde::{Deserialize, Serialize};
 
+use crate::stages::StageProfile;
+
 /// Runs that start further apart did not load the cluster together, so their rates must not be added.
 const MAX_START_DIFFERENCE_US: u64 = 100_000;
 
@@ -121,6 +123,8 @@ pub(crate) struct Measurement {
     pub failed_read_count: u64,
     /// Empty unless requested.
     pub series: Vec<Second>,
+    #[serde(default)]
+    pub stages: StageProfile,
 }
 
 impl Measurement {
@@ -145,6 +149,7 @@ impl Measurement {
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
         self.counts.add_counts(&other.counts);
         self.failed_read_count += other.failed_read_count;
+        self.stages.merge(&other.stages);
         self.latencies.merge(&other.latencies)?;
         self.send_delays.merge(&other.send_delays)?;
         self.read_latencies.merge(&other.read_latencies)?;

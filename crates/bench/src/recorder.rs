@@ -8,6 +8,7 @@ use attestlog_types::ResultCode;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
+use crate::stages::Sample;
 use crate::workload::Ticket;
 
 const SHARD_COUNT: usize = 64;
@@ -75,6 +76,7 @@ pub(crate) struct Recorder {
     start_time: Instant,
     shards: Vec<Shard>,
     reads: Mutex<Vec<FinishedRead>>,
+    samples: Mutex<Vec<Sample>>,
     /// Transfers that were sent and whose results the collector has not taken yet.
     outstanding_count: AtomicU64,
     fatal_error: OnceLock<String>,
@@ -86,9 +88,14 @@ impl Recorder {
             start_time,
             shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
             reads: Mutex::default(),
+            samples: Mutex::default(),
             outstanding_count: AtomicU64::new(0),
             fatal_error: OnceLock::new(),
         }
+    }
+
+    pub fn get_start_time(&self) -> Instant {
+        self.start_time
     }
 
     /// Returns the time since the start of the run.
@@ -122,6 +129,14 @@ impl Recorder {
 
     pub fn take_reads(&self) -> Vec<FinishedRead> {
         std::mem::take(&mut self.reads.lock())
+    }
+
+    pub fn record_sample(&self, sample: Sample) {
+        self.samples.lock().push(sample);
+    }
+
+    pub fn take_samples(&self) -> Vec<Sample> {
+        std::mem::take(&mut self.samples.lock())
     }
 
     /// Ends the run early. Only the first message is kept.

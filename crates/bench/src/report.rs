@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::measurement::{Counts, Measurement};
+use crate::stages::StageReport;
 
 /// `docs/bench.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +29,8 @@ pub struct BenchReport {
     pub reads: Option<ReadReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub series: Vec<SecondReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stages: Option<StageReport>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -93,6 +96,7 @@ impl BenchReport {
                 max_ms: read_latencies.get_quantile_ms(1.0),
             }),
             series: series.collect(),
+            stages: StageReport::new(&measurement.stages),
         }
     }
 }
@@ -100,6 +104,9 @@ impl BenchReport {
 impl fmt::Display for BenchReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { p50_ms, p99_ms, p999_ms, max_ms, counts, .. } = self;
+        if let Some(stages) = &self.stages {
+            writeln!(output, "{stages}")?;
+        }
         if !self.series.is_empty() {
             writeln!(output, "second    offered      final   p50 ms   p99 ms   max ms")?;
         }

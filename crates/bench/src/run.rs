@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::iter::Peekable;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -20,6 +20,7 @@ use crate::history::HistoryWriter;
 use crate::measurement::{Latencies, Measurement};
 use crate::pacer::Pacer;
 use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, TransferResult};
+use crate::stages::{StageCollector, StageProfile};
 use crate::target::Target;
 use crate::workload::{
     Batch, IdSource, Mix, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload,
@@ -69,6 +70,8 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
 
     let runtime = create_runtime(options)?;
     let target = runtime.block_on(Target::connect(directory, options, client_count))?;
+    let reader = target.get_reader().filter(|_| !options.no_stages);
+    let stage_collector = reader.map(|reader| StageCollector::connect(reader, warmup_us)).transpose()?;
     let history = options.history.as_deref().map(create_file).transpose()?;
     let history = history.map(HistoryWriter::new).transpose().context(HISTORY_ERROR)?;
     let histogram_file = options.histogram.as_deref().map(create_file).transpose()?;
@@ -84,7 +87,7 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
         max_in_flight: options.max_in_flight.into(),
         deadline_us,
     };
-    let send_delays = schedule.send_load(&pacer, &mut collector);
+    let (send_delays, stages) = schedule.send_load(&pacer, &mut collector, stage_collector);
 
     let mut counts = target.get_counts();
     // This records everything that is still outstanding as pending.
@@ -97,12 +100,16 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
         schedule.record_unsent(recorder.get_time_us(), &mut collector).context(HISTORY_ERROR)?;
     counts.client_count = client_count as u64;
     let mut measurement =
-        Measurement { send_delays, ..collector.finish_measurement().context(HISTORY_ERROR)? };
+        Measurement { send_delays, stages, ..collector.finish_measurement().context(HISTORY_ERROR)? };
     measurement.counts.add_counts(&counts);
     if let Some(mut file) = histogram_file {
         file.write_all(&serde_json::to_vec(&measurement)?).context("cannot write the --histogram file")?;
     }
     Ok(BenchReport::new(&measurement))
+}
+
+fn join_thread<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn create_file(path: &Path) -> Result<File> {
@@ -175,9 +182,17 @@ impl Schedule {
         Ok(Self { transfers, reads: reads.peekable(), last_read_us })
     }
 
-    /// Paces on other threads and collects on this one. Returns the pacer's delays.
-    fn send_load(&mut self, pacer: &Pacer, collector: &mut Collector) -> Latencies {
+    /// Paces on other threads and collects on this one. Returns the pacer's delays and the samples' stages.
+    fn send_load(
+        &mut self,
+        pacer: &Pacer,
+        collector: &mut Collector,
+        stage_collector: Option<StageCollector>,
+    ) -> (Latencies, StageProfile) {
         thread::scope(|scope| {
+            let (stop_sender, stop_signal) = mpsc::channel();
+            let stages =
+                stage_collector.map(|it| scope.spawn(|| it.collect_profile(pacer.recorder, stop_signal)));
             let sender = scope.spawn(|| {
                 let send_delays = thread::scope(|scope| {
                     scope.spawn(|| pacer.send_reads(&mut self.reads));
@@ -192,7 +207,8 @@ impl Schedule {
                     pacer.recorder.abort_run(format!("{HISTORY_ERROR}: {error}"));
                 }
             }
-            sender.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            drop(stop_sender);
+            (join_thread(sender), stages.map(join_thread).unwrap_or_default())
         })
     }
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::Result;
+use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -80,6 +81,14 @@ impl Target {
         match &self.route {
             Route::Direct(target) => target.send_batch(client, batch, recorder),
             Route::Gateway(target) => target.send_batch(batch, recorder),
+        }
+    }
+
+    /// Returns `None` for the gateway, whose client may be unable to reach the nodes.
+    pub fn get_reader(&self) -> Option<&Reader> {
+        match &self.route {
+            Route::Direct(target) => Some(&target.reader),
+            Route::Gateway(_) => None,
         }
     }
 

@@ -47,6 +47,7 @@ pub use reader::{
 };
 pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::keyed::request::find_first_position;
+pub use submitter::trace::{ClientTrace, ReplyTrace, SendTrace};
 pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
 
 /// The submitter without I/O or clocks, for a program that supplies its own, such as the simulator.

@@ -6,17 +6,29 @@ use attestlog_types::receipt::UnknownReason;
 use attestlog_types::wire::{LoggedEntry, Refusal};
 use attestlog_types::{BlockReceipt, Entry, Header, Operation, RangeReceipt, ResultCode, TransferId};
 
+use crate::ClientTrace;
+
 /// A verified log entry. Cloning is cheap: the entries of one envelope or lookup share their proof.
 #[derive(Clone)]
 pub struct Receipt {
     block_receipt: Arc<BlockReceipt>,
     index: usize,
+    trace: Option<Arc<ClientTrace>>,
 }
 
 impl Receipt {
     /// `block_receipt` must have been verified, and hold an entry at `index`.
     pub(crate) fn new(block_receipt: Arc<BlockReceipt>, index: usize) -> Self {
-        Self { block_receipt, index }
+        Self { block_receipt, index, trace: None }
+    }
+
+    pub(crate) fn with_trace(self, trace: Option<Arc<ClientTrace>>) -> Self {
+        Self { trace, ..self }
+    }
+
+    /// Returns the client's times, if `SubmitterConfig::traces_envelopes` is set and the entry's envelope was sampled.
+    pub fn get_trace(&self) -> Option<&Arc<ClientTrace>> {
+        self.trace.as_ref()
     }
 
     pub fn get_entry(&self) -> &Entry {

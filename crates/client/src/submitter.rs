@@ -14,6 +14,7 @@ mod router;
 mod signers;
 mod submission;
 mod task;
+pub(crate) mod trace;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,9 @@ pub struct SubmitterConfig {
     pub timeout: Duration,
     /// Whether a new account may have a currency outside ISO 4217.
     pub allow_currency: bool,
+    /// Whether the receipts of sampled envelopes have a [`ClientTrace`](crate::ClientTrace). Turn it on to find where the
+    /// latency arises. It is off because it makes the engine read the clock. See `journal/payment-trace.md`.
+    pub traces_envelopes: bool,
 }
 
 impl Default for SubmitterConfig {
@@ -62,6 +66,7 @@ impl Default for SubmitterConfig {
             max_in_flight_operations: 500_000,
             timeout: Duration::from_secs(10),
             allow_currency: false,
+            traces_envelopes: false,
         }
     }
 }

@@ -64,7 +64,7 @@ pub trait Host {
     #[cfg(feature = "fault-injection")]
     fn alter_actions(&mut self, _core: &mut Core, _actions: &mut Vec<Action>) {}
 
-    /// Lets a test end the process between two actions.
+    /// Called before `action` is performed. An error lets a test end the process between two actions.
     fn begin_action(&mut self, _action: &Action) -> Result<(), Self::Error> {
         Ok(())
     }

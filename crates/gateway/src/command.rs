@@ -57,7 +57,8 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
     let key = directory.load_gateway_key()?;
     let public_key = key.get_public_key();
     // Each request says whether it allows a currency outside ISO 4217.
-    let submitter_config = SubmitterConfig { allow_currency: true, ..SubmitterConfig::default() };
+    let submitter_config =
+        SubmitterConfig { allow_currency: true, traces_envelopes: true, ..SubmitterConfig::default() };
     let submitter = Submitter::start(&reader, key.clone(), submitter_config)
         .await
         .context("the gateway's key cannot sign")?;

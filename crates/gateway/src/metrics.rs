@@ -1,6 +1,8 @@
 //! Prometheus metrics.
 
-use std::time::Duration;
+mod stages;
+
+use std::time::Instant;
 
 use attestlog_client::{Outcome, Submitter};
 use axum::http::StatusCode;
@@ -10,6 +12,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use self::stages::StageMetrics;
 use crate::failures::RecentFailures;
 
 pub(crate) struct Metrics {
@@ -18,6 +21,7 @@ pub(crate) struct Metrics {
     responses: Family<[(&'static str, u16); 1], Counter>,
     results: Family<[(&'static str, &'static str); 1], Counter>,
     submit_duration: Histogram,
+    stages: StageMetrics,
 }
 
 impl Metrics {
@@ -30,6 +34,7 @@ impl Metrics {
             responses: Family::default(),
             results: Family::default(),
             submit_duration,
+            stages: StageMetrics::new(),
         }
     }
 
@@ -37,9 +42,10 @@ impl Metrics {
         self.responses.get_or_create(&[("code", status.as_u16())]).inc();
     }
 
-    pub fn record_submission(&self, outcomes: &[Outcome], duration: Duration) {
+    pub fn record_submission(&self, outcomes: &[Outcome], start_time: Instant) {
+        self.stages.record_submission(outcomes, start_time);
         self.failures.record_outcomes(outcomes);
-        self.submit_duration.observe(duration.as_secs_f64());
+        self.submit_duration.observe(start_time.elapsed().as_secs_f64());
         for run in outcomes.chunk_by(|first, second| first.get_status() == second.get_status()) {
             self.results.get_or_create(&[("status", run[0].get_status())]).inc_by(run.len() as u64);
         }
@@ -52,6 +58,7 @@ impl Metrics {
         registry.register("results", "Submitted operations by result status", self.results.clone());
         let duration = self.submit_duration.clone();
         registry.register("submit_duration_seconds", "Time from a parsed request to its results", duration);
+        self.stages.register_histograms(&mut registry);
         let statistics = self.submitter.get_statistics();
         for (name, help, value) in [
             ("envelopes", "Envelopes signed or relayed", statistics.envelope_count),

@@ -151,6 +151,7 @@ impl VerifiedReads {
             }
             // The caller verifies it.
             Query::BoundaryLink { .. } => reader.query_any_node(query).await?.answer,
+            Query::Traces { .. } => return Err(QueryError::Invalid("only nodes keep traces".into())),
             Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
             Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),
             Query::CommitHeight => {

@@ -205,7 +205,7 @@ impl SharedState {
         check_receipt_count(with_receipts, operations.len())?;
         let start_time = Instant::now();
         let outcomes = submission.await?;
-        self.metrics.record_submission(&outcomes, start_time.elapsed());
+        self.metrics.record_submission(&outcomes, start_time);
         let is_large = SubmitResults::count_receipts(&outcomes, with_receipts) > MAX_INLINE_RECEIPTS;
         Ok(render_submitted_reply(is_large, move || {
             SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)

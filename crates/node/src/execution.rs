@@ -6,10 +6,12 @@ use std::time::Duration;
 use attestlog_consensus::{ExecutionRequest, Input};
 use attestlog_driver::{ExecutionBatch, ExecutionJob};
 use attestlog_replica::Executor;
+use attestlog_types::trace::BlockEvent;
 
 use crate::journal::Journal;
 use crate::metrics::Stage;
 use crate::shared::{Event, Shared};
+use crate::trace::get_block_key;
 use crate::work_queue::WorkQueue;
 
 /// How long the ledger's final height may trail the published one when no block follows.
@@ -34,10 +36,17 @@ pub fn start_executor(
                     ExecutionRequest::Execute { .. } | ExecutionRequest::Trace { .. } => Some(Stage::Execute),
                     _ => None,
                 };
+                let executed_key = match &request {
+                    ExecutionRequest::Execute { block, .. } => Some(get_block_key(block)),
+                    _ => None,
+                };
                 let result = match stage {
                     Some(stage) => shared.metrics.time_stage(stage, || executor.handle_request(request)),
                     None => executor.handle_request(request),
                 };
+                if let Some(key) = executed_key {
+                    shared.tracer.record_block_event(key, BlockEvent::Executed);
+                }
                 shared.send_event(Event::Input(Input::Executed(result)));
             }
         }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use attestlog_config::ClusterDirectory;
-use attestlog_consensus::{Core, CoreStatus, ExecutionResult, Input, Message, Report, Time};
-use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
+use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Message, Report, Time};
+use attestlog_driver::{
+    CatchUpEvent, ExecutionJob, Host, MembershipError, NodeSettings, PeerFrame, ServerJob,
+};
 use attestlog_network::{PeerNetwork, Route};
 use attestlog_types::record::Record;
 use attestlog_types::{Block, Budget, Certificate, Hash, Membership, NodeIndex, PublicKey, SigningKey};
@@ -14,6 +16,7 @@ use attestlog_types::{Block, Budget, Certificate, Hash, Membership, NodeIndex, P
 use crate::journal::{Completion, Journal};
 use crate::metrics::Stage;
 use crate::shared::Shared;
+use crate::trace::ConsensusTracer;
 use crate::work_queue::WorkQueue;
 
 const MAX_TIMED_BLOCKS: usize = 64;
@@ -51,11 +54,13 @@ pub struct NodeHost {
     executor: Arc<WorkQueue<ExecutionJob>>,
     /// When each recent block was built or received.
     block_arrivals: VecDeque<(Hash, Instant)>,
+    tracer: ConsensusTracer,
 }
 
 impl NodeHost {
     pub fn new(
         shared: Arc<Shared>,
+        settings: &NodeSettings,
         directory: ClusterDirectory,
         network: PeerNetwork,
         journal: Arc<Journal>,
@@ -65,6 +70,7 @@ impl NodeHost {
         #[cfg(feature = "fault-injection")]
         crate::faults::start_flooding(&shared, network.clone());
         Self {
+            tracer: ConsensusTracer::new(shared.tracer.clone(), settings.core.min_block_spacing_us),
             shared,
             journal,
             network,
@@ -168,6 +174,7 @@ impl Host for NodeHost {
     }
 
     fn observe_input(&mut self, input: &Input) {
+        self.tracer.record_input(input);
         if let Input::Executed(ExecutionResult::Built(Some(block)))
         | Input::Message { message: Message::Proposal { block: Some(block), .. }, .. } = input
         {
@@ -176,8 +183,14 @@ impl Host for NodeHost {
         }
     }
 
+    fn begin_action(&mut self, action: &Action) -> anyhow::Result<()> {
+        self.tracer.record_action(action);
+        Ok(())
+    }
+
     fn observe_final_blocks(&mut self, blocks: &[Arc<Block>], certificate: &Certificate) {
         let shared = &self.shared;
+        blocks.iter().for_each(|block| shared.tracer.observe_waits(block));
         let mut board = shared.status.lock();
         for signer in certificate.iter_signers() {
             // The signers of an ended epoch may have left.
@@ -214,7 +227,7 @@ impl Host for NodeHost {
     }
 
     #[cfg(feature = "fault-injection")]
-    fn alter_actions(&mut self, core: &mut Core, actions: &mut Vec<attestlog_consensus::Action>) {
+    fn alter_actions(&mut self, core: &mut Core, actions: &mut Vec<Action>) {
         crate::faults::alter_actions(&self.shared.replica, core, actions);
     }
 }

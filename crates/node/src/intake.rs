@@ -35,6 +35,7 @@ pub fn start_intake(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Resu
             #[cfg(feature = "fault-injection")]
             let messages = crate::faults::alter_stream_messages(messages);
             for (peer, message) in messages {
+                shared.tracer.record_stream_send(peer, &message);
                 send_frame(&network, [peer], &PeerFrame::Stream(message));
             }
             thread::park_timeout(Duration::from_micros(

@@ -94,6 +94,7 @@ impl Journal {
                 }
             }
             if let Some(sequence) = last_sequence {
+                shared.tracer.record_sync();
                 shared.send_event(Event::Input(Input::Persisted { sequence }));
             }
             *self.backlog_bytes.lock() -= written_bytes;

@@ -44,6 +44,7 @@ mod service;
 mod shared;
 mod startup;
 mod status;
+mod trace;
 mod work_queue;
 
 pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock};

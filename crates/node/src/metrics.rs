@@ -13,11 +13,12 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::peer_metrics::PeerMetrics;
+use crate::trace::TraceMetrics;
 
 use self::capacity::CapacityMetrics;
 use self::skipped_sequencers::SkippedSequencers;
 
-type Labels = [(&'static str, &'static str); 1];
+pub type Labels = [(&'static str, &'static str); 1];
 type FloatGauge = Gauge<f64, AtomicU64>;
 
 /// A step in the life of a block on one node.
@@ -102,6 +103,7 @@ pub struct Metrics {
     pub consensus_sent_bytes: Family<Labels, Counter>,
     pub peer_dropped_frames: Family<Labels, Counter>,
     pub peers: PeerMetrics,
+    pub traces: TraceMetrics,
     pub client_throttles: Counter,
 }
 
@@ -111,13 +113,16 @@ pub fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, nam
     metric
 }
 
+/// Its buckets range from 31 µs to 2 s.
+pub fn create_duration_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_031_25, 2.0, 17))
+}
+
 impl Metrics {
     pub fn new(is_sequencer: bool) -> Self {
         let mut owned_registry = Registry::with_prefix("attestlog");
         let registry = &mut owned_registry;
-        let stages = Family::<Labels, Histogram>::new_with_constructor(|| {
-            Histogram::new(exponential_buckets(0.000_031_25, 2.0, 17))
-        });
+        let stages = Family::<Labels, Histogram>::new_with_constructor(create_duration_histogram);
         let stage_seconds = STAGE_NAMES.map(|name| stages.get_or_create_owned(&[("stage", name)]));
         registry.register("stage_seconds", "Time spent in each stage of a block", stages);
         // `increase` misses the first report unless the series exists before it.
@@ -217,6 +222,7 @@ impl Metrics {
                 "Pauses of client connections whose token exceeded its budget",
             ),
             peers: PeerMetrics::new(registry),
+            traces: TraceMetrics::new(registry),
             registry: owned_registry,
         }
     }

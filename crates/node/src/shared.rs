@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
 use crate::reports::ReportLog;
 use crate::status::{PeerSurvey, StatusBoard};
+use crate::trace::Tracer;
 
 #[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every execution and sync")]
 pub enum Event {
@@ -42,6 +43,7 @@ pub struct Shared {
     pub directory: ClusterDirectory,
     pub data_directory: PathBuf,
     pub metrics: Metrics,
+    pub tracer: Arc<Tracer>,
     pub liveness: VerifierLiveness,
     pub reports: ReportLog,
     pub status: Mutex<StatusBoard>,

@@ -44,6 +44,7 @@ use crate::peer_receiver::PeerReceiver;
 use crate::reports::ReportLog;
 use crate::service::NodeService;
 use crate::shared::{Event, Shared};
+use crate::trace::Tracer;
 
 /// More threads do not help at any measured load.
 const MAX_COMPUTE_THREADS: usize = 8;
@@ -77,6 +78,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
     let metrics = Metrics::new(membership.own.role == Role::Sequencer);
+    let tracer = Arc::new(Tracer::new(membership.own.id, metrics.traces.clone()));
     let shared = Arc::new(Shared {
         replica: Arc::new(Replica::new(membership.clone(), store.reader, &store.recovered)),
         directory: directory.clone(),
@@ -84,6 +86,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         liveness: VerifierLiveness::new(&membership.committee, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
         metrics,
+        tracer: tracer.clone(),
         status: Default::default(),
         readable_height: watch::Sender::new(None),
         survey: Default::default(),
@@ -97,6 +100,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         start: Instant::now(),
     });
     shared.replica.configure_intake(settings.get_intake_limits(), rand::random());
+    shared.replica.trace_hook.set_observer(tracer);
     let thread_count = get_worker_thread_count(config.worker_threads);
     let client_runtime = create_runtime("clients", thread_count)?;
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
@@ -154,8 +158,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
 
     let result = control_runtime.block_on(async {
         forward_signals(&shared)?;
-        run_event_loop(driver, NodeHost::new(shared, directory.clone(), network, journal, executor), events)
-            .await
+        let host = NodeHost::new(shared, &settings, directory.clone(), network, journal, executor);
+        run_event_loop(driver, host, events).await
     });
     for runtime in [client_runtime, bulk_runtime, control_runtime] {
         runtime.shutdown_background();

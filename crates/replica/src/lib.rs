@@ -15,6 +15,7 @@ mod queries;
 mod recovery;
 mod replica;
 mod snapshots;
+mod trace;
 
 pub use chain::FinalChain;
 pub use executor::Executor;
@@ -26,3 +27,4 @@ pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
 pub use snapshots::{SnapshotStep, Snapshotter};
+pub use trace::{EnvelopeObserver, TraceHook};

@@ -110,7 +110,7 @@ impl Replica {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
-            Query::Status | Query::Reports | Query::Holdings | Query::Readiness => {
+            Query::Status | Query::Reports | Query::Holdings | Query::Readiness | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }
         };

@@ -13,7 +13,7 @@ use attestlog_types::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::{FinalChain, Intake, IntakeLimits, Requester};
+use crate::{FinalChain, Intake, IntakeLimits, Requester, TraceHook};
 
 /// Lock order: `ledger`, then any one of the others.
 pub struct Replica {
@@ -27,6 +27,7 @@ pub struct Replica {
     pub chain: FinalChain,
     /// Only a sequencer uses it.
     pub intake: Mutex<Intake>,
+    pub trace_hook: TraceHook,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     /// The votes of the finality certificates that callers supplied most recently, newest first.
@@ -43,6 +44,7 @@ impl Replica {
         Self {
             final_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
             intake: Mutex::new(Intake::new(membership.own.id, IntakeLimits::default(), 0)),
+            trace_hook: TraceHook::default(),
             genesis,
             node: membership.own.id,
             role: membership.own.role,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::{Outcome, Reader, Submitter, SubmitterConfig};
+use attestlog_client::{Outcome, Reader, Receipt, Submitter, SubmitterConfig};
 use attestlog_config::ClusterDirectory;
 use attestlog_types::{Genesis, SigningKey};
 use tokio::time::{Instant, timeout_at};
@@ -13,13 +13,14 @@ use super::CONNECT_TIMEOUT;
 use crate::LoadOptions;
 use crate::measurement::Counts;
 use crate::recorder::{Recorder, Status, TransferResult};
+use crate::stages::Sample;
 use crate::workload::Batch;
 
 /// Time to prove that an id has expired, once its window has closed.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 pub(super) struct DirectTarget {
-    reader: Reader,
+    pub reader: Reader,
     submitters: Vec<Submitter>,
 }
 
@@ -36,6 +37,7 @@ impl DirectTarget {
             // The pacer enforces the limit for all clients together.
             max_in_flight_operations: u32::MAX,
             timeout: Duration::from_millis(reader.get_genesis().id_window_after_ms.into()) + EXPIRY_MARGIN,
+            traces_envelopes: !options.no_stages,
             ..SubmitterConfig::default()
         };
         let keys =
@@ -57,8 +59,13 @@ impl DirectTarget {
     }
 
     pub fn send_batch(&self, client: usize, Batch { operations, tickets }: Batch, recorder: &Arc<Recorder>) {
-        let outcome_recorder = recorder.clone();
-        let on_outcome = move |index: usize, outcome| {
+        let (outcome_recorder, submitted_us) = (recorder.clone(), recorder.get_time_us());
+        let on_outcome = move |index: usize, outcome: Outcome| {
+            if let Some(trace) = outcome.get_receipt().and_then(Receipt::get_trace).cloned() {
+                let (scheduled_us, finished_us) =
+                    (tickets[index].scheduled_us, outcome_recorder.get_time_us());
+                outcome_recorder.record_sample(Sample { scheduled_us, submitted_us, finished_us, trace });
+            }
             outcome_recorder.record_transfer(client, tickets[index], convert_outcome(&outcome));
         };
         if let Err(error) = self.submitters[client].submit_with_callback(operations, on_outcome) {

@@ -61,6 +61,7 @@ impl Connections {
                 | Query::Reports
                 | Query::CommitHeight
                 | Query::Holdings
+                | Query::Traces { .. }
                 | Query::EpochProofs { .. }
         );
         let known = has_proofs.then(|| self.cluster.get_latest_finality()).flatten();

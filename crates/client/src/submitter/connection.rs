@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::event::{Event, EventDecoder};
 use super::round_trip::RoundTripMeter;
+use super::trace::ReplyTrace;
 use crate::NodeError;
 use crate::cluster::{Cluster, create_header_query, read_message};
 use crate::reader::Connections;
@@ -136,9 +137,10 @@ impl SequencerConnection {
         reader: &mut FrameReader,
         meter: &RoundTripMeter,
     ) -> Result<Infallible, NodeError> {
-        let mut decoder = EventDecoder::default();
+        let (mut decoder, mut trace) = (EventDecoder::default(), None);
         loop {
             let mut message = read_message(reader).await?;
+            let finality_time = matches!(message, ServerMessage::Finality(_)).then(std::time::Instant::now);
             match &mut message {
                 ServerMessage::Pong => {
                     if let Some(round_trip) = meter.record_pong() {
@@ -153,9 +155,15 @@ impl SequencerConnection {
                 }
                 _ => {}
             }
-            if let Some(event) =
-                decoder.decode_message(message, |proof| self.cluster.verify_finality(proof))?
-            {
+            let event = decoder.decode_message(message, |proof| self.cluster.verify_finality(proof))?;
+            if let Some(arrival_time) = finality_time {
+                let verification_time = std::time::Instant::now();
+                trace = Some(ReplyTrace { sequencer: self.node, arrival_time, verification_time });
+            }
+            if let Some(mut event) = event {
+                if let Event::Receipt(claim) = &mut event {
+                    claim.trace = trace;
+                }
                 self.send_event(ConnectionEvent::Message(event)).await;
             }
         }

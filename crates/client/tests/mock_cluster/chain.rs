@@ -231,7 +231,12 @@ impl Chain {
                     self.epochs.link_to_boundary(height, read_header).map_err(QueryError::Unavailable)?;
                 Answer::Finality(link.into())
             }
-            Query::Readiness | Query::Account { .. } | Query::Status | Query::Reports | Query::Holdings => {
+            Query::Readiness
+            | Query::Account { .. }
+            | Query::Status
+            | Query::Reports
+            | Query::Holdings
+            | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }
         };

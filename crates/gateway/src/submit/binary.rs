@@ -69,7 +69,7 @@ impl SharedState {
     ) -> Result<Response, Problem> {
         let start_time = Instant::now();
         let mut outcomes = submission.await?;
-        self.metrics.record_submission(&outcomes, start_time.elapsed());
+        self.metrics.record_submission(&outcomes, start_time);
         let reader = self.submitter.get_reader().with_min_height(0);
         restore_member_receipts(&reader, operations, &mut outcomes).await;
         let (mut reply, mut absent_ids) = (RelayedAnswer::default(), Vec::new());

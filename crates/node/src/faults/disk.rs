@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_storage::{DirectoryLock, File, FileSystem, OpenMode};
 use rustix::io::Errno;
@@ -17,12 +18,14 @@ pub enum DiskFault {
     Full,
     /// Every sync fails with `EIO`.
     FailedSync,
+    /// Every sync of a file takes this much longer.
+    SyncDelayMs(u64),
 }
 
 impl DiskFault {
     fn fail_if_active(self) -> io::Result<()> {
         match get_settings().disk.filter(|fault| *fault == self) {
-            None => Ok(()),
+            None | Some(Self::SyncDelayMs(_)) => Ok(()),
             Some(Self::Full) => Err(Errno::NOSPC.into()),
             Some(Self::FailedSync) => Err(Errno::IO.into()),
         }
@@ -75,6 +78,9 @@ impl File for Faulty<dyn File> {
 
     fn sync_data(&self) -> io::Result<()> {
         DiskFault::FailedSync.fail_if_active()?;
+        if let Some(DiskFault::SyncDelayMs(delay_ms)) = get_settings().disk {
+            std::thread::sleep(Duration::from_millis(delay_ms));
+        }
         self.0.sync_data()
     }
 

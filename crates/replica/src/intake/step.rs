@@ -4,13 +4,14 @@ use std::mem;
 use std::sync::Arc;
 
 use attestlog_ledger::SignerTable;
+use attestlog_types::trace::EnvelopeEvent;
 use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, NodeIndex};
 
 use super::envelope::{HashedEnvelope, verify_envelopes};
 use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, MAX_EARLY_WEIGHT, REPAIR_INTERVAL_US};
 use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage};
-use crate::Replica;
+use crate::{Replica, TraceHook};
 
 /// What the caller of `Replica::run_intake_step` must do.
 #[derive(Debug)]
@@ -30,7 +31,7 @@ struct Reply {
 }
 
 impl Reply {
-    fn send_frames(self) {
+    fn send_frames(self, trace_hook: &TraceHook) {
         let (mut frames, mut proven_height) = (Vec::new(), None);
         for (Request { request_id, .. }, answer) in self.answers {
             match answer {
@@ -39,6 +40,7 @@ impl Reply {
                         frames.extend(block.finality_frame.get().cloned());
                     }
                     frames.push(block.encode_receipt(envelope_index, request_id));
+                    trace_hook.report_receipt(block.get_block(), envelope_index);
                 }
                 Answer::Refusal(refusal) => {
                     if matches!(
@@ -159,8 +161,10 @@ impl Replica {
         intake.close_batches(block_interval_us);
         let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
         drop(intake);
-        replies.into_iter().for_each(Reply::send_frames);
+        replies.into_iter().for_each(|reply| reply.send_frames(&self.trace_hook));
+        self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Dequeued);
         self.refuse_invalid_envelopes(&mut envelopes);
+        self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Verified);
         drop(old_blocks);
         self.intake.lock().finish_step(envelopes)
     }
