@@ -68,7 +68,8 @@ def complete_change(cluster):
     epoch = json.loads((cluster.directory / "proposal.json").read_text())["proposal"]["config"]["epoch"]
     cluster.run_step("Submit the change")
     cluster.run_step("Publish the checkpoint")
-    assert (cluster.directory / "checkpoint").read_text().startswith(f"{epoch}:")
+    status = read_epoch(cluster)
+    assert (epoch, (cluster.directory / "checkpoint").read_text().strip()) == (status["epoch"], status["checkpoint"])
     commit_transfer(cluster)
     cluster.run_script('cp checkpoint "$D/"; attestlog audit --dir "$D" --replay')
 

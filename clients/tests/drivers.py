@@ -21,7 +21,7 @@ LONG_TIMEOUT = 120
 
 
 class ClientError(Exception):
-    """The message begins with `invalid`, `refused`, `unavailable`, `diverged` or `verification`."""
+    """The message begins with `invalid`, `refused`, `unavailable`, `diverged`, `verification` or `unconfirmed`."""
 
 
 class Outcome(NamedTuple):

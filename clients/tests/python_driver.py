@@ -13,6 +13,7 @@ ERROR_NAMES = {
     attestlog.UnavailableError: "unavailable",
     attestlog.LogDivergedError: "diverged",
     attestlog.VerificationError: "verification",
+    attestlog.UnconfirmedError: "unconfirmed",
 }
 clients = []
 

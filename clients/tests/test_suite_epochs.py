@@ -46,15 +46,15 @@ def test_client_follows_epochs_from_the_genesis(cluster, history, connect):
 
     with pytest.raises(ClientError, match=r"^verification: .*epoch"):
         connect().verify_receipt(outcome.receipt)
-    assert connect(trust=(proofs, "")).verify_receipt(history.outcome.receipt) == old_outcome.position
-    # With a checkpoint, only the receipt that is linked to its epoch's boundary remains valid.
+    # Only the receipt that is linked to its epoch's boundary remains valid.
     strict = connect(trust=(proofs, checkpoint))
     assert [strict.verify_receipt(item.receipt) for item in (outcome, old_outcome)] == [
         outcome.position,
         old_outcome.position,
     ]
-    with pytest.raises(ClientError, match=r"^verification: .*epoch 0"):
-        strict.verify_receipt(history.outcome.receipt)
+    for verifier in (strict, connect(trust=(proofs, ""))):
+        with pytest.raises(ClientError, match=r"^unconfirmed: .*epoch 0"):
+            verifier.verify_receipt(history.outcome.receipt)
 
 
 @pytest.mark.parametrize("forgery", ["receipt", "absence"])

@@ -19,6 +19,7 @@ enum Status {
     LogDiverged,
     Verification,
     Panic,
+    Unconfirmed,
 }
 
 /// The arguments of one method.
@@ -74,6 +75,7 @@ pub(crate) fn encode_errors<T>(
         Ok(Err(ClientError::Unavailable(message))) => (Status::Unavailable, 0, message),
         Ok(Err(ClientError::LogDiverged(message))) => (Status::LogDiverged, 0, message),
         Ok(Err(ClientError::Verification(message))) => (Status::Verification, 0, message),
+        Ok(Err(ClientError::Unconfirmed(message))) => (Status::Unconfirmed, 0, message),
         Err(payload) => {
             let cause = payload.downcast_ref::<String>().map(String::as_str);
             let cause = cause.or(payload.downcast_ref::<&str>().copied()).unwrap_or("unknown cause");

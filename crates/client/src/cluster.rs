@@ -132,7 +132,7 @@ impl Cluster {
     /// Verifies `proof` without trusting retired keys, and has no other effect than to cache the verdict.
     pub fn check_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
         let epochs = self.get_epochs();
-        self.verifier.verify_proof(&epochs, proof, |header| epochs.check_anchor(header))
+        self.verifier.verify_proof(&epochs, proof, |header| epochs.check_certifying_keys(header))
     }
 
     /// Like `check_finality`, for a certified header that a blocking set of the latest committee has confirmed.

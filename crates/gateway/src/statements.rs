@@ -54,6 +54,9 @@ pub(crate) fn create_statement_routes(api_state: ApiState, reads: Arc<VerifiedRe
 struct StatementParameters {
     /// Waits up to 5 s for this final height. Without it, the statement reflects every earlier receipt.
     min_height: Option<u64>,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
 }
 
 /// An account's state, or its absence, signed by a quorum. It verifies offline and shows no other account.
@@ -93,7 +96,7 @@ impl StatementState {
         let _permit = running.acquire().await;
         let statement = reader.read_statement(subject).await.map_err(QueryError::from)?;
         let mut document = StatementDocument::new(&statement).expect("the subject is an account or a hold");
-        document.epoch_proofs = encode_epoch_proofs(&reader.get_epochs());
+        document.epoch_proofs = encode_epoch_proofs(&reader.get_epochs(), parameters.known_epoch);
         Ok(Json(document))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{QueryParameters, RequestBody};
-use attestlog_api::json::SubmitResults;
+use attestlog_api::json::{SubmitResults, encode_epoch_proofs};
 use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
 use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
@@ -83,6 +83,16 @@ struct SubmitParameters {
     /// Whether each outcome carries `entry` and `receipt`. The default is false, except for an envelope.
     /// A `conflict` carries them whenever the token's scopes cover its entry.
     receipts: Option<bool>,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
+}
+
+impl SubmitParameters {
+    /// Returns the first epoch of `epoch_proofs`. They grow with every epoch, so only `receipts=true` adds them.
+    fn get_first_proof_epoch(&self) -> Option<u64> {
+        (self.receipts == Some(true)).then_some(self.known_epoch)
+    }
 }
 
 /// Signs and submits transfers, and waits up to 10 s for their verified outcomes. Safe to repeat.
@@ -134,7 +144,9 @@ async fn submit_envelope(
     let envelope = body.parse_json(move |request: EnvelopeRequest| request.into_envelope(hint)).await?;
     let operations = envelope.get_operations().to_vec();
     let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);
-    state.run_submission(operations, with_receipts, |_| true, submission).await
+    state
+        .run_submission(operations, with_receipts, parameters.get_first_proof_epoch(), |_| true, submission)
+        .await
 }
 
 impl SharedState {
@@ -150,7 +162,14 @@ impl SharedState {
             let submission =
                 self.submit_or_look_up(party, self.submitter.clone(), is_old, operations.clone());
             let filter = move |logged: &Operation| can_disclose(&grant, logged);
-            self.run_submission(operations, with_receipts, filter, submission).await
+            self.run_submission(
+                operations,
+                with_receipts,
+                parameters.get_first_proof_epoch(),
+                filter,
+                submission,
+            )
+            .await
         })
         .await
     }
@@ -199,6 +218,7 @@ impl SharedState {
         &self,
         operations: Vec<Operation>,
         with_receipts: bool,
+        first_proof_epoch: Option<u64>,
         can_disclose: impl Fn(&Operation) -> bool + Send + 'static,
         submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
     ) -> Result<Response, Problem> {
@@ -206,9 +226,13 @@ impl SharedState {
         let start_time = Instant::now();
         let outcomes = submission.await?;
         self.metrics.record_submission(&outcomes, start_time);
-        let is_large = SubmitResults::count_receipts(&outcomes, with_receipts) > MAX_INLINE_RECEIPTS;
-        Ok(render_submitted_reply(is_large, move || {
-            SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)
+        let epochs = first_proof_epoch.map(|epoch| (self.submitter.get_reader().get_epochs(), epoch));
+        let proof_count = epochs.as_ref().map_or(0, |(epochs, epoch)| epochs.get_proofs(*epoch).len());
+        let is_large =
+            SubmitResults::count_receipts(&outcomes, with_receipts) + proof_count > MAX_INLINE_RECEIPTS;
+        Ok(render_submitted_reply(is_large, move || SubmitResults {
+            epoch_proofs: epochs.and_then(|(epochs, known_epoch)| encode_epoch_proofs(&epochs, known_epoch)),
+            ..SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)
         })
         .await)
     }

@@ -29,7 +29,7 @@ impl OutputArguments {
     /// Like `print_report`. As JSON, it adds the epoch proofs that `attestlog verify` needs for the report's proof.
     pub fn print_proof(self, report: &impl Serialize, epochs: &EpochChain) -> Result<()> {
         let mut report = serde_json::to_value(report)?;
-        if let Some(proofs) = encode_epoch_proofs(epochs).filter(|_| self.json) {
+        if let Some(proofs) = encode_epoch_proofs(epochs, 0).filter(|_| self.json) {
             report["epoch_proofs"] = serde_json::to_value(proofs)?;
         }
         self.print_report(&report)

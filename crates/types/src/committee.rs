@@ -173,6 +173,13 @@ impl Committee {
         self.total_stake
     }
 
+    /// Returns whether the verifiers of `other` have the same ids, keys and stakes.
+    pub fn has_same_verifiers(&self, other: &Self) -> bool {
+        let get_identity = |member: &Member| (member.id, member.public_key, member.stake);
+        let identities = self.get_verifiers().map(|node| get_identity(self.get_node(node)));
+        identities.eq(other.get_verifiers().map(|node| get_identity(other.get_node(node))))
+    }
+
     pub fn is_quorum(&self, stake: u64) -> bool {
         3 * u128::from(stake) > 2 * u128::from(self.total_stake)
     }

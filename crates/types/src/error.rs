@@ -42,8 +42,12 @@ pub enum VerifyError {
         "only the retired keys of epoch {epoch} certify height {height}, with no link to the epoch's boundary"
     )]
     RetiredEpoch { epoch: u64, height: u64 },
-    #[error("the keys of its epoch {epoch} had retired by the checkpoint")]
-    RetiredByCheckpoint { epoch: u64 },
+    #[error("the verifiers' keys or stakes have changed since it was signed in epoch {epoch}")]
+    RetiredKeys { epoch: u64 },
+    #[error(
+        "it was signed in epoch {epoch}, and the epoch proofs end before the checkpoint's epoch {checkpoint_epoch}"
+    )]
+    BeforeCheckpoint { epoch: u64, checkpoint_epoch: u64 },
     #[error("the boundary of epoch {epoch} does not commit to the configuration in its proof")]
     InvalidEpochProof { epoch: u64 },
     #[error(
@@ -62,4 +66,11 @@ pub enum VerifyError {
     WrongBlock { height: u64 },
     #[error("the Merkle proof does not lead to the {root} of height {height}")]
     InvalidProof { height: u64, root: &'static str },
+}
+
+impl VerifyError {
+    /// Returns whether the proof may be true, but retired keys could have forged it.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::RetiredEpoch { .. } | Self::RetiredKeys { .. } | Self::BeforeCheckpoint { .. })
+    }
 }

@@ -3,8 +3,9 @@
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{
     Checkpoint, EpochChain, EpochConfig, EpochError, EpochState, MAX_READINESS_AGE_US, Readiness,
-    SignedProposal,
+    SignedClaim, SignedProposal,
 };
+use attestlog_types::statement::{Claim, Fact};
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
 use attestlog_types::{FinalityProof, Hash, Header, Phase, Role, VerifyError};
 
@@ -258,5 +259,58 @@ fn retired_keys_cannot_pass_a_header_off_as_the_genesis() {
     for proof in [prove_header(forged), linked_proof] {
         let expected = VerifyError::RetiredEpoch { epoch: 0, height: 0 };
         assert_eq!(chain.verify_anchored_finality(&proof), Err(expected));
+    }
+}
+
+#[test]
+fn only_a_change_of_verifier_keys_or_stakes_makes_stored_proofs_unconfirmed() {
+    type Change = fn(&mut EpochConfig, &mut TestKeys);
+    let cases: [(Change, bool); 11] = [
+        (|config, _| config.limits.max_holds += 1, true),
+        (|config, _| config.protocol_version += 1, true),
+        (|config, _| config.nodes[0].site = "north".into(), true),
+        (|config, keys| config.nodes[8].public_key = keys.add_key("sequencer"), true),
+        (|config, keys| _ = config.add_member("new", Role::Observer, 0, keys.add_key("new")), true),
+        (|config, _| _ = config.nodes.remove(8), true),
+        (|config, keys| config.nodes[5].public_key = keys.add_key("verifier"), false),
+        (|config, _| config.nodes[5].stake = 2, false),
+        (|config, keys| _ = config.add_member("new", Role::Verifier, 1, keys.add_key("new")), false),
+        (|config, _| _ = config.nodes.remove(5), false),
+        (|config, _| _ = config.nodes.remove(0), false),
+    ];
+    for (index, (change, expected_valid)) in cases.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        let (mut chain, keys) = (fixture.build_chain(1), &mut fixture.keys);
+        let (header, first_checkpoint) =
+            (build_child(chain.get_latest().get_base_header(), 1), chain.get_checkpoint());
+        let proof = keys.prove_header(chain.get_latest(), header);
+        let Header { epoch, height, timestamp_us, .. } = header;
+        let fact = Fact::Account { id: 1, state: None };
+        let claim = Claim { epoch, height, block_hash: header.compute_hash(), timestamp_us, fact };
+        // Epochs that change nothing lie on both sides of the change.
+        for epoch in 2..=4 {
+            let mut config = chain.get_latest().get_config().create_successor();
+            if epoch == 3 {
+                change(&mut config, keys);
+            }
+            let parent = build_child(chain.get_latest().get_base_header(), 1);
+            chain.append_proof(keys.prove_boundary(&chain, &parent, config)).unwrap();
+        }
+        assert_eq!(chain.get_checkpoint().epoch, if expected_valid { 1 } else { 3 }, "case {index}");
+        assert_eq!(chain.find_checkpoint(4), Ok(chain.get_checkpoint()));
+        assert_eq!(chain.find_checkpoint(2), Ok(first_checkpoint));
+        for checkpoint in
+            [None, Some(chain.get_checkpoint()), Some(Checkpoint::from_committee(chain.get_latest()))]
+        {
+            checkpoint.into_iter().for_each(|checkpoint| chain.require_checkpoint(checkpoint).unwrap());
+            let results = [
+                chain.verify_anchored_finality(&proof),
+                chain.select_committee(SignedClaim::State(&claim)).map(drop),
+            ];
+            for result in results {
+                let expected = if expected_valid { Ok(()) } else { Err(true) };
+                assert_eq!(result.map_err(|error| error.is_unconfirmed()), expected, "case {index}");
+            }
+        }
     }
 }

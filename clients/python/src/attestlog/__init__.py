@@ -3,7 +3,14 @@
 from .async_client import AsyncClient
 from .blocks import Block, Entry, Header, Movement, Result
 from .client import Client
-from .errors import AttestlogError, LogDivergedError, RequestError, UnavailableError, VerificationError
+from .errors import (
+    AttestlogError,
+    LogDivergedError,
+    RequestError,
+    UnavailableError,
+    UnconfirmedError,
+    VerificationError,
+)
 from .follower import AsyncLogFollower, Cursor, LogFollower
 from .genesis import Genesis, Verifier
 from .operations import (
@@ -54,6 +61,7 @@ __all__ = [
     "Signer",
     "Status",
     "UnavailableError",
+    "UnconfirmedError",
     "UnknownReason",
     "VerificationError",
     "Verifier",

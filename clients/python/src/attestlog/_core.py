@@ -91,7 +91,7 @@ class ClientCore:
 
     @property
     def checkpoint(self) -> str:
-        """Names the latest verified epoch as `EPOCH:HEIGHT:HASH`, like `attestlog epoch status`."""
+        """The latest verified checkpoint as `EPOCH:HEIGHT:HASH`, like `attestlog epoch status`."""
         return call_method(self._session, "get_checkpoint").read_text()
 
     def close(self) -> None:

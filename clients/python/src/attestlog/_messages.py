@@ -5,7 +5,14 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from . import _native
-from .errors import AttestlogError, LogDivergedError, RequestError, UnavailableError, VerificationError
+from .errors import (
+    AttestlogError,
+    LogDivergedError,
+    RequestError,
+    UnavailableError,
+    UnconfirmedError,
+    VerificationError,
+)
 
 T = TypeVar("T")
 
@@ -17,6 +24,7 @@ _ERROR_TYPES: dict[int, type[Exception]] = {
     4: LogDivergedError,
     5: VerificationError,
     6: AttestlogError,
+    7: UnconfirmedError,
 }
 
 

@@ -9,6 +9,10 @@ class VerificationError(AttestlogError):
     """Data is malformed, or does not prove what it claims."""
 
 
+class UnconfirmedError(VerificationError):
+    """A proof is well formed, but keys that have since retired could have forged it."""
+
+
 class LogDivergedError(AttestlogError):
     """A certified block contradicts what a follower has delivered: the cluster was restored from an older backup."""
 

@@ -58,7 +58,7 @@ class ProofVerifier:
     """Thread-safe. Reuse one: it caches certificates, which the receipts of a block share."""
 
     def __init__(self, genesis: Genesis, *, epoch_proofs: bytes | None = None, checkpoint: str | None = None) -> None:
-        """A proof of a later epoch needs a client's `epoch_proofs`. With `checkpoint`, no retired key counts."""
+        """A proof of a later epoch needs a client's `epoch_proofs`. They must lead to `checkpoint`."""
         self.genesis = genesis
         self._session = open_session(encode_trust(genesis, epoch_proofs, checkpoint) + b"\0")
 

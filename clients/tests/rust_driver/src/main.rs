@@ -24,6 +24,7 @@ async fn main() -> Result<()> {
                 ClientError::Unavailable(message) => println!("unavailable\t{message}"),
                 ClientError::LogDiverged(message) => println!("diverged\t{message}"),
                 ClientError::Verification(message) => println!("verification\t{message}"),
+                ClientError::Unconfirmed(message) => println!("unconfirmed\t{message}"),
             },
         }
     }

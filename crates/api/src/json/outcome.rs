@@ -5,7 +5,7 @@ use attestlog_types::Operation;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
+use super::{Hex, LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 use crate::IdState;
 
 const GROUP_CONFLICT_DETAIL: &str = "an id of this linked group was logged in a group with other members, so \
@@ -22,6 +22,10 @@ pub struct SubmitResults {
     /// Entries that the log links to those of `results`, and whose ids the request does not name.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub linked_entries: Vec<LinkedEntry>,
+    /// With `receipts=true`: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub epoch_proofs: Option<Hex>,
 }
 
 impl SubmitResults {
@@ -60,7 +64,7 @@ impl SubmitResults {
         }
         builder.retain_neighbors(can_disclose);
         let linked_entries = builder.describe_linked_entries(results.iter().map(|result| result.id));
-        Self { results, linked_entries }
+        Self { results, linked_entries, epoch_proofs: None }
     }
 
     /// Returns about how many receipts [`Self::new`] encodes, which is most of its work.

@@ -112,7 +112,7 @@ pub struct StatementDocument {
     /// The canonical `Statement`, in hex.
     #[schema(value_type = String)]
     statement: Hex,
-    /// After epoch 0: the canonical list of `EpochProof`s from the genesis on, in hex.
+    /// Beside a proof: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub epoch_proofs: Option<Hex>,

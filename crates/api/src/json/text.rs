@@ -75,7 +75,7 @@ impl FromStr for Time {
     }
 }
 
-/// Returns what an exported proof needs beside the genesis file, which is nothing in epoch 0.
-pub fn encode_epoch_proofs(epochs: &EpochChain) -> Option<Hex> {
-    (epochs.get_latest().epoch > 0).then(|| Hex::encode_value(&epochs.get_proofs(0)))
+/// Returns the epoch proofs that a holder of those up to `known_epoch` lacks, if any.
+pub fn encode_epoch_proofs(epochs: &EpochChain, known_epoch: u64) -> Option<Hex> {
+    (epochs.get_latest().epoch > known_epoch).then(|| Hex::encode_value(&epochs.get_proofs(known_epoch)))
 }

@@ -26,7 +26,7 @@ pub(super) struct AccountBalance {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     proof: Option<Hex>,
-    /// After epoch 0, beside a proof: the canonical list of `EpochProof`s from the genesis on, in hex.
+    /// Beside a proof: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     epoch_proofs: Option<Hex>,
@@ -44,6 +44,9 @@ pub(super) struct AccountParameters {
     /// Adds a Merkle proof of the balance.
     #[serde(default)]
     proof: bool,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
     /// Waits up to 5 s for this final height, then answers 503.
     min_height: Option<u64>,
     /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
@@ -59,7 +62,7 @@ pub(super) async fn get_account(
     PathParameter(id): PathParameter<u64>,
     QueryParameters(parameters): QueryParameters<AccountParameters>,
 ) -> Result<Json<AccountBalance>, Problem> {
-    let (service, AccountParameters { proof: with_proof, min_height, fresh }) =
+    let (service, AccountParameters { proof: with_proof, known_epoch, min_height, fresh }) =
         (state.get_service(), parameters);
     let reply = if min_height.is_none() && is_fresh(&state, min_height, fresh) {
         service.read_fresh_account(id, with_proof).await?
@@ -77,7 +80,7 @@ pub(super) async fn get_account(
         id: Decimal(id),
         fields: AccountFields::from(&account),
         height: reply.height,
-        epoch_proofs: with_proof.then(|| encode_epoch_proofs(&service.get_epochs())).flatten(),
+        epoch_proofs: with_proof.then(|| encode_epoch_proofs(&service.get_epochs(), known_epoch)).flatten(),
         proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
         terms_proof: terms_proof.as_ref().map(Hex::encode_value),
     }))

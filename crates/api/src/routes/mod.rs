@@ -3,6 +3,7 @@
 mod accounts;
 mod background;
 mod blocks;
+mod boundary_link;
 mod freshness;
 mod holds;
 mod log;

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::schema::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
 
+use super::boundary_link::add_boundary_link;
 use super::freshness::resolve_min_height;
-use super::{ReadClass, ReadParameters, acquire_slot_at, render_large_reply};
+use super::{ReadClass, acquire_slot_at, render_large_reply};
 use crate::access::ReadAccess;
 use crate::extract::{JsonRequest, PathParameter, QueryParameters, RequestBody, check_item_count};
 use crate::json::{Hex, LinkedEntry, ResultBuilder, TransferResult, encode_epoch_proofs};
@@ -28,25 +29,43 @@ pub(super) struct TransferLookup {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     absence: Option<Hex>,
-    /// After epoch 0, beside a proof: the canonical list of `EpochProof`s from the genesis on, in hex.
+    /// Beside a proof: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     epoch_proofs: Option<Hex>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TransferParameters {
+    /// Waits up to 5 s for this final height, then answers 503.
+    min_height: Option<u64>,
+    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
+    fresh: Option<bool>,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
+}
+
 /// The outcome of an id, with its receipt. An id without one is `pending` or `unknown`; only the gateway reports `expired`.
 #[utoipa::path(get, path = "/v1/transfers/{id}",
-    params(("id" = String, Path, format = "uuid"), ReadParameters),
+    params(("id" = String, Path, format = "uuid"), TransferParameters),
     responses((status = OK, description = "The id's state", body = TransferLookup)))]
 pub(super) async fn get_transfer(
     _: ReadAccess,
     State(state): State<ApiState>,
     PathParameter(id): PathParameter<TransferId>,
-    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
+    QueryParameters(TransferParameters { min_height, fresh, known_epoch }): QueryParameters<
+        TransferParameters,
+    >,
 ) -> Result<Json<TransferLookup>, Problem> {
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let _slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: 1 }).await?;
-    let reply = state.get_service().look_up_ids(min_height, &[id]).await?;
+    let mut reply = state.get_service().look_up_ids(min_height, &[id]).await?;
+    if let [IdState::Logged { receipt, .. }] = &mut reply.states[..] {
+        add_boundary_link(&state, receipt).await;
+    }
     let is_available = !matches!(reply.states[..], [IdState::Unavailable]);
     let LookupResults { height, mut results, absence, .. } =
         LookupResults::new(state.get_genesis(), &[id], reply, true);
@@ -54,8 +73,10 @@ pub(super) async fn get_transfer(
         Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
     })?;
     result.height.get_or_insert(height);
-    let epoch_proofs =
-        result.receipt.as_ref().and_then(|_| encode_epoch_proofs(&state.get_service().get_epochs()));
+    let epoch_proofs = result
+        .receipt
+        .as_ref()
+        .and_then(|_| encode_epoch_proofs(&state.get_service().get_epochs(), known_epoch));
     Ok(Json(TransferLookup { result, read_height: height, absence, epoch_proofs }))
 }
 
@@ -95,6 +116,10 @@ struct LookupResults {
     /// `pending` and `history_pruned` ids whose part of the log this server could not search. They may have outcomes.
     #[schema(value_type = Vec<String>)]
     unavailable: Vec<TransferId>,
+    /// With `receipts=true`: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    epoch_proofs: Option<Hex>,
 }
 
 impl LookupResults {
@@ -119,7 +144,15 @@ impl LookupResults {
         let absence = reply.absence.as_ref().map(Hex::encode_value);
         let expiry_proof =
             reply.expiry_proof.iter().filter(|_| with_receipts).map(Hex::encode_value).collect();
-        Self { height: reply.height, results, absence, expiry_proof, linked_entries, unavailable }
+        Self {
+            height: reply.height,
+            results,
+            absence,
+            expiry_proof,
+            linked_entries,
+            unavailable,
+            epoch_proofs: None,
+        }
     }
 }
 
@@ -136,6 +169,9 @@ pub(super) struct LookupParameters {
     /// Adds `entry` and `receipt` to each result that has an outcome.
     #[serde(default)]
     receipts: bool,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
     /// Waits up to 5 s for this final height, then answers 503.
     min_height: Option<u64>,
     /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
@@ -148,13 +184,19 @@ pub(super) struct LookupParameters {
 pub(super) async fn look_up_transfers(
     _: ReadAccess,
     State(state): State<ApiState>,
-    QueryParameters(LookupParameters { receipts, min_height, fresh }): QueryParameters<LookupParameters>,
+    QueryParameters(parameters): QueryParameters<LookupParameters>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
+    let LookupParameters { receipts, known_epoch, min_height, fresh } = parameters;
     let ids = body.parse_json(|LookupRequest { ids }| Ok(ids)).await?;
     check_item_count("ids", ids.len(), MAX_LOOKUP_IDS)?;
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: ids.len() }).await?;
     let reply = state.get_service().look_up_ids(min_height, &ids).await?;
-    render_large_reply(slot, move || LookupResults::new(state.get_genesis(), &ids, reply, receipts)).await
+    let epochs = state.get_service().get_epochs();
+    let build_results = move || LookupResults {
+        epoch_proofs: receipts.then(|| encode_epoch_proofs(&epochs, known_epoch)).flatten(),
+        ..LookupResults::new(state.get_genesis(), &ids, reply, receipts)
+    };
+    render_large_reply(slot, build_results).await
 }

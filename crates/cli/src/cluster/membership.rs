@@ -80,12 +80,13 @@ pub fn run_membership_command(command: &MembershipCommand) -> Result<()> {
     run_session(directory.get_path(), async |session| {
         let (changes, names) = prepare_changes(session, command)?;
         apply_changes(session, &changes, &options.signing).await?;
-        let checkpoint = session.reader.get_epochs().get_checkpoint();
+        let epochs = session.reader.get_epochs();
+        let (epoch, checkpoint) = (epochs.get_latest().epoch, epochs.get_checkpoint());
         if options.common.json {
             return print_json(&json!({
                 "name": names[0],
                 "names": names,
-                "epoch": checkpoint.epoch,
+                "epoch": epoch,
                 "checkpoint": checkpoint,
                 "warnings": list_member_warnings(&session.state.current),
             }));
@@ -95,11 +96,7 @@ pub fn run_membership_command(command: &MembershipCommand) -> Result<()> {
             MembershipCommand::Remove { .. } => "Removed",
             _ => "Changed",
         };
-        print_line(format!(
-            "{verb} {} in epoch {}\nCheckpoint: {checkpoint}",
-            names.join(", "),
-            checkpoint.epoch
-        ))
+        print_line(format!("{verb} {} in epoch {epoch}\nCheckpoint: {checkpoint}", names.join(", "),))
     })
 }
 

@@ -40,7 +40,7 @@ pub async fn print_status(session: &EpochSession, as_json: bool) -> Result<()> {
         }
         None => None,
     };
-    let checkpoint = Checkpoint::from_committee(session.reader.get_epochs().find_committee(config.epoch)?);
+    let checkpoint = session.reader.get_epochs().find_checkpoint(config.epoch)?;
     if as_json {
         return print_json(&EpochReport { config, checkpoint, scheduled });
     }

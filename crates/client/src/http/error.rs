@@ -25,6 +25,9 @@ pub enum ClientError {
     /// An offline proof is invalid, or the chain does not descend from a given header.
     #[error("{0}")]
     Verification(String),
+    /// An offline proof is well formed, but keys that have since retired could have forged it.
+    #[error("{0}")]
+    Unconfirmed(String),
 }
 
 impl From<SubmitError> for ClientError {
@@ -35,6 +38,9 @@ impl From<SubmitError> for ClientError {
 
 impl From<VerifyError> for ClientError {
     fn from(error: VerifyError) -> Self {
+        if error.is_unconfirmed() {
+            return Self::Unconfirmed(format!("the proof is unconfirmed: {error}; request it again"));
+        }
         Self::Verification(error.to_string())
     }
 }

@@ -23,13 +23,13 @@ pub struct ProofVerifier {
     genesis: Arc<Genesis>,
     /// Locked only to clone or replace it.
     epochs: RwLock<EpochChain>,
-    /// Separate, because only a stored proof may rest on retired keys.
+    /// Separate, because a stored proof is cached before its keys are known to be current.
     reply_certificates: FinalityVerifier,
     stored_certificates: FinalityVerifier,
 }
 
 impl ProofVerifier {
-    /// `epochs` must reach the epoch of each proof. If it requires a checkpoint, no proof may rest on retired keys.
+    /// `epochs` must reach the epoch of each proof. One that rests on retired keys is [`ClientError::Unconfirmed`].
     pub fn new(epochs: EpochChain) -> Self {
         Self {
             genesis: epochs.get_genesis().clone(),
@@ -72,17 +72,21 @@ impl ProofVerifier {
         is_confirmed: bool,
     ) -> Result<(), VerifyError> {
         let epochs = self.get_epochs();
-        let check_anchor = |header: &Header| if is_confirmed { Ok(()) } else { epochs.check_anchor(header) };
+        let check_anchor =
+            |header: &Header| if is_confirmed { Ok(()) } else { epochs.check_certifying_keys(header) };
         self.reply_certificates.verify_proof(&epochs, proof, check_anchor)
     }
 
-    /// A proof that was stored during its own epoch has no link to the boundary. It must be valid by itself, so a
-    /// cached certificate cannot stand in for its own.
+    /// A stored proof must be valid by itself, so a cached certificate cannot stand in for its own.
     fn verify_stored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
         let (epochs, mut verified) = (self.get_epochs(), proof.clone());
-        epochs.check_stored_anchor(proof.get_certified_header())?;
+        epochs.check_stored_finality_epoch(proof)?;
         self.stored_certificates.verify_proof(&epochs, &mut verified, |_| Ok(()))?;
-        if verified == *proof { Ok(()) } else { epochs.verify_linked_finality(proof) }
+        if verified == *proof {
+            epochs.check_certifying_keys(proof.get_certified_header())
+        } else {
+            epochs.verify_anchored_finality(proof)
+        }
     }
 
     /// Returns the header that the canonical `FinalityProof` shows to be final.

@@ -116,7 +116,7 @@ fn audit_blocks(source: &Source, options: AuditOptions) -> Result<AuditReport> {
         source: source.name.clone(),
         cluster_id: head.cluster_id,
         epoch: head.epoch,
-        checkpoint: Checkpoint::from_committee(source.get_epochs().find_committee(head.epoch)?),
+        checkpoint: source.get_epochs().find_checkpoint(head.epoch)?,
         head: (&head).into(),
         certificate_count,
         envelope_count,

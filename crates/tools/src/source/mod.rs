@@ -211,7 +211,7 @@ impl Source {
         let create_error = |error| InvalidLog::new(height, error);
         epochs.verify_linked_finality(proof).map_err(create_error).with_context(describe_error)?;
         let certified = proof.get_certified_header();
-        if let Err(error) = epochs.check_anchor(certified)
+        if let Err(error) = epochs.check_certifying_keys(certified)
             && let Some(link) = self.read_boundary_link(&epochs, certified.height).context(error.clone())?
         {
             let verdict =

@@ -16,6 +16,10 @@ impl Fields {
         Ok(serde_json::from_str(text)?)
     }
 
+    pub fn has_field(&self, name: &str) -> bool {
+        self.0.iter().any(|(field_name, _)| field_name == name)
+    }
+
     /// Removes the field `name`, and returns its JSON text.
     pub fn take_field(&mut self, name: &str) -> Option<Box<RawValue>> {
         let index = self.0.iter().position(|(field_name, _)| field_name == name)?;
@@ -29,7 +33,7 @@ impl Fields {
     }
 
     pub fn take_optional_string(&mut self, name: &str) -> Result<Option<String>> {
-        self.0.iter().any(|(field_name, _)| field_name == name).then(|| self.take_string(name)).transpose()
+        self.has_field(name).then(|| self.take_string(name)).transpose()
     }
 
     /// Fails unless each field is in `facts`, with the same spelling of its value.

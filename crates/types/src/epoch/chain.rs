@@ -47,6 +47,8 @@ pub struct EpochChain {
     committees: Arc<Vec<Arc<Committee>>>,
     /// By the epoch that each ends.
     proofs: Arc<Vec<Arc<EpochProof>>>,
+    /// The first epoch since which the verifiers' keys and stakes are those of the latest one.
+    first_current_epoch: u64,
     /// The highest required one. Nothing is final until the chain reaches it.
     checkpoint: Option<Checkpoint>,
 }
@@ -54,7 +56,7 @@ pub struct EpochChain {
 impl EpochChain {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let committees = Arc::new(vec![genesis.get_first_committee().clone()]);
-        Self { genesis, committees, proofs: Arc::default(), checkpoint: None }
+        Self { genesis, committees, proofs: Arc::default(), first_current_epoch: 0, checkpoint: None }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -111,7 +113,16 @@ impl EpochChain {
 
     /// Returns the checkpoint of the latest epoch.
     pub fn get_checkpoint(&self) -> Checkpoint {
-        Checkpoint::from_committee(self.get_latest())
+        Checkpoint::from_committee(&self.committees[self.first_current_epoch as usize])
+    }
+
+    /// Returns the block that gave the verifiers of `epoch` their keys and stakes. A later boundary would exclude no
+    /// further keys, and the epoch proofs that were stored with a receipt would not reach it.
+    pub fn find_checkpoint(&self, epoch: u64) -> Result<Checkpoint, VerifyError> {
+        let committee = self.find_committee(epoch)?;
+        let earlier_committees = self.committees[..epoch as usize].iter().rev();
+        let first_committee = earlier_committees.take_while(|it| it.has_same_verifiers(committee)).last();
+        Ok(Checkpoint::from_committee(first_committee.unwrap_or(committee)))
     }
 
     /// Makes this chain refuse every history that does not contain `checkpoint`.
@@ -161,7 +172,11 @@ impl EpochChain {
         if let Some(checkpoint) = self.checkpoint.filter(|it| it.epoch == epoch + 1) {
             check_checkpoint(checkpoint, boundary)?;
         }
-        Arc::make_mut(&mut self.committees).push(Arc::new(Committee::new(next_config.clone(), *boundary)));
+        let next_committee = Committee::new(next_config.clone(), *boundary);
+        if !next_committee.has_same_verifiers(committee) {
+            self.first_current_epoch = next_committee.epoch;
+        }
+        Arc::make_mut(&mut self.committees).push(Arc::new(next_committee));
         Arc::make_mut(&mut self.proofs).push(proof);
         Ok(true)
     }
@@ -215,14 +230,13 @@ impl EpochChain {
         proof.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(committee))
     }
 
-    /// Like `verify_linked_finality`, and trusts no retired key.
+    /// Like `verify_linked_finality`, and trusts no retired key. Only an otherwise valid proof is `RetiredEpoch`.
     pub fn verify_anchored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
-        self.check_anchor(proof.get_certified_header())?;
-        self.verify_linked_finality(proof)
+        self.verify_linked_finality(proof)?;
+        self.check_certifying_keys(proof.get_certified_header())
     }
 
-    /// Checks that a certificate for `header` depends on no retired key: `header` is of the latest epoch, is a
-    /// known boundary, or is the genesis header.
+    /// Checks that `header` is of the latest epoch, is a known boundary, or is the genesis header.
     pub fn check_anchor(&self, header: &Header) -> Result<(), VerifyError> {
         let (epoch, height) = (header.epoch, header.height);
         match self.get_proof(epoch) {
@@ -233,10 +247,31 @@ impl EpochChain {
         }
     }
 
-    /// Like `check_anchor`, for a proof that was stored during its own epoch and so has no link to the boundary. It
-    /// stays valid unless a checkpoint is required.
-    pub fn check_stored_anchor(&self, header: &Header) -> Result<(), VerifyError> {
-        self.checkpoint.map_or(Ok(()), |_| self.check_anchor(header))
+    /// Checks that a certificate for `header` depends on no retired key.
+    pub fn check_certifying_keys(&self, header: &Header) -> Result<(), VerifyError> {
+        self.check_current_keys(header.epoch).or_else(|_| self.check_anchor(header))
+    }
+
+    /// Checks that no verifier's key or stake has changed since `epoch`. An added verifier is such a change, because
+    /// a quorum of `epoch` may then hold less than a third of the stake.
+    pub fn check_current_keys(&self, epoch: u64) -> Result<(), VerifyError> {
+        (epoch >= self.first_current_epoch).then_some(()).ok_or(VerifyError::RetiredKeys { epoch })
+    }
+
+    /// For a stored proof of `epoch`. Fails with `BeforeCheckpoint` if the epoch proofs reach `epoch` but not the
+    /// checkpoint, so that they cannot show whether its keys have retired.
+    pub fn check_stored_epoch(&self, epoch: u64) -> Result<(), VerifyError> {
+        self.find_committee(epoch)?;
+        let unreached = self.checkpoint.filter(|checkpoint| checkpoint.epoch > self.get_latest().epoch);
+        unreached
+            .map_or(Ok(()), |it| Err(VerifyError::BeforeCheckpoint { epoch, checkpoint_epoch: it.epoch }))
+    }
+
+    /// Like `check_stored_epoch`. Only a `proof` with a valid certificate is `BeforeCheckpoint`.
+    pub fn check_stored_finality_epoch(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
+        self.check_stored_epoch(proof.get_certified_header().epoch).or_else(|error| {
+            Self { checkpoint: None, ..self.clone() }.verify_linked_finality(proof).and(Err(error))
+        })
     }
 
     /// Returns the committee whose signatures count for `claim`. Every check of a signed claim starts here.
@@ -250,25 +285,18 @@ impl EpochChain {
                 self.find_block_committee(epoch, (height, timestamp_us), |boundary| boundary == header)
             }
             SignedClaim::State(&Claim { epoch, height, timestamp_us, block_hash, .. }) => {
-                self.check_unretired_at_checkpoint(epoch)?;
-                self.find_block_committee(epoch, (height, timestamp_us), |boundary| {
+                let committee = self.find_block_committee(epoch, (height, timestamp_us), |boundary| {
                     (boundary.height, boundary.timestamp_us, boundary.compute_hash())
                         == (height, timestamp_us, block_hash)
-                })
+                })?;
+                self.check_current_keys(epoch).map(|()| committee)
             }
+            // Such a claim is attributed to single keys, and asserts nothing on behalf of a quorum.
             SignedClaim::Epoch(epoch) => {
-                self.check_unretired_at_checkpoint(epoch)?;
+                self.checkpoint.map_or(Ok(()), |_| self.check_current_keys(epoch))?;
                 self.find_committee(epoch)
             }
             SignedClaim::Undated => Ok(self.get_latest()),
-        }
-    }
-
-    /// No header links such a claim to a boundary, so a later checkpoint excludes it.
-    fn check_unretired_at_checkpoint(&self, epoch: u64) -> Result<(), VerifyError> {
-        match self.checkpoint {
-            Some(checkpoint) if checkpoint.epoch > epoch => Err(VerifyError::RetiredByCheckpoint { epoch }),
-            _ => Ok(()),
         }
     }
 

@@ -39,8 +39,15 @@ public class AttestlogException extends RuntimeException {
     }
 
     /** A proof is malformed, or does not prove what it claims. */
-    public static final class Verification extends AttestlogException {
+    public static class Verification extends AttestlogException {
         Verification(String message) {
+            super(message);
+        }
+    }
+
+    /** A proof is well formed, but keys that have since retired could have forged it. */
+    public static final class Unconfirmed extends Verification {
+        Unconfirmed(String message) {
             super(message);
         }
     }

@@ -51,7 +51,7 @@ public final class Client implements AutoCloseable {
         return dispatcher.session.callMethod(new RequestWriter("get_epoch_proofs")).readBytes();
     }
 
-    /** Names the latest verified epoch as {@code EPOCH:HEIGHT:HASH}, like {@code attestlog epoch status}. */
+    /** Returns the latest verified checkpoint as {@code EPOCH:HEIGHT:HASH}, like {@code attestlog epoch status}. */
     public String checkpoint() {
         return dispatcher.session.callMethod(new RequestWriter("get_checkpoint")).readText();
     }

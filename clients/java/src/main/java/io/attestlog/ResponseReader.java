@@ -37,6 +37,7 @@ final class ResponseReader {
             case 3 -> new AttestlogException.Unavailable(message);
             case 4 -> new AttestlogException.LogDiverged(message);
             case 5 -> new AttestlogException.Verification(message);
+            case 7 -> new AttestlogException.Unconfirmed(message);
             default -> new AttestlogException(message);
         };
     }
