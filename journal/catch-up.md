@@ -105,7 +105,7 @@ The server now drops a request that equals one of that peer in its queue, and th
 ## A head without a state
 
 In seed 20006045 the log stopped for good. The only honest sequencer was repairing its state, and a liar alone held the last certificate. It offered that head, but no manifest. A peer was ranked down only after
-a download had begun, so every attempt chose that head again. A failed search now counts against the peers that offered its head. Each liar can still cost one attempt of 1.5 s.
+a download had begun, so every attempt chose that head again. A failed search now counts against the peers that offered its head. Each liar could still cost one attempt of 1.5 s, until [the common head](catch-up-under-liars.md#the-choice-of-a-head).
 
 ## A backfill that never began
 

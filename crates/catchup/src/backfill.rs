@@ -212,7 +212,11 @@ impl Backfill {
         let mut peers: Vec<_> =
             requests.get_peers().iter().filter(is_source).take(MAX_PEERS).copied().collect();
         if peers.is_empty() {
-            peers = if holders.is_empty() { requests.select_peers(MAX_PEERS, 0) } else { holders };
+            peers = if holders.is_empty() {
+                requests.list_peers_by_role(true).into_iter().take(MAX_PEERS).collect()
+            } else {
+                holders
+            };
         }
         let max_batches = if self.is_urgent { MAX_URGENT_BATCHES } else { MAX_BATCHES };
         download.set_sources(peers, max_batches, !guard.is_checking());

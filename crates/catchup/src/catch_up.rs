@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_consensus::Input;
+use attestlog_consensus::{Input, StateSyncReason};
 use attestlog_ledger::{LedgerConfig, ReadError, StateError};
 use attestlog_replica::{RecoveryError, Replica};
 use attestlog_storage::{Maintenance, SnapshotStore, StorageError};
@@ -25,6 +25,12 @@ const IDLE_STEP_INTERVAL_US: u64 = 1_000_000;
 const BACKFILL_DELAY_US: u64 = 3_000_000;
 /// That delay applies once in this time, so that repeated state syncs cannot prevent the backfill.
 const BACKFILL_DELAY_INTERVAL_US: u64 = 30_000_000;
+/// A node whose execution always diverges would repair its state in a loop, at the cost of its peers. The maximum is
+/// low because the log may be waiting for this node when the fault ends.
+const MIN_REPAIR_DELAY_US: u64 = 125_000;
+const MAX_REPAIR_DELAY_US: u64 = 1_000_000;
+/// A state that has lasted this long resets that delay.
+const STABLE_STATE_US: u64 = 2_000_000;
 
 /// The parts of a node that catch-up works on.
 pub struct Resources {
@@ -81,6 +87,8 @@ pub struct CatchUp {
     resources: Resources,
     requests: Requests,
     state_sync: Option<StateSync>,
+    state_installed_us: u64,
+    repair_delay_us: u64,
     backfill: Backfill,
     next_backfill_delay_us: u64,
     guard: HistoryGuard,
@@ -89,23 +97,38 @@ pub struct CatchUp {
 impl CatchUp {
     /// Nonces are derived from the ledger's `hash_seed`, which must be secret and differ between starts.
     pub fn new(resources: Resources, config: CatchUpConfig) -> Self {
-        let requests = Requests::new(resources.replica.get_committee(), resources.replica.node);
+        let requests = Requests::new(
+            resources.replica.get_committee(),
+            resources.replica.node,
+            resources.ledger_config.hash_seed,
+        );
         Self {
             guard: HistoryGuard::new(&resources.replica.get_committee(), resources.ledger_config.hash_seed),
             resources,
             requests,
             state_sync: None,
+            state_installed_us: 0,
+            repair_delay_us: 0,
             backfill: Backfill::new(config.backfill_bytes_per_second),
             next_backfill_delay_us: 0,
         }
     }
 
     /// Performs `Action::StartStateSync`. The core issues no second one before `Input::StateInstalled`.
-    pub fn start_state_sync(&mut self, min_height: u64, now_us: u64) {
+    pub fn start_state_sync(&mut self, reason: StateSyncReason, min_height: u64, now_us: u64) {
+        let delay_us =
+            if reason == StateSyncReason::Diverged { self.take_repair_delay_us(now_us) } else { 0 };
         self.backfill.pause_until(now_us);
         self.requests.cancel_requests();
         self.guard.reset_assessment();
-        self.state_sync = Some(StateSync::new(&self.resources, min_height));
+        self.state_sync = Some(StateSync::new(&self.resources, min_height, now_us + delay_us));
+    }
+
+    fn take_repair_delay_us(&mut self, now_us: u64) -> u64 {
+        let delay_us =
+            if now_us < self.state_installed_us + STABLE_STATE_US { self.repair_delay_us } else { 0 };
+        self.repair_delay_us = (2 * delay_us).clamp(MIN_REPAIR_DELAY_US, MAX_REPAIR_DELAY_US);
+        delay_us
     }
 
     /// Performs `Action::CheckHistory`, which `Output::HistoryChecked` answers.
@@ -117,7 +140,7 @@ impl CatchUp {
     pub fn finish_state_sync(&mut self, now_us: u64) -> Option<Input> {
         self.requests.set_time(now_us);
         let input = self.state_sync.as_mut()?.install_state(&self.resources, &mut self.requests)?;
-        self.state_sync = None;
+        (self.state_sync, self.state_installed_us) = (None, now_us);
         if now_us >= self.next_backfill_delay_us {
             self.next_backfill_delay_us = now_us + BACKFILL_DELAY_INTERVAL_US;
             self.backfill.pause_until(now_us + BACKFILL_DELAY_US);

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use attestlog_types::{Committee, NodeIndex};
+use attestlog_types::{Committee, Domain, NodeIndex};
 
-use crate::{Output, SyncReply, SyncRequest};
+use crate::{Output, Priority, SyncReply, SyncRequest};
 
 /// A request this old is sent to a second peer if progress depends on it. The first reply is used.
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
@@ -22,6 +22,8 @@ const REFUSAL_DELAY_US: u64 = 40_000;
 const UNREACHABLE_DELAY_US: u64 = 1_000_000;
 const INVALID_REPLY_DELAY_US: u64 = 60_000_000;
 
+const ORDER_DOMAIN: Domain = Domain::new("attestlog/1/source-order");
+
 pub(crate) struct Requests {
     committee: Arc<Committee>,
     /// Every other node. The verifiers come first, rotated so that lagging nodes begin with different ones.
@@ -29,9 +31,13 @@ pub(crate) struct Requests {
     send_times_us: BTreeMap<(NodeIndex, SyncRequest), u64>,
     /// By node id. They never shrink.
     retry_times_us: Vec<u64>,
-    last_use_numbers: Vec<u64>,
+    /// The peer with the earliest time gets the next request for data. A reply postpones that time by its latency
+    /// times the number of peers, so the time spent waiting for slow peers is at most their share of all peers.
+    turn_times_us: Vec<u64>,
+    /// Breaks ties. It is secret and weighted by stake, so that faulty peers cannot arrange to follow each other.
+    random_ranks: Vec<u64>,
+    secret_seed: [u64; 4],
     node: NodeIndex,
-    sent_count: u64,
     now_us: u64,
     /// The time of the last reply with data, or of the last retransmission.
     activity_us: u64,
@@ -41,15 +47,16 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn new(committee: Arc<Committee>, node: NodeIndex) -> Self {
+    pub fn new(committee: Arc<Committee>, node: NodeIndex, secret_seed: [u64; 4]) -> Self {
         let mut requests = Self {
             committee,
             node,
             peers: Vec::new(),
             send_times_us: BTreeMap::new(),
             retry_times_us: Vec::new(),
-            last_use_numbers: Vec::new(),
-            sent_count: 0,
+            turn_times_us: Vec::new(),
+            random_ranks: Vec::new(),
+            secret_seed,
             now_us: 0,
             activity_us: 0,
             resent: None,
@@ -82,7 +89,14 @@ impl Requests {
         self.peers.retain(|peer| *peer != self.node);
         let id_limit = self.retry_times_us.len().max(committee.get_id_limit());
         self.retry_times_us.resize(id_limit, 0);
-        self.last_use_numbers.resize(id_limit, 0);
+        self.turn_times_us.resize(id_limit, 0);
+        self.random_ranks.resize(id_limit, 0);
+        for &peer in &self.peers {
+            let hash = ORDER_DOMAIN.hash_value(&(self.secret_seed, peer));
+            let number = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+            self.random_ranks[usize::from(peer)] =
+                number.checked_div(committee.get_stake(peer)).unwrap_or(u64::MAX);
+        }
     }
 
     pub fn get_now_us(&self) -> u64 {
@@ -97,21 +111,8 @@ impl Requests {
         &self.peers
     }
 
-    /// Returns up to `count` verifiers, a different selection for each `attempt`. Attempts after the first
-    /// add the other roles, which are otherwise spared because live blocks need the sequencers' bandwidth.
-    pub fn select_peers(&self, count: usize, attempt: usize) -> Vec<NodeIndex> {
-        let mut peers = self.select_peers_by_role(true, count, attempt);
-        if attempt > 0 || peers.is_empty() {
-            peers.extend(self.select_peers_by_role(false, count, attempt));
-        }
-        peers
-    }
-
-    pub fn select_peers_by_role(&self, is_verifier: bool, count: usize, attempt: usize) -> Vec<NodeIndex> {
-        let peers =
-            self.peers.iter().copied().filter(|peer| self.committee.is_verifier(*peer) == is_verifier);
-        let peer_count = peers.clone().count();
-        peers.cycle().skip(attempt * count % peer_count.max(1)).take(count.min(peer_count)).collect()
+    pub fn list_peers_by_role(&self, is_verifier: bool) -> Vec<NodeIndex> {
+        self.peers.iter().copied().filter(|peer| self.committee.is_verifier(*peer) == is_verifier).collect()
     }
 
     /// Whether `peer` has recently disconnected, timed out or lied.
@@ -125,7 +126,7 @@ impl Requests {
         self.retry_times_us[usize::from(peer)] <= self.now_us && in_flight.count() < max_requests
     }
 
-    /// Returns the least recently used of the available `candidates` that has not been sent `request`.
+    /// Returns the next in turn of the available `candidates` that has not been sent `request`.
     pub fn choose_peer(
         &self,
         candidates: impl IntoIterator<Item = NodeIndex>,
@@ -135,14 +136,22 @@ impl Requests {
         (candidates.into_iter())
             .filter(|peer| self.is_available(*peer, max_requests))
             .filter(|peer| !self.send_times_us.contains_key(&(*peer, request)))
-            .min_by_key(|peer| self.last_use_numbers[usize::from(*peer)])
+            .min_by_key(|peer| {
+                (self.turn_times_us[usize::from(*peer)], self.random_ranks[usize::from(*peer)])
+            })
     }
 
     pub fn send_request(&mut self, to: NodeIndex, request: SyncRequest) {
-        self.sent_count += 1;
-        self.last_use_numbers[usize::from(to)] = self.sent_count;
+        self.postpone_turn(to, request, RESEND_DELAY_US);
         self.send_times_us.insert((to, request), self.now_us);
         self.outputs.push(Output::Request { to, request });
+    }
+
+    fn postpone_turn(&mut self, peer: NodeIndex, request: SyncRequest, delay_us: u64) {
+        // A prompt head or manifest must not earn a peer an earlier turn.
+        if request.get_priority() != Priority::Urgent {
+            self.turn_times_us[usize::from(peer)] = self.now_us + delay_us;
+        }
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
@@ -156,15 +165,18 @@ impl Requests {
 
     /// Returns whether the request was in flight. If not, the reply must be ignored.
     pub fn accept_reply(&mut self, peer: NodeIndex, request: SyncRequest, reply: &SyncReply) -> bool {
-        let was_in_flight = self.send_times_us.remove(&(peer, request)).is_some();
-        if was_in_flight && matches!(reply, SyncReply::Unavailable) {
+        let Some(sent_us) = self.send_times_us.remove(&(peer, request)) else { return false };
+        let penalty_us = (self.now_us - sent_us).min(HEDGE_DELAY_US) * self.peers.len() as u64;
+        if matches!(reply, SyncReply::Unavailable) {
             self.delay_peer(peer, REFUSAL_DELAY_US);
-        } else if was_in_flight {
+            self.postpone_turn(peer, request, penalty_us.max(RESEND_DELAY_US));
+        } else {
             let resent = self.resent.take_if(|(resent_request, _)| *resent_request == request);
             let was_lost = resent.is_some_and(|(_, time_us)| self.now_us <= time_us + PROMPT_REPLY_US);
             self.activity_us = self.now_us.saturating_sub(if was_lost { RESEND_DELAY_US } else { 0 });
+            self.postpone_turn(peer, request, if was_lost { 0 } else { penalty_us });
         }
-        was_in_flight
+        true
     }
 
     pub fn cancel_requests(&mut self) {

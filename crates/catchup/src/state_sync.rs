@@ -59,6 +59,9 @@ pub(crate) struct StateSync {
     min_height: u64,
     phase: Phase,
     failure_count: usize,
+    /// False for one attempt after the common head has failed: while honest verifiers are unreachable, faulty ones
+    /// can lower that head to a released state.
+    prefers_common_head: bool,
     few_sources_timeout_us: u64,
     /// Every peer that has offered the current target while only a few did.
     few_sources: BTreeSet<NodeIndex>,
@@ -68,14 +71,15 @@ pub(crate) struct StateSync {
 
 impl StateSync {
     /// Takes the ledger, so reads fail and queued execution requests find no parent until the end.
-    pub fn new(resources: &Resources, min_height: u64) -> Self {
+    pub fn new(resources: &Resources, min_height: u64, start_us: u64) -> Self {
         let ledger = resources.replica.take_ledger();
         let memory = ledger.map_or(StateMemory::Empty, |ledger| StateMemory::Ledger(Box::new(ledger)));
-        let phase = Phase::Paused { until_us: 0, memory };
+        let phase = Phase::Paused { until_us: start_us, memory };
         Self {
             min_height,
             phase,
             failure_count: 0,
+            prefers_common_head: true,
             few_sources_timeout_us: FEW_SOURCES_TIMEOUT_US,
             few_sources: BTreeSet::new(),
             source_failure_counts: BTreeMap::new(),
@@ -214,6 +218,7 @@ impl StateSync {
                 let search = Box::new(TargetSearch::new(
                     self.min_height,
                     self.failure_count,
+                    self.prefers_common_head,
                     failure_counts,
                     requests,
                 ));
@@ -246,6 +251,8 @@ impl StateSync {
 
     fn schedule_retry(&mut self, error: &CatchUpError, requests: &mut Requests) {
         self.failure_count += 1;
+        let had_no_offer = matches!(error, CatchUpError::NoTarget { .. }) && self.few_sources.is_empty();
+        self.prefers_common_head = !self.prefers_common_head || had_no_offer;
         for peer in std::mem::take(&mut self.few_sources) {
             *self.source_failure_counts.entry(peer).or_default() += 1;
         }

@@ -1,6 +1,7 @@
 //! Chooses the certified height to download, and makes the peers retain its state.
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::epoch::EpochChain;
@@ -10,8 +11,9 @@ use attestlog_types::{Certificate, Committee, Header, NodeIndex};
 use crate::requests::{HEDGE_DELAY_US, Requests};
 use crate::{SyncReply, SyncRequest};
 
-/// Enough to fill a link at the serving limit, without pinning a state on every node of a large cluster.
-const MAX_SOURCES: usize = 16;
+/// Verifiers attest only a few dozen blocks above their finality, so a head this far below another is stale, and
+/// not explained by withheld certificates.
+const MAX_HEAD_LAG_BLOCKS: u64 = 128;
 /// How long each round waits for the remaining peers once most have replied. The first is short because the
 /// chosen head ages meanwhile, and at a million entries a second a state is retained for only 250 ms.
 const HEAD_STRAGGLER_TIMEOUT_US: u64 = 30_000;
@@ -80,19 +82,20 @@ pub(crate) enum SearchStatus {
     Found(Box<Target>, StateManifest),
 }
 
-/// Runs two rounds: the first takes the highest certified head, and the second asks for its manifest.
+/// Runs two rounds: the first collects certified heads, and the second asks for the manifest of one.
 pub(crate) struct TargetSearch {
     min_height: u64,
     candidates: Vec<NodeIndex>,
     /// How many targets each peer has offered in vain. The heads of the peers with the fewest rank highest.
     failure_counts: BTreeMap<NodeIndex, u32>,
-    head_failure_count: u32,
-    is_head_chosen: bool,
+    prefers_common_head: bool,
     round_start_us: u64,
     /// The peers with a usable reply in this round.
     replied_peers: BTreeSet<NodeIndex>,
     offered_heights: BTreeMap<NodeIndex, u64>,
-    head: Option<(Header, Certificate)>,
+    /// The verified heads, by height.
+    heads: BTreeMap<u64, (Header, Certificate)>,
+    chosen_head: Option<(Header, Certificate)>,
     manifest: Option<StateManifest>,
 }
 
@@ -100,19 +103,26 @@ impl TargetSearch {
     pub fn new(
         min_height: u64,
         attempt: usize,
+        prefers_common_head: bool,
         failure_counts: BTreeMap<NodeIndex, u32>,
         requests: &Requests,
     ) -> Self {
+        // The first attempt spares the other roles, because live blocks need the sequencers' bandwidth.
+        let verifiers = requests.list_peers_by_role(true);
         Self {
             min_height,
-            candidates: requests.select_peers(MAX_SOURCES, attempt),
+            candidates: if attempt > 0 || verifiers.is_empty() {
+                requests.get_peers().to_vec()
+            } else {
+                verifiers
+            },
             failure_counts,
-            head_failure_count: 0,
-            is_head_chosen: false,
+            prefers_common_head,
             round_start_us: requests.get_now_us(),
             replied_peers: BTreeSet::new(),
             offered_heights: BTreeMap::new(),
-            head: None,
+            heads: BTreeMap::new(),
+            chosen_head: None,
             manifest: None,
         }
     }
@@ -124,7 +134,7 @@ impl TargetSearch {
         peer: NodeIndex,
         reply: SyncReply,
     ) -> Result<(), String> {
-        match (reply, self.head.as_ref().filter(|_| self.is_head_chosen)) {
+        match (reply, &self.chosen_head) {
             // Either node may be an epoch behind for a moment. Retired keys must not choose the state.
             (SyncReply::Head { header, .. }, None)
                 if header.epoch > epochs.get_latest().epoch || epochs.check_anchor(&header).is_err() =>
@@ -132,20 +142,16 @@ impl TargetSearch {
                 return Ok(());
             }
             (SyncReply::Head { header, certificate }, None) => {
-                let check = certificate
-                    .check_finalizes(&header)
-                    .and_then(|()| epochs.verify_certificate(&certificate));
-                check.map_err(|error| format!("head at height {}: {error}", header.height))?;
-                self.offered_heights.insert(peer, header.height);
-                let failure_count = self.failure_counts.get(&peer).copied().unwrap_or(0);
-                let best_rank =
-                    self.head.as_ref().map(|(head, _)| (Reverse(self.head_failure_count), head.height));
-                if header.height >= self.min_height
-                    && Some((Reverse(failure_count), header.height)) >= best_rank
-                {
-                    self.head_failure_count = failure_count;
-                    self.head = Some((*header, certificate));
+                // Hundreds of verifiers may offer one height, and only its first certificate is used.
+                if let Entry::Vacant(entry) = self.heads.entry(header.height) {
+                    let check = certificate
+                        .check_finalizes(&header)
+                        .and_then(|()| epochs.verify_certificate(&certificate));
+                    check.map_err(|error| format!("head at height {}: {error}", header.height))?;
+                    entry.insert((*header, certificate));
                 }
+                self.offered_heights
+                    .extend((header.height >= self.min_height).then_some((peer, header.height)));
             }
             (SyncReply::Manifest(manifest), Some((header, _))) => {
                 if !manifest.matches_header(header) {
@@ -168,13 +174,14 @@ impl TargetSearch {
         if self.is_round_over(committee, requests) {
             requests.cancel_requests();
             let sources = std::mem::take(&mut self.replied_peers);
-            match (self.head.clone(), self.manifest.take()) {
+            match (self.chosen_head.clone(), self.manifest.take()) {
                 (Some((header, certificate)), Some(manifest)) => {
                     let target = Target { header, certificate, candidates: self.candidates.clone(), sources };
                     return SearchStatus::Found(Box::new(target), manifest);
                 }
-                (Some(_), None) if !self.is_head_chosen => {
-                    (self.is_head_chosen, self.round_start_us) = (true, requests.get_now_us());
+                (None, _) if !self.offered_heights.is_empty() => {
+                    self.chosen_head = self.choose_height(committee).and_then(|it| self.heads.remove(&it));
+                    self.round_start_us = requests.get_now_us();
                 }
                 (head, _) => {
                     let height = head.map(|(header, _)| header.height);
@@ -183,28 +190,53 @@ impl TargetSearch {
                 }
             }
         }
-        let request = match &self.head {
-            Some((header, _)) if self.is_head_chosen => SyncRequest::Manifest { height: header.height },
-            _ => SyncRequest::Head,
+        let request = match &self.chosen_head {
+            Some((header, _)) => SyncRequest::Manifest { height: header.height },
+            None => SyncRequest::Head,
         };
+        let has_few_offers = self.offered_heights.is_empty()
+            || !is_representative(committee, &self.replied_peers, &self.candidates);
         if requests.get_now_us() >= self.round_start_us + OTHER_ROLES_DELAY_US
-            && !is_representative(committee, &self.replied_peers, &self.candidates)
+            && has_few_offers
             && self.candidates.iter().all(|peer| committee.is_verifier(*peer))
         {
-            self.candidates.extend(requests.select_peers_by_role(false, MAX_SOURCES, 0));
+            self.candidates.extend(requests.list_peers_by_role(false));
         }
         send_to_remaining_peers(requests, request, &self.candidates, &self.replied_peers);
         SearchStatus::InProgress
     }
 
+    fn choose_height(&self, committee: &Committee) -> Option<u64> {
+        self.find_common_height(committee).filter(|_| self.prefers_common_head).or_else(|| {
+            let offers = self.offered_heights.iter();
+            let ranks = offers.map(|(peer, height)| (Reverse(self.failure_counts.get(peer)), *height));
+            ranks.max().map(|(_, height)| height)
+        })
+    }
+
+    /// Returns the highest height that a blocking set has reached. An honest verifier has then reached it too.
+    fn find_common_height(&self, committee: &Committee) -> Option<u64> {
+        let min_height = self.heads.last_key_value()?.0.saturating_sub(MAX_HEAD_LAG_BLOCKS);
+        self.heads.range(min_height..).rev().map(|(height, _)| *height).find(|height| {
+            let offers = self.offered_heights.iter().filter(|(_, offered_height)| *offered_height >= height);
+            committee.is_blocking(offers.map(|(peer, _)| committee.get_stake(*peer)).sum())
+        })
+    }
+
     fn is_round_over(&self, committee: &Committee, requests: &Requests) -> bool {
         let is_done = |peer: &NodeIndex| self.replied_peers.contains(peer) || requests.is_suspended(*peer);
-        let timeout_us = if self.head.is_none() || self.replied_peers.is_empty() {
+        let pending_peers = self.candidates.iter().filter(|peer| !self.replied_peers.contains(peer));
+        let pending_stake = pending_peers.map(|peer| committee.get_stake(*peer)).sum();
+        let timeout_us = if self.offered_heights.is_empty() || self.replied_peers.is_empty() {
             ROUND_TIMEOUT_US
         } else if self.candidates.iter().all(is_done) {
             0
-        } else if is_representative(committee, &self.replied_peers, &self.candidates) {
-            if self.is_head_chosen { MANIFEST_STRAGGLER_TIMEOUT_US } else { HEAD_STRAGGLER_TIMEOUT_US }
+        } else if self.chosen_head.is_none() && !committee.is_blocking(pending_stake) {
+            HEAD_STRAGGLER_TIMEOUT_US
+        } else if self.chosen_head.is_some()
+            && is_representative(committee, &self.replied_peers, &self.candidates)
+        {
+            MANIFEST_STRAGGLER_TIMEOUT_US
         } else if self.replied_peers.iter().any(|peer| !self.failure_counts.contains_key(peer)) {
             FEW_OFFERS_TIMEOUT_US
         } else {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use attestlog_catchup::{CatchUp, Priority, SyncMessage, SyncReply, SyncRequest, answer_request};
-use attestlog_consensus::ExecutionRequest;
+use attestlog_consensus::{ExecutionRequest, StateSyncReason};
 use attestlog_replica::{Executor, Replica};
 use attestlog_types::NodeIndex;
 
@@ -96,7 +96,7 @@ impl ServerJob {
 
 #[derive(Debug)]
 pub enum CatchUpEvent {
-    StartStateSync { min_height: u64 },
+    StartStateSync { reason: StateSyncReason, min_height: u64 },
     CheckHistory,
     Reply { from: NodeIndex, request: SyncRequest, reply: SyncReply },
     Disconnected(NodeIndex),
@@ -106,7 +106,9 @@ impl CatchUpEvent {
     /// `now_us` is monotonic.
     pub fn apply_to(self, catch_up: &mut CatchUp, now_us: u64) {
         match self {
-            Self::StartStateSync { min_height } => catch_up.start_state_sync(min_height, now_us),
+            Self::StartStateSync { reason, min_height } => {
+                catch_up.start_state_sync(reason, min_height, now_us)
+            }
             Self::CheckHistory => catch_up.check_history(),
             Self::Reply { from, request, reply } => catch_up.handle_reply(from, request, reply, now_us),
             Self::Disconnected(peer) => catch_up.handle_disconnection(peer, now_us),

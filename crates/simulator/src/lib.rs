@@ -26,7 +26,7 @@ mod usage;
 mod workload;
 mod world;
 
-pub use adversaries::{Behavior, Parameter, Strategy};
+pub use adversaries::{Behavior, DataReply, DelayCatchUp, Parameter, Strategy};
 pub use attack::{Attack, AttackOutcome, Goal, search_attacks};
 pub use checks::{Violation, ViolationKind};
 pub use costs::{CostModel, UnitCosts};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_catchup::{
     CatchUp, CatchUpConfig, Output, SyncMessage, SyncReply, SyncRequest, answer_request,
 };
-use attestlog_consensus::Input;
+use attestlog_consensus::{Input, StateSyncReason};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_storage::{CrashMode, MemoryFileSystem};
 use attestlog_types::state::{CHUNK_ACCOUNTS, generate_accounts};
@@ -139,7 +139,7 @@ impl Cluster {
 
     pub fn start_state_sync(&mut self) {
         self.is_state_installed = false;
-        self.catch_up.start_state_sync(0, self.now_us);
+        self.catch_up.start_state_sync(StateSyncReason::Behind, 0, self.now_us);
     }
 
     /// Runs a state sync to its end, then checks the result by replay. Returns the virtual duration.

@@ -295,3 +295,20 @@ fn peer_that_alone_has_the_highest_head_cannot_hold_the_sync() {
     let duration_us = cluster.sync_state();
     assert!(duration_us < 4 * SECOND_US, "the sync took {duration_us} us");
 }
+
+/// Verifier 2 is silent, so the old head of verifier 1 is the highest that a blocking set has reached.
+#[test]
+fn common_head_without_a_state_costs_one_attempt() {
+    let mut cluster = Cluster::new(0, 30);
+    let (block, certificate) = cluster.blocks[9].clone();
+    let old_head = SyncReply::Head { header: Box::new(*block.get_header()), certificate };
+    cluster.filter = Box::new(move |peer, request, reply| match (peer, request) {
+        (2, _) => None,
+        (1, SyncRequest::Head) => Some(old_head.clone()),
+        (_, SyncRequest::Manifest { height: 10 }) => Some(SyncReply::Unavailable),
+        _ => Some(reply),
+    });
+    let duration_us = cluster.sync_state();
+    assert!(duration_us < 3 * SECOND_US, "the sync took {duration_us} us");
+    assert_eq!(count_targets(&cluster), 2);
+}

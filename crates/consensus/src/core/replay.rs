@@ -302,7 +302,8 @@ impl Replay {
         Ok(unconnected_peer)
     }
 
-    /// A standby that waited for faulty peers to time out would be too far behind for its term.
+    /// A standby that waited for faulty peers to time out would be too far behind for its term, and a quorum
+    /// without them needs every verifier that has restarted.
     fn hedge_request(
         &mut self,
         context: &mut Context,
@@ -316,7 +317,12 @@ impl Replay {
         let delay_us = context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
         let (heights, is_late) =
             (height..latest.heights.end, context.clock.get_now_us() >= latest.sent_us + delay_us);
-        if is_late && (is_urgent || context.role == Role::Sequencer) && protocol.is_ready(context) {
+        let is_needed = match context.role {
+            Role::Sequencer => true,
+            Role::Verifier => is_urgent || !protocol.is_ready(context),
+            Role::Observer => false,
+        };
+        if is_late && is_needed {
             let (node, now_us) = (context.node, context.clock.get_now_us());
             let is_available = |peer: &NodeIndex| {
                 *peer != node

@@ -7,6 +7,7 @@ mod bad_signatures;
 mod censor;
 mod coalition;
 mod crawl;
+mod delay_catch_up;
 mod double_vote;
 mod equivocate;
 mod extend_boundary;
@@ -38,6 +39,7 @@ use attestlog_types::{Block, Committee, Envelope, Hash, Membership, NodeIndex, S
 
 pub(crate) use self::coalition::Coalition;
 pub use self::coalition::{Parameter, Strategy};
+pub use self::delay_catch_up::{DataReply, DelayCatchUp};
 use self::invalid_blocks::Defect;
 use self::withhold::Withheld;
 use crate::world::{ProcessIndex, World};
@@ -74,6 +76,8 @@ pub enum Behavior {
     ExtendBoundary,
     /// Only a scenario uses it.
     Postdate,
+    /// Only scenarios use it.
+    DelayCatchUp(DelayCatchUp),
 }
 
 impl Behavior {
@@ -131,6 +135,7 @@ impl Behavior {
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
             Self::Postdate => Box::new(postdate::Postdate),
+            Self::DelayCatchUp(liar) => Box::new(liar),
             Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),

@@ -1,7 +1,8 @@
 //! State sync and backfill with a state of several chunks.
 
 use attestlog_consensus::{StallReason, StateSyncThreshold};
-use attestlog_simulator::{Behavior, DiskLoss, MILLISECOND, SECOND, Setup, Simulation};
+use attestlog_ledger::ExecutionFault;
+use attestlog_simulator::{Behavior, DiskLoss, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation};
 use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 use attestlog_types::state::CHUNK_ACCOUNTS;
@@ -118,6 +119,31 @@ fn node_that_gets_no_proposals_does_not_repeat_its_state_sync() {
         assert!(!is_syncing(&simulation));
     }
     assert!(simulation.get_status(OBSERVER).unwrap().final_height + 200 > simulation.get_published_height());
+}
+
+/// Found by seed 26073350.
+#[test]
+fn node_that_always_diverges_backs_off_and_rejoins_after_the_fault() {
+    let mut setup = Setup::new(1, &[1; 4], 2);
+    (setup.submitter_count, setup.payment_interval_us) = (1, 10 * MILLISECOND);
+    let mut simulation = start_cluster(setup);
+    let measure_repair_us = |simulation: &mut Simulation| {
+        simulation.run_until(TIMEOUT_US, "the repair to begin", is_syncing).unwrap();
+        let (start_us, height) = (simulation.get_now_us(), simulation.get_status(NODE).unwrap().final_height);
+        let is_installed = |it: &Simulation| it.get_status(NODE).unwrap().final_height > height;
+        simulation.run_until(2 * SECOND, "the repair to end", is_installed).unwrap();
+        simulation.get_now_us() - start_us
+    };
+    let fault = ExecutionFault { affects_plain_path: true, ..Nondeterminism::ClockRead.create_fault(0) };
+    // The second incident shows that the backoff is reset.
+    for _ in 0..2 {
+        simulation.set_execution_fault(NODE, Some(fault.clone()));
+        let durations_us: Vec<_> = (0..10).map(|_| measure_repair_us(&mut simulation)).collect();
+        assert!(durations_us[0] < SECOND / 2 && durations_us[9] > SECOND * 9 / 10, "{durations_us:?}");
+        simulation.set_execution_fault(NODE, None);
+        simulation.wait_for_honest_nodes(RESUME_TIMEOUT_US).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+    }
 }
 
 /// Found by a random seed. Of the verifiers, only a stalling one offers a state. The sequencers have it too.

@@ -6,6 +6,7 @@ mod carry_over;
 mod catch_up;
 mod client_paths;
 mod clocks;
+mod delayed_catch_up;
 mod divergence;
 mod epochs;
 mod history;
