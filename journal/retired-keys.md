@@ -55,6 +55,6 @@ could displace the real one. The mesh now passes only signed messages and reques
 
 ## What remains
 
-- A receipt exported during its own epoch has no link. Refusing it later would void every stored receipt at the first key rotation, so `verify` refuses it only when given a later checkpoint.
+- A receipt exported during its own epoch has no link. Refusing it later would void every stored receipt at the first key rotation, so `verify` at first refused it only when given a later checkpoint. [stored-proofs.md](stored-proofs.md) replaced that rule.
 - Skip links are accepted only from clients' proofs. Nodes index `descendants` by height, so `verify_finality` still demands consecutive headers.
 - The boundary's `next_epoch_hash` covers the previous boundary's hash. Otherwise retired keys could keep the real configurations and swap an earlier boundary, and a checkpoint would not notice.

@@ -36,5 +36,15 @@ def get_verdict(cluster, document, kind="receipt", with_epoch_file=False):
     return "valid" if report.get("valid") else report.get("status", result.stderr)
 
 
+def renew_documents(cluster, documents, *options, kind="receipt"):
+    """Returns the finished `attestlog renew` and the documents that it wrote."""
+    input_path, output_path = (cluster.working_directory / name for name in ("stored.jsonl", "renewed.jsonl"))
+    input_path.write_text("".join(f"{json.dumps(document)}\n" for document in documents))
+    output_path.unlink(missing_ok=True)
+    result = cluster.try_command("renew", kind, input_path, "--output", output_path, "--json", *options)
+    assert output_path.exists(), result.stderr
+    return result, [json.loads(line) for line in output_path.read_text().splitlines()]
+
+
 def look_up_receipt(cluster, transfer_id, server=GATEWAY):
     return cluster.fetch_json(f"/v1/transfers/{transfer_id}?fresh=true", server=server)

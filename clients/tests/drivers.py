@@ -94,6 +94,9 @@ class DriverClient(NamedTuple):
         """Returns the entry's position."""
         return int(self.run_command("verify_receipt", LONG_TIMEOUT, receipt.hex())[0])
 
+    def renew_receipt(self, receipt, timeout=LONG_TIMEOUT):
+        return bytes.fromhex(self.run_command("renew_receipt", timeout, receipt.hex())[0])
+
     def follow_log(self, cursor, entry_count):
         """Returns the next cursor, and the positions of `entry_count` or more entries. `cursor` may be a position."""
         cursor = f"{cursor}:0:0:{'0' * 64}" if isinstance(cursor, int) else cursor

@@ -53,6 +53,8 @@ def run_command(command, index, timeout_ms, argument, option=""):
             return [client.epoch_proofs.hex(), client.checkpoint]
         case "verify_receipt":
             return [verifier.verify_receipt(bytes.fromhex(argument)).position]
+        case "renew_receipt":
+            return [client.renew_receipt(bytes.fromhex(argument), timeout=timeout).hex()]
         case "follow":
             follower = client.follow_log(cursor=Cursor.deserialize(argument))
             positions = [entry.position for entry in itertools.islice(follower, int(option))]

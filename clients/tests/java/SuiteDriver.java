@@ -55,6 +55,8 @@ public final class SuiteDriver {
                     .map(account -> account.balance().toString()).orElse(""));
             case "verify_receipt" -> List.of(String.valueOf(
                     verifiers.get(index).verifyReceipt(HexFormat.of().parseHex(fields[3]), null).position()));
+            case "renew_receipt" -> List.of(
+                    HexFormat.of().formatHex(client.renewReceipt(HexFormat.of().parseHex(fields[3]))));
             case "get_trust" -> List.of(HexFormat.of().formatHex(client.epochProofs()), client.checkpoint());
             case "follow" -> followLog(client.followLog(Cursor.deserialize(fields[3])), Integer.parseInt(fields[4]));
             default -> throw new IllegalStateException("unknown command " + fields[0]);

@@ -60,7 +60,7 @@ impl ApiState {
         &self.0.genesis
     }
 
-    pub(crate) fn get_service(&self) -> &dyn QueryService {
+    pub fn get_service(&self) -> &dyn QueryService {
         &*self.0.service
     }
 

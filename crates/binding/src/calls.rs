@@ -57,6 +57,7 @@ async fn run_read(client: &Client, method: &str, arguments: Arguments<'_>) -> Re
         "read_account" => {
             respond_with(client.read_account(arguments.decode()?).await?.map(AccountRecord::from_read))
         }
+        "renew_receipt" => respond_with(client.renew_receipt(&arguments.decode::<Bytes>()?).await?),
         "read_head" => respond_with(HeaderRecord::new(&client.read_head().await?)),
         "read_block" => respond_with(BlockRecord::new(&*client.read_block(arguments.decode()?).await?, 0)),
         "verify_chain" => {

@@ -106,6 +106,8 @@ pub enum ReadError {
         "verifiers with a stake of {stake} of {total_stake} signed the statement, which needs more than two thirds"
     )]
     NoStatement { stake: u64, total_stake: u64 },
+    #[error("no quorum of verifiers has signed the renewal of height {height}")]
+    NoRenewal { height: u64 },
     /// A blocking set of verifiers, or the pinned node, lacks the data, usually through retention. Unless
     /// `is_permanent`, a node that did not answer may still hold it.
     #[error("{message}")]

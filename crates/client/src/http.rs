@@ -29,6 +29,7 @@ mod follower;
 mod keyed;
 mod lookup;
 mod pool;
+mod renewal;
 mod server;
 mod submit;
 mod time;

@@ -33,6 +33,7 @@ mod freshness;
 pub mod http;
 mod outcome;
 mod reader;
+mod renewal;
 mod stored_operations;
 mod submitter;
 
@@ -45,6 +46,7 @@ pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
     AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader, VerifiedManifest,
 };
+pub use renewal::{RenewalError, renew_receipt};
 pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::keyed::request::find_first_position;
 pub use submitter::trace::{ClientTrace, ReplyTrace, SendTrace};

@@ -13,6 +13,7 @@ mod failover;
 mod fresh;
 mod history;
 mod lookup;
+mod renewal;
 mod state;
 mod time;
 
@@ -70,6 +71,7 @@ struct Shared {
     connections: Arc<Connections>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     rotation: AtomicUsize,
+    renewal_cache: renewal::RenewalCache,
     clock: ClusterClock,
     wall_clock_step: parking_lot::Mutex<time::WallClockStep>,
     /// Set once a task keeps `clock` current.
@@ -124,6 +126,7 @@ impl Reader {
             wall_clock_step: Default::default(),
             clock_start: Default::default(),
             last_refresh: Default::default(),
+            renewal_cache: Default::default(),
         };
         Self {
             shared: Arc::new(shared),
@@ -149,6 +152,10 @@ impl Reader {
             entry_queue: Arc::default(),
             ..self.clone()
         }
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.pinned_node.is_some()
     }
 
     /// Returns a reader whose reads wait for `min_height`, which need not be final yet, instead of running a

@@ -9,6 +9,7 @@ mod metrics;
 mod permissions;
 mod proofs;
 mod reads;
+mod renewal;
 mod request;
 mod statements;
 mod status;
@@ -38,6 +39,8 @@ pub fn create_gateway_router(
     let reads = VerifiedReads::start(reader, metrics.clone(), health.clone());
     let api_state = ApiState::new(genesis, reads.clone(), authorizer);
     let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, health, metrics.clone());
-    let routes = submit_routes.merge(statements::create_statement_routes(api_state.clone(), reads));
+    let routes = submit_routes
+        .merge(statements::create_statement_routes(api_state.clone(), reads))
+        .merge(renewal::create_renewal_routes(api_state.clone()));
     create_extended_router(api_state, routes, move |status| metrics.count_response(status))
 }

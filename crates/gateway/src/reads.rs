@@ -17,6 +17,7 @@ use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::proofs::prove_lookup;
+use crate::renewal::renew_header;
 use crate::status::{read_node_statuses, read_status};
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -152,6 +153,10 @@ impl VerifiedReads {
             // The caller verifies it.
             Query::BoundaryLink { .. } => reader.query_any_node(query).await?.answer,
             Query::Traces { .. } => return Err(QueryError::Invalid("only nodes keep traces".into())),
+            Query::Renewal { height } => Answer::Renewal(Box::new(renew_header(reader, height).await?)),
+            Query::RenewalSignature { .. } | Query::HeaderPath { .. } => {
+                return Err(QueryError::Invalid("only nodes answer the steps of a renewal".into()));
+            }
             Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
             Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),
             Query::CommitHeight => {

@@ -13,6 +13,7 @@ mod intake;
 mod lookup;
 mod queries;
 mod recovery;
+mod renewal;
 mod replica;
 mod snapshots;
 mod trace;

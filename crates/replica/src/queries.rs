@@ -106,6 +106,15 @@ impl Replica {
                 let link = self.get_membership().epochs.link_to_boundary(*height, read_header);
                 (self.chain.get_head(), Answer::Finality(Box::new(link.map_err(QueryError::Unavailable)?)))
             }
+            Query::RenewalSignature { height, proof } => {
+                (self.chain.get_head(), self.sign_renewal(*height, proof.as_deref())?)
+            }
+            Query::HeaderPath { height, last_height } => {
+                (self.chain.get_head(), self.read_header_path(*height, *last_height)?)
+            }
+            Query::Renewal { .. } => {
+                return Err(QueryError::Invalid("only a gateway collects a renewal".into()));
+            }
             Query::CommitHeight => {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
@@ -252,6 +261,11 @@ impl Replica {
             .map_err(|error| self.describe_storage_error(error))?;
         let finality = self.read_finality_proof(from_height + blocks.len() as u64 - 1)?;
         Ok(Answer::Blocks { blocks, finality: Some(Box::new(finality)) })
+    }
+
+    pub(crate) fn read_final_header(&self, height: u64) -> Result<Header, QueryError> {
+        let height = self.resolve_selector(BlockSelector::Height(height))?;
+        self.chain.read_header(height).map_err(|error| self.describe_storage_error(error))
     }
 
     fn read_finality_proof(&self, height: u64) -> Result<FinalityProof, QueryError> {

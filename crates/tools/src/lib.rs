@@ -16,6 +16,8 @@ mod follow;
 mod holdings;
 mod import;
 mod output;
+mod proof_document;
+mod renew;
 mod sink;
 mod source;
 mod state;
@@ -43,6 +45,8 @@ pub enum ToolCommand {
     Audit(audit::AuditArguments),
     /// Verify a receipt, a balance proof, a statement or evidence of equivocation, offline.
     Verify(verify::VerifyArguments),
+    /// Make stored receipts or balance proofs valid again after a change of the verifiers' keys or stakes.
+    Renew(renew::RenewArguments),
     /// Compare the chain heads and state roots of all nodes, and check that enough of them hold every block.
     Compare(compare::CompareArguments),
     /// Let this machine's nodes go on without final blocks that no node or backup holds any more.
@@ -63,6 +67,7 @@ pub fn run_tool_command(command: &ToolCommand) -> Result<()> {
         ToolCommand::Feed(arguments) => create_runtime()?.block_on(feed::run_feed(arguments)),
         ToolCommand::Audit(arguments) => audit::run_audit(arguments),
         ToolCommand::Verify(arguments) => verify::run_verify(arguments),
+        ToolCommand::Renew(arguments) => renew::run_renew(arguments),
         ToolCommand::Compare(arguments) => create_runtime()?.block_on(compare::run_compare(arguments)),
         ToolCommand::AcceptLoss(arguments) => {
             create_runtime()?.block_on(accept_loss::run_accept_loss(arguments))

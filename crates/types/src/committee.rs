@@ -231,6 +231,22 @@ impl Committee {
         key.sign_digest(&self.compute_value_digest(domain, value))
     }
 
+    /// Checks that a quorum, in ascending order of verifier, signed `value` in this epoch.
+    pub fn verify_quorum_value(
+        &self,
+        signatures: &[(NodeIndex, Signature)],
+        domain: &Domain,
+        value: &impl BorshSerialize,
+    ) -> Result<(), VerifyError> {
+        self.check_quorum(signatures.iter().map(|(verifier, _)| *verifier))?;
+        let (digest, mut batch) =
+            (self.compute_value_digest(domain, value), crate::SignatureBatch::default());
+        for (verifier, signature) in signatures {
+            batch.add_decompressed(self.get_node_key(*verifier), digest, *signature);
+        }
+        batch.verify()
+    }
+
     /// Checks that the member `signer` signed `value` in this epoch. An unknown `signer` is an invalid signature.
     pub fn verify_value(
         &self,

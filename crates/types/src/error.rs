@@ -56,6 +56,10 @@ pub enum VerifyError {
     ConflictingBoundaries { epoch: u64 },
     #[error("the epoch proofs do not lead to the checkpoint {0}")]
     WrongCheckpoint(Checkpoint),
+    #[error("the header at height {height} is not a known boundary, and has no renewal")]
+    NotBoundary { height: u64 },
+    #[error("the log has another block at height {height}, so the proof is forged or of another history")]
+    NotInLog { height: u64 },
     #[error("a lock certificate does not prove finality")]
     NotFinal,
     #[error("header belongs to cluster {actual}, expected {expected}")]

@@ -4,8 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountState, BatchRecord, Committee, Domain, Hash, Hold, NodeIndex, Signature, SignatureBatch,
-    SigningKey, TransferId, VerifyError,
+    AccountState, BatchRecord, Committee, Domain, Hash, Hold, NodeIndex, Signature, SigningKey, TransferId,
+    VerifyError,
 };
 
 const DOMAIN: Domain = Domain::new("attestlog/2/statement");
@@ -79,13 +79,7 @@ impl Statement {
         if self.claim.epoch != committee.epoch {
             return Err(VerifyError::WrongEpoch { expected: committee.epoch, actual: self.claim.epoch });
         }
-        committee.check_quorum(self.signatures.iter().map(|(verifier, _)| *verifier))?;
-        let (digest, mut batch) =
-            (committee.compute_value_digest(&DOMAIN, &self.claim), SignatureBatch::default());
-        for (verifier, signature) in &self.signatures {
-            batch.add_decompressed(committee.get_node_key(*verifier), digest, *signature);
-        }
-        batch.verify().map(|()| &self.claim)
+        committee.verify_quorum_value(&self.signatures, &DOMAIN, &self.claim).map(|()| &self.claim)
     }
 }
 

@@ -5,7 +5,7 @@ from typing import Self
 from uuid import UUID
 
 from ._core import ClientCore, encode_lookup_item, read_existing_account
-from ._messages import encode_integer, encode_list
+from ._messages import encode_bytes, encode_integer, encode_list
 from .blocks import Block, Header, encode_header, read_block, read_header
 from .follower import AsyncLogFollower, Cursor, resolve_cursor
 from .operations import Operation
@@ -54,6 +54,10 @@ class AsyncClient(ClientCore):
     async def read_block(self, height: int, *, timeout: float | None = None) -> Block:
         request = self._encode_request("read_block", encode_integer("height", height), timeout)
         return read_block(await self._await_request(request)) if height else Block(self._genesis.header, [])
+
+    async def renew_receipt(self, receipt: bytes, *, timeout: float | None = None) -> bytes:
+        request = self._encode_request("renew_receipt", encode_bytes(receipt), timeout)
+        return (await self._await_request(request)).read_bytes()
 
     async def verify_chain(self, start: Header | None = None, *, min_height: int | None = None) -> Header:
         request = self._encode_request("verify_chain", encode_header(start or self._genesis.header), None, min_height)

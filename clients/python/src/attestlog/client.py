@@ -5,7 +5,7 @@ from typing import Self
 from uuid import UUID
 
 from ._core import ClientCore, encode_lookup_item, read_existing_account
-from ._messages import encode_integer, encode_list
+from ._messages import encode_bytes, encode_integer, encode_list
 from .blocks import Block, Header, encode_header, read_block, read_header
 from .follower import Cursor, LogFollower, resolve_cursor
 from .operations import Operation
@@ -65,6 +65,13 @@ class Client(ClientCore):
         """Waits until the block at `height` is final."""
         request = self._encode_request("read_block", encode_integer("height", height), timeout)
         return read_block(self._run_request(request)) if height else Block(self._genesis.header, [])
+
+    def renew_receipt(self, receipt: bytes, *, timeout: float | None = None) -> bytes:
+        """Returns a receipt that the latest verifiers have signed, or `receipt` if it is still valid.
+
+        It needs a gateway. A receipt that is not in the log raises VerificationError.
+        """
+        return self._run_request(self._encode_request("renew_receipt", encode_bytes(receipt), timeout)).read_bytes()
 
     def verify_chain(self, start: Header | None = None, *, min_height: int | None = None) -> Header:
         """Verifies each block from the trusted `start` (default: the genesis) to the head, and returns the last header.

@@ -90,6 +90,9 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
                     .to_string(),
             ]
         }
+        ("renew_receipt", [receipt]) => {
+            vec![const_hex::encode(client.renew_receipt(&const_hex::decode(receipt)?).await?)]
+        }
         ("follow", [cursor, entry_count]) => {
             let (mut state, mut positions) = (FollowerState::from(cursor.parse::<Cursor>()?), Vec::new());
             while positions.len() < entry_count.parse()? {

@@ -30,6 +30,8 @@ static READS_IN_PROGRESS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX
 static LARGE_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
 /// A small one mostly waits for a node.
 static SMALL_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(256, MAX_SLOT_WAIT));
+/// A renewal costs every verifier a read and a signature.
+static RENEWALS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
 
 /// A token's reads of one class do not wait behind those of another.
 #[derive(Clone, Copy)]
@@ -40,6 +42,7 @@ pub enum ReadClass {
     /// A page that ends at the head of the log.
     Feed,
     Page,
+    Renewal,
 }
 
 /// Waits for this token's turn, or fails with `Overloaded` if that would take too long.
@@ -49,6 +52,7 @@ pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryErro
         ReadClass::Lookup { .. } => LARGE_READS.acquire(0).await,
         ReadClass::Feed => LARGE_READS.acquire(1).await,
         ReadClass::Page => LARGE_READS.acquire(2).await,
+        ReadClass::Renewal => RENEWALS.acquire(0).await,
     }
 }
 
@@ -70,7 +74,7 @@ pub(super) async fn render_large_reply<T: Serialize>(
     Ok(run_blocking(get_read_runtime(), slot, || Json(build_reply()).into_response()).await?)
 }
 
-pub(super) async fn serve_in_background(
+pub async fn serve_in_background(
     State(state): State<ApiState>,
     request: Request,
     next: Next,

@@ -7,9 +7,8 @@ use attestlog_types::wire::{Answer, Query, QueryReply};
 
 use crate::ApiState;
 
-/// Links `receipt` to its epoch's boundary if it rests on retired keys. A missing link does not fail the lookup,
-/// because the outcome is still known.
-pub(super) async fn add_boundary_link(state: &ApiState, receipt: &mut Arc<BlockReceipt>) {
+/// Links `receipt` to its epoch's boundary if it rests on retired keys. Returns whether it now rests on none.
+pub(super) async fn add_boundary_link(state: &ApiState, receipt: &mut Arc<BlockReceipt>) -> bool {
     let (service, header) = (state.get_service(), receipt.finality.header);
     let epochs = service.get_epochs();
     if epochs.check_certifying_keys(receipt.finality.get_certified_header()).is_err()
@@ -20,4 +19,5 @@ pub(super) async fn add_boundary_link(state: &ApiState, receipt: &mut Arc<BlockR
     {
         Arc::make_mut(receipt).finality = *link;
     }
+    epochs.check_certifying_keys(receipt.finality.get_certified_header()).is_ok()
 }

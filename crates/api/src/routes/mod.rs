@@ -16,7 +16,7 @@ mod transfers;
 use attestlog_types::FinalityProof;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
 use axum::middleware::from_fn_with_state;
-pub use background::{ReadClass, acquire_read_slot};
+pub use background::{ReadClass, acquire_read_slot, serve_in_background};
 use background::{acquire_slot_at, render_large_reply};
 pub(crate) use nodes::SurveyCache;
 use serde::Deserialize;
@@ -40,7 +40,7 @@ pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
         .routes(routes!(log::get_log))
         .routes(routes!(query::run_query))
         // The layer applies to the routes above it.
-        .route_layer(from_fn_with_state(state.clone(), background::serve_in_background))
+        .route_layer(from_fn_with_state(state.clone(), serve_in_background))
         .routes(routes!(status::get_status))
         .routes(routes!(nodes::get_nodes))
         .routes(routes!(status::get_genesis))

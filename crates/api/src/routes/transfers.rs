@@ -63,9 +63,10 @@ pub(super) async fn get_transfer(
     let min_height = resolve_min_height(&state, min_height, fresh).await?;
     let _slot = acquire_slot_at(&state, min_height, ReadClass::Lookup { id_count: 1 }).await?;
     let mut reply = state.get_service().look_up_ids(min_height, &[id]).await?;
-    if let [IdState::Logged { receipt, .. }] = &mut reply.states[..] {
-        add_boundary_link(&state, receipt).await;
-    }
+    let needs_renewal = match &mut reply.states[..] {
+        [IdState::Logged { receipt, .. }] => !add_boundary_link(&state, receipt).await,
+        _ => false,
+    };
     let is_available = !matches!(reply.states[..], [IdState::Unavailable]);
     let LookupResults { height, mut results, absence, .. } =
         LookupResults::new(state.get_genesis(), &[id], reply, true);
@@ -73,6 +74,12 @@ pub(super) async fn get_transfer(
         Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
     })?;
     result.height.get_or_insert(height);
+    // A failed renewal does not fail the lookup, because the outcome is still known.
+    if let Some(Hex(receipt)) = result.receipt.as_mut().filter(|_| needs_renewal)
+        && let Ok(renewed) = state.renew_receipt(receipt).await
+    {
+        *receipt = renewed;
+    }
     let epoch_proofs = result
         .receipt
         .as_ref()

@@ -42,6 +42,19 @@ impl RunningCluster {
         cluster
     }
 
+    /// Writes the directory `cluster` for the nodes `names`, and starts nothing.
+    #[allow(dead_code, reason = "only some test binaries use it")]
+    pub fn initialize(names: &[String], options: &str) -> Self {
+        let cluster = Self(Workspace::new(), PortBlock::reserve());
+        let rows: String = names.iter().map(|name| format!("{name},127.0.0.1\n")).collect();
+        cluster.0.write_private_file("hosts.csv", &format!("name,host\n{rows}"));
+        let base_port = cluster.1.base_port;
+        cluster.0.expect_success(&format!(
+            "init --dir cluster --hosts hosts.csv --base-port {base_port} {options}"
+        ));
+        cluster
+    }
+
     pub fn read_status(&self) -> Value {
         serde_json::from_str(&self.0.expect_success("cluster status --dir cluster --json")).unwrap()
     }

@@ -46,7 +46,7 @@ impl Server {
         let verifier = &self.trust.verifier;
         let mut result = verifier.verify_finality(proof, false);
         if matches!(result, Err(VerifyError::UnknownEpoch { .. })) {
-            Box::pin(self.fetch_epochs()).await?;
+            Box::pin(self.fetch_epochs(false)).await?;
             result = verifier.verify_finality(proof, false);
         }
         match result {
@@ -127,17 +127,17 @@ impl Server {
         if let Ok(committee) = verify_latest() {
             return Ok(committee);
         }
-        Box::pin(self.fetch_epochs()).await?;
+        Box::pin(self.fetch_epochs(false)).await?;
         Ok(verify_latest()?)
     }
 
     /// Proofs that end below a required checkpoint are dropped, since they may belong to a second history.
-    async fn fetch_epochs(&self) -> Result<(), ServerError> {
+    pub(super) async fn fetch_epochs(&self, is_fresh: bool) -> Result<(), ServerError> {
         let mut epochs = self.trust.verifier.get_epochs();
         loop {
             let from_epoch = epochs.get_latest().epoch;
             let Answer::EpochProofs(proofs) =
-                self.send_query(0, false, Query::EpochProofs { from_epoch }).await?
+                self.send_query(0, is_fresh, Query::EpochProofs { from_epoch }).await?
             else {
                 return Err(ServerError::new_mismatch());
             };

@@ -39,7 +39,9 @@ impl From<SubmitError> for ClientError {
 impl From<VerifyError> for ClientError {
     fn from(error: VerifyError) -> Self {
         if error.is_unconfirmed() {
-            return Self::Unconfirmed(format!("the proof is unconfirmed: {error}; request it again"));
+            return Self::Unconfirmed(format!(
+                "the proof is unconfirmed: {error}; have a client renew a receipt, or request a new proof"
+            ));
         }
         Self::Verification(error.to_string())
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, RwLock};
 
 use attestlog_types::epoch::{EpochChain, SignedClaim};
 use attestlog_types::state::BalanceProof;
+use attestlog_types::stored_proof::{InclusionProof, StoredProof};
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
     AbsenceStatement, Block, Committee, FinalityProof, Genesis, Header, NodeIndex, Operation, RangeReceipt,
@@ -89,18 +90,25 @@ impl ProofVerifier {
         }
     }
 
+    fn verify_stored<T: InclusionProof>(&self, name: &str, bytes: &[u8]) -> Result<T, ClientError> {
+        let stored = StoredProof::<T>::decode(bytes).map_err(|error| describe_malformed(name, &error))?;
+        if stored.renewal.is_some() {
+            stored.verify(&self.get_epochs())?;
+        } else {
+            stored.proof.check_data()?;
+            self.verify_stored_finality(stored.proof.get_finality())?;
+        }
+        Ok(stored.proof)
+    }
+
     /// Returns the header that the canonical `FinalityProof` shows to be final.
     pub fn verify_header(&self, finality_proof: &[u8]) -> Result<Header, ClientError> {
-        let proof: FinalityProof = decode_proof("finality proof", finality_proof)?;
-        self.verify_stored_finality(&proof)?;
-        Ok(proof.header)
+        Ok(self.verify_stored::<FinalityProof>("finality proof", finality_proof)?.header)
     }
 
     /// Returns the consecutive entries that the canonical `RangeReceipt` proves, which need not be outcomes.
     pub fn verify_entries(&self, range_receipt: &[u8]) -> Result<Vec<LoggedEntry>, ClientError> {
-        let receipt: RangeReceipt = decode_proof("receipt", range_receipt)?;
-        receipt.check_inclusion()?;
-        self.verify_stored_finality(&receipt.finality)?;
+        let receipt: RangeReceipt = self.verify_stored("receipt", range_receipt)?;
         let Header { height, timestamp_us, .. } = receipt.finality.header;
         let entries = (receipt.get_first_position()..).zip(receipt.entries);
         Ok(entries.map(|(position, entry)| LoggedEntry { position, height, timestamp_us, entry }).collect())
@@ -129,9 +137,8 @@ impl ProofVerifier {
 
     /// Returns the account that the canonical `BalanceProof` proves.
     pub fn verify_balance(&self, proof: &[u8], account_id: u64) -> Result<ProvenAccount, ClientError> {
-        let proof: BalanceProof = decode_proof("balance proof", proof)?;
+        let proof: BalanceProof = self.verify_stored("balance proof", proof)?;
         let account = *proof.check_inclusion()?;
-        self.verify_stored_finality(&proof.finality)?;
         if account.id != account_id {
             let message = format!("balance proof is for account {}, expected {account_id}", account.id);
             return Err(ClientError::Verification(message));
@@ -200,6 +207,9 @@ fn is_expected(logged: &Operation, expected: &Operation) -> bool {
 }
 
 pub fn decode_proof<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T, ClientError> {
-    borsh::from_slice(bytes)
-        .map_err(|error| ClientError::Verification(format!("{name} is malformed: {error}")))
+    borsh::from_slice(bytes).map_err(|error| describe_malformed(name, &error))
+}
+
+fn describe_malformed(name: &str, error: &std::io::Error) -> ClientError {
+    ClientError::Verification(format!("{name} is malformed: {error}"))
 }

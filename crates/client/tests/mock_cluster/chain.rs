@@ -5,7 +5,8 @@ use std::sync::Arc;
 use attestlog_client::{generate_id, get_unix_time_us};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::epoch::testing::TestKeys;
-use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof};
+use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof, HeaderPath};
+use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::statement::{Claim, Fact, Subject};
 use attestlog_types::testing::TestCluster;
@@ -145,6 +146,12 @@ impl Chain {
         claim.sign(self.keys.genesis.get_first_committee(), &self.keys.node_keys[usize::from(node)])
     }
 
+    pub fn sign_renewal(&self, node: NodeIndex, header: attestlog_types::Header) -> Answer {
+        let signature =
+            Renewal::sign_header(self.epochs.get_latest(), &self.keys.node_keys[usize::from(node)], &header);
+        Answer::RenewalSignature { header: header.into(), signature }
+    }
+
     pub fn sign_absence(&self, node: NodeIndex, ids: Vec<TransferId>) -> AbsenceStatement {
         AbsenceStatement::sign(self.epochs.get_latest(), node, &self.keys.node_keys[usize::from(node)], ids)
     }
@@ -225,6 +232,21 @@ impl Chain {
                 Answer::AccountHistory { entries, next_position: None }
             }
             Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_proof_page(from_epoch)),
+            Query::RenewalSignature { height, ref proof } => {
+                let header = match proof {
+                    Some(proof) => proof.verify_ancestor(&self.epochs).unwrap(),
+                    None => self.prove_finality(height).header,
+                };
+                self.sign_renewal(node, header)
+            }
+            Query::HeaderPath { height, last_height } => {
+                let read_header =
+                    |height: u64| Ok::<_, QueryError>(*self.blocks[height as usize - 1].get_header());
+                Answer::HeaderPath(
+                    HeaderPath::collect(height, read_header(last_height)?, read_header)?.into(),
+                )
+            }
+            Query::Renewal { .. } => return Err(QueryError::Invalid("not a gateway".into())),
             Query::BoundaryLink { height } => {
                 let read_header = |height: u64| Ok(*self.blocks[height as usize - 1].get_header());
                 let link =

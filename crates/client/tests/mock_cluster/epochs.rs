@@ -6,7 +6,7 @@ use std::time::Duration;
 use attestlog_client::{
     LookupResult, Outcome, ReadError, Reader, Submitter, SubmitterConfig, get_unix_time_us,
 };
-use attestlog_types::wire::{BlockSelector, Query, QueryError};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{NodeIndex, Operation};
 
 use crate::chain::Chain;
@@ -166,4 +166,48 @@ async fn third_of_a_past_epoch_gives_no_false_expiry_without_a_quorum() {
     let reader = cluster.create_reader().with_min_height(0).with_timeout(Duration::from_secs(1));
     let result = reader.lookup_id(paid.id).await;
     assert!(matches!(result, Ok(LookupResult::Pending)), "{result:?}");
+}
+
+#[tokio::test]
+async fn lying_nodes_neither_change_nor_prevent_a_renewal() {
+    for is_pruned in [false, true] {
+        let (cluster, second_history, _) = create_histories();
+        let forged = second_history.prove_finality(2).header;
+        let expected = cluster.lock_chain().prove_finality(2).header;
+        cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
+            let mut reply = chain.answer_query(node, query);
+            match (query, &mut reply) {
+                (Query::RenewalSignature { .. }, Ok(reply)) if node == FAULTY_VERIFIER => {
+                    reply.answer = chain.sign_renewal(node, forged);
+                }
+                (Query::RenewalSignature { proof: None, .. }, _) if is_pruned => {
+                    reply = Err(QueryError::Pruned("pruned".into()));
+                }
+                (_, Ok(QueryReply { answer: Answer::HeaderPath(path), .. })) if node != OBSERVER => {
+                    match node % 3 {
+                        0 => path.header = forged,
+                        1 => (path.header, path.descendants) = (forged, Vec::new()),
+                        _ => (path.header, path.descendants) = (*path.get_last_header(), Vec::new()),
+                    }
+                }
+                _ => {}
+            }
+            Some(reply)
+        });
+        for _ in 0..ROTATION_LENGTH {
+            let renewed = cluster.create_reader().renew_header(2).await.unwrap();
+            assert_eq!(renewed.header, expected);
+            assert_eq!(renewed.renewal.verify_header(&cluster.lock_chain().epochs, &expected), Ok(()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn renewal_fails_without_a_quorum() {
+    let (cluster, ..) = create_histories();
+    cluster.set_query_handler([HONEST_VERIFIERS[0]], |chain, node, query| match query {
+        Query::RenewalSignature { .. } => Some(Err(QueryError::Unavailable("refused".into()))),
+        _ => Some(chain.answer_query(node, query)),
+    });
+    assert_eq!(cluster.create_reader().renew_header(2).await, Err(ReadError::NoRenewal { height: 2 }));
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use attestlog_api::IdState;
 use attestlog_api::json::{AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, Time};
+use attestlog_client::renew_receipt;
 use attestlog_types::statement::Subject;
 use attestlog_types::{AccountState, Header, TransferId};
 use clap::Args;
@@ -59,7 +60,16 @@ pub async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<(
         !matches!(state, IdState::Unavailable),
         "too few verifiers that hold the log at the time of id {id} answered"
     );
-    let result = ResultBuilder::default().describe_state(id, &state, true);
+    let mut result = ResultBuilder::default().describe_state(id, &state, true);
+    // A block of format 1 may have no link to its boundary.
+    if let Some(Hex(receipt)) = result.receipt.as_mut().filter(|_| arguments.output.is_json()) {
+        match renew_receipt(&reader.get_epochs(), receipt, |height| reader.renew_header(height)).await {
+            Ok(renewed) => *receipt = renewed,
+            Err(error) => {
+                tracing::warn!("the receipt rests on retired keys, and its renewal failed: {error}")
+            }
+        }
+    }
     arguments.output.print_proof(&prepare_report(result, arguments.output), &reader.get_epochs())
 }
 

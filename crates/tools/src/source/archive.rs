@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{FinalityProof, Genesis, Header};
 use rayon::ThreadPoolBuilder;
@@ -137,9 +138,15 @@ impl LogAccess for ArchiveAccess {
 
     /// A backup may end before its epoch's boundary, so only a checkpoint makes the link a requirement.
     fn read_boundary_link(&self, epochs: &EpochChain, height: u64) -> Result<Option<FinalityProof>> {
+        epochs.get_required_checkpoint().map(|_| Ok(self.renew_finality(epochs, height)?.proof)).transpose()
+    }
+
+    fn renew_finality(&self, epochs: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
         let read_header = |height| self.reader.read_header(height).map_err(|error| error.to_string());
-        let link = epochs.get_required_checkpoint().map(|_| epochs.link_to_boundary(height, read_header));
-        link.transpose().map_err(anyhow::Error::msg)
+        epochs
+            .link_to_boundary(height, read_header)
+            .map(StoredProof::without_renewal)
+            .map_err(anyhow::Error::msg)
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
-use attestlog_types::epoch::EpochProof;
-use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
+use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::stored_proof::StoredProof;
+use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query};
 use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::runtime::Runtime;
@@ -85,6 +86,17 @@ impl LogAccess for ClusterAccess {
 
     fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
         Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
+    }
+
+    fn renew_finality(&self, _: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
+        let reader = self.reader.with_min_height(0);
+        if !reader.is_pinned() {
+            return Ok(self.runtime.block_on(reader.renew_header(height))?.into());
+        }
+        match self.runtime.block_on(reader.query_any_node(Query::BoundaryLink { height }))?.answer {
+            Answer::Finality(link) => Ok(StoredProof::without_renewal(*link)),
+            _ => bail!("the node did not answer with a link from height {height}"),
+        }
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::StateChunk;
+use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{
     Answer, BlockSelector, MAX_ACCOUNT_IDS, MAX_REPLY_BYTES, MAX_WAIT_MS, Query, QueryError, QueryReply,
     encode_frame,
@@ -69,6 +70,13 @@ impl HttpAccess {
         send_request().with_context(|| format!("POST {url}"))
     }
 
+    fn query_boundary_link(&self, height: u64) -> Result<FinalityProof> {
+        match self.send_query(Query::BoundaryLink { height })? {
+            Answer::Finality(link) => Ok(*link),
+            _ => bail!("{} did not answer with a link from height {height}", self.query_url),
+        }
+    }
+
     fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
         match self.send_query(Query::StateChunk { height, index })? {
             Answer::StateChunk(bytes) => Ok(StateChunk::decode(&bytes)?),
@@ -104,9 +112,18 @@ impl LogAccess for HttpAccess {
     }
 
     fn read_boundary_link(&self, _: &EpochChain, height: u64) -> Result<Option<FinalityProof>> {
-        match self.send_query(Query::BoundaryLink { height })? {
-            Answer::Finality(link) => Ok(Some(*link)),
-            _ => bail!("{} did not answer with a link from height {height}", self.query_url),
+        self.query_boundary_link(height).map(Some)
+    }
+
+    fn renew_finality(&self, _: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
+        match self.send_query(Query::Renewal { height }) {
+            Ok(Answer::Renewal(renewed)) => Ok((*renewed).into()),
+            Ok(_) => bail!("{} did not answer with a renewal of height {height}", self.query_url),
+            // The server is a node.
+            Err(error) if matches!(error.downcast_ref(), Some(QueryError::Invalid(_))) => {
+                self.query_boundary_link(height).map(StoredProof::without_renewal)
+            }
+            Err(error) => Err(error),
         }
     }
 

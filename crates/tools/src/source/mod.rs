@@ -17,6 +17,7 @@ use attestlog_config::{GenesisAccounts, read_genesis_accounts};
 use attestlog_types::chunk::ChunkId;
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::{StateChunk, StateManifest};
+use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::tables::TableId;
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header, VerifyError};
@@ -74,6 +75,14 @@ pub trait LogAccess: Send + Sync {
     /// a second history of retired keys.
     fn read_boundary_link(&self, _epochs: &EpochChain, _height: u64) -> Result<Option<FinalityProof>> {
         Ok(None)
+    }
+
+    /// Returns a proof of the header at `height` that rests on no retired key: a renewal if the source can collect
+    /// one, and otherwise a link to the epoch's boundary.
+    fn renew_finality(&self, epochs: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
+        let link = self.read_boundary_link(epochs, height)?;
+        link.map(StoredProof::without_renewal)
+            .with_context(|| format!("the source has no link from height {height}"))
     }
 
     /// Returns a recent state, or `None` if the source serves no state.
@@ -225,8 +234,15 @@ impl Source {
         self.epochs.lock().expect("a panic aborts the process").clone()
     }
 
+    /// Returns all epochs that the source knows, which reach the checkpoint.
+    pub fn fetch_latest_epochs(&self) -> Result<EpochChain> {
+        self.read_finality(BlockSelector::Latest)?;
+        let epochs = self.fetch_epochs(u64::MAX)?;
+        Ok(epochs.check_checkpoint_reached().map(|()| epochs)?)
+    }
+
     /// Returns the known epochs, extended by the source's proofs if they end below `epoch` or the checkpoint.
-    fn fetch_epochs(&self, epoch: u64) -> Result<EpochChain> {
+    pub fn fetch_epochs(&self, epoch: u64) -> Result<EpochChain> {
         let mut epochs = self.get_epochs();
         while let Err(VerifyError::UnknownEpoch { latest_epoch, .. }) =
             epochs.check_checkpoint_reached().and(epochs.find_committee(epoch).map(drop))

@@ -23,5 +23,5 @@ pub use error::EpochError;
 pub use limits::EpochLimits;
 pub use proposal::{EpochProposal, KeySignature, SignedProposal};
 pub use readiness::{MAX_READINESS_AGE_US, Readiness, check_readiness};
-pub use skip_links::Ancestry;
+pub use skip_links::{Ancestry, HeaderPath};
 pub use state::EpochState;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::EpochChain;
-use crate::{FORMAT_1, FinalityProof, Hash, Header};
+use crate::{FORMAT_1, FinalityProof, Hash, Header, VerifyError};
 
 /// Only headers at multiples of this height, and their parents, have a `skip_hash`.
 const SKIP_INTERVAL: u64 = 16;
@@ -53,6 +53,55 @@ fn get_link(header: &Header) -> Option<Hash> {
     }
 }
 
+/// A header, and later ones that each name the one before by `parent_hash` or `skip_hash`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderPath {
+    pub header: Header,
+    #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_LINK_HEADERS, _>")]
+    pub descendants: Vec<Header>,
+}
+
+impl HeaderPath {
+    /// Follows the links from `last_header` down to `height`, or until the path is full.
+    pub fn collect<E>(
+        height: u64,
+        last_header: Header,
+        read_header: impl Fn(u64) -> Result<Header, E>,
+    ) -> Result<Self, E> {
+        let mut path = Self { header: last_header, descendants: Vec::new() };
+        while path.header.height > height && !path.is_full() {
+            let header = path.header;
+            let skip_height =
+                header.skip_hash.and(find_skip_height(header.height)).filter(|it| *it >= height);
+            path.descendants.push(header);
+            path.header = read_header(skip_height.unwrap_or(header.height - 1))?;
+        }
+        path.descendants.reverse();
+        Ok(path)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.descendants.len() == MAX_LINK_HEADERS
+    }
+
+    pub fn get_last_header(&self) -> &Header {
+        self.descendants.last().unwrap_or(&self.header)
+    }
+
+    /// If this holds and the last header is final, all are.
+    pub fn check_links(&self) -> Result<(), VerifyError> {
+        for (ancestor, header) in
+            std::iter::once(&self.header).chain(&self.descendants).zip(&self.descendants)
+        {
+            let hash = ancestor.compute_hash();
+            if header.parent_hash != hash && header.skip_hash != Some(hash) {
+                return Err(VerifyError::BrokenChain { height: header.height, field: "parent_hash" });
+            }
+        }
+        Ok(())
+    }
+}
+
 impl EpochChain {
     /// Returns a proof of the header at `height` whose certificate is that of its epoch's boundary.
     pub fn link_to_boundary(
@@ -62,17 +111,10 @@ impl EpochChain {
     ) -> Result<FinalityProof, String> {
         let proof = self.get_proof(self.find_epoch(height));
         let proof = proof.ok_or_else(|| format!("the epoch of height {height} has no known boundary"))?;
-        let (mut header, mut descendants) = (proof.boundary, Vec::new());
-        while header.height > height {
-            if descendants.len() == MAX_LINK_HEADERS {
-                return Err(format!("height {height} lies too far below the first block with a skip link"));
-            }
-            let skip_height =
-                header.skip_hash.and(find_skip_height(header.height)).filter(|it| *it >= height);
-            descendants.push(header);
-            header = read_header(skip_height.unwrap_or(header.height - 1))?;
+        let HeaderPath { header, descendants } = HeaderPath::collect(height, proof.boundary, read_header)?;
+        if header.height > height {
+            return Err(format!("height {height} lies too far below the first block with a skip link"));
         }
-        descendants.reverse();
         Ok(FinalityProof { header, descendants, certificate: Some(proof.certificate.clone()) })
     }
 }

@@ -131,6 +131,19 @@ public final class Client implements AutoCloseable {
         return dispatcher.runCallAsync(new Call<>(createRequest("read_head"), Header::readHeader));
     }
 
+    /**
+     * Returns a receipt that the latest verifiers have signed, or {@code receipt} if it is still valid. It needs a gateway.
+     *
+     * @throws AttestlogException.Verification if the receipt is not in the log
+     */
+    public byte[] renewReceipt(byte[] receipt) throws InterruptedException {
+        return dispatcher.runCall(createRenewal(receipt));
+    }
+
+    public CompletableFuture<byte[]> renewReceiptAsync(byte[] receipt) {
+        return dispatcher.runCallAsync(createRenewal(receipt));
+    }
+
     /** Follows the log from {@link Cursor#atPosition}, or from the cursor of an earlier batch. */
     public LogFollower followLog(Cursor cursor) {
         return new LogFollower(this, cursor);
@@ -175,6 +188,10 @@ public final class Client implements AutoCloseable {
     private Call<List<Outcome>> createIdLookup(List<UUID> ids) {
         RequestWriter request = createRequest("look_up_outcomes");
         return new Call<>(request.writeList(ids, (writer, id) -> writer.writeByte(0).writeUuid(id)), Outcome::readOutcomes);
+    }
+
+    private Call<byte[]> createRenewal(byte[] receipt) {
+        return new Call<>(createRequest("renew_receipt").writeBytes(receipt), ResponseReader::readBytes);
     }
 
     private Call<Optional<Account>> createAccountRead(long accountId) {

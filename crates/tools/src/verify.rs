@@ -1,7 +1,5 @@
 //! `attestlog verify`: checks one proof offline, with the genesis file and the epoch proofs that the document holds.
 
-mod document;
-
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -12,9 +10,10 @@ use attestlog_consensus::Evidence;
 use attestlog_types::epoch::{EpochChain, EpochProof, SignedClaim};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::statement::Statement;
+use attestlog_types::stored_proof::{InclusionProof, StoredProof};
 use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{LoggedEntry, MAX_REPLY_BYTES};
-use attestlog_types::{AccountState, FinalityProof, Hash, Header, RangeReceipt, VerifyError, get_view_epoch};
+use attestlog_types::{AccountState, Hash, Header, RangeReceipt, VerifyError, get_view_epoch};
 use borsh::BorshDeserialize;
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
@@ -22,9 +21,7 @@ use serde_json::{Value, json};
 use crate::backend::{KeyArguments, describe_balance};
 use crate::connection::CheckpointArguments;
 use crate::output::OutputArguments;
-use document::Fields;
-
-const EPOCH_PROOFS_FIELD: &str = "epoch_proofs";
+use crate::proof_document::{EPOCH_PROOFS_FIELD, Fields};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -51,8 +48,8 @@ impl ProofKind {
 
     fn get_renewal_hint(self) -> &'static str {
         match self {
-            Self::Receipt => "renew it with `attestlog lookup ID --json`",
-            Self::Balance => "request a new balance proof",
+            Self::Receipt => "renew it with `attestlog renew receipt`",
+            Self::Balance => "renew it with `attestlog renew balance`",
             Self::Statement => "request a new statement",
             Self::Evidence => "whoever holds the retired keys could have forged it",
         }
@@ -155,10 +152,9 @@ fn verify_proof(
     let field = kind.get_proof_field();
     let bytes = const_hex::decode(digits).with_context(|| format!("the {field} is not hexadecimal"))?;
     let mut facts = match kind {
-        ProofKind::Receipt => verify_receipt(epochs, &decode_proof(&bytes, field)?)?,
+        ProofKind::Receipt => describe_receipt(&verify_stored(epochs, &bytes, field)?)?,
         ProofKind::Balance => {
-            let proof: BalanceProof = decode_proof(&bytes, field)?;
-            verify_finality(epochs, &proof.finality)?;
+            let proof: BalanceProof = verify_stored(epochs, &bytes, field)?;
             let terms_digits = document.as_mut().and_then(|document| document.take_field("terms_proof"));
             verify_balance(&proof, terms_digits.map(|text| serde_json::from_str(text.get())).transpose()?)?
         }
@@ -191,9 +187,10 @@ fn verify_proof(
     Ok(facts)
 }
 
-fn verify_finality(epochs: &EpochChain, proof: &FinalityProof) -> Result<()> {
-    epochs.check_stored_finality_epoch(proof).map_err(add_hint)?;
-    Ok(epochs.verify_anchored_finality(proof)?)
+fn verify_stored<T: InclusionProof>(epochs: &EpochChain, bytes: &[u8], field: &str) -> Result<T> {
+    let stored = StoredProof::<T>::decode(bytes).with_context(|| format!("the {field} is malformed"))?;
+    stored.verify(epochs).map_err(add_hint)?;
+    Ok(stored.proof)
 }
 
 fn add_hint(error: VerifyError) -> anyhow::Error {
@@ -229,9 +226,7 @@ fn verify_balance(proof: &BalanceProof, terms_proof: Option<Hex>) -> Result<Valu
     Ok(facts)
 }
 
-fn verify_receipt(epochs: &EpochChain, receipt: &RangeReceipt) -> Result<Value> {
-    receipt.check_inclusion()?;
-    verify_finality(epochs, &receipt.finality)?;
+fn describe_receipt(receipt: &RangeReceipt) -> Result<Value> {
     let [entry] = receipt.entries[..] else {
         bail!("the receipt holds {} entries, expected 1", receipt.entries.len())
     };
@@ -275,7 +270,7 @@ mod tests {
     use attestlog_types::statement::{Claim, Fact};
     use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
     use attestlog_types::wire::encode_frame;
-    use attestlog_types::{Account, AccountKind, Operation, Phase, TransferId, Vote};
+    use attestlog_types::{Account, AccountKind, FinalityProof, Operation, Phase, TransferId, Vote};
 
     use super::*;
 

@@ -4,8 +4,11 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
+use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
+
+pub const EPOCH_PROOFS_FIELD: &str = "epoch_proofs";
 
 /// The fields of a JSON object, each with the text that a reader sees.
 pub struct Fields(Vec<(String, Box<RawValue>)>);
@@ -36,6 +39,14 @@ impl Fields {
         self.has_field(name).then(|| self.take_string(name)).transpose()
     }
 
+    /// Removes the field `name`, and appends it with `value` if there is one.
+    pub fn replace_field(&mut self, name: &str, value: Option<&impl Serialize>) -> Result<()> {
+        self.take_field(name);
+        self.0
+            .extend(value.map(serde_json::value::to_raw_value).transpose()?.map(|text| (name.into(), text)));
+        Ok(())
+    }
+
     /// Fails unless each field is in `facts`, with the same spelling of its value.
     pub fn check_against(&self, facts: &Map<String, Value>) -> Result<()> {
         for (name, claim) in &self.0 {
@@ -45,6 +56,12 @@ impl Fields {
             ensure!(claim.get() == fact, "the field {name} is {claim}, but the proof gives {fact}");
         }
         Ok(())
+    }
+}
+
+impl Serialize for Fields {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, text)| (name, text)))
     }
 }
 

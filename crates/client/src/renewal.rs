@@ -1,0 +1,31 @@
+//! Renews one encoded receipt, through any source of renewals.
+
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::renewal::RenewedHeader;
+use attestlog_types::stored_proof::StoredProof;
+use attestlog_types::{RangeReceipt, VerifyError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RenewalError<E> {
+    #[error("the receipt is malformed: {0}")]
+    Malformed(std::io::Error),
+    #[error("the receipt is invalid: {0}")]
+    Invalid(VerifyError),
+    #[error(transparent)]
+    Source(E),
+}
+
+/// Returns `receipt` if it is valid under `epochs`, and otherwise its renewed form. `renew_header` takes a height and
+/// returns a verified renewal, as [`Reader::renew_header`](crate::Reader::renew_header) does.
+pub async fn renew_receipt<E, F: Future<Output = Result<RenewedHeader, E>>>(
+    epochs: &EpochChain,
+    receipt: &[u8],
+    renew_header: impl FnOnce(u64) -> F,
+) -> Result<Vec<u8>, RenewalError<E>> {
+    let stored = StoredProof::<RangeReceipt>::decode(receipt).map_err(RenewalError::Malformed)?;
+    if !stored.needs_renewal(epochs).map_err(RenewalError::Invalid)? {
+        return Ok(receipt.to_vec());
+    }
+    let renewed = renew_header(stored.get_height()).await.map_err(RenewalError::Source)?;
+    Ok(stored.replace_finality(renewed.into()).map_err(RenewalError::Invalid)?.encode())
+}
