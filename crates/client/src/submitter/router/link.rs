@@ -7,8 +7,10 @@ use tokio::time::Instant;
 
 use super::RequestId;
 
-/// The most weight that a sequencer is entrusted with, whatever credit it grants. An honest one grants less.
+/// The most weight that a sequencer is entrusted with, whatever credit it grants. It holds 5 s of the promised load.
 const MAX_UNANSWERED_WEIGHT: usize = 1 << 17;
+/// Old copies hold at most one in this many parts of the credit. A stall would leave newer envelopes behind them.
+const OLD_COPY_DIVISOR: usize = 4;
 /// The shortest of this many pings counts, because a busy process delays some.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 /// How long a sequencer that has failed an envelope is avoided. Each further failure multiplies it.
@@ -31,6 +33,11 @@ pub(super) struct Link {
     pub uncopied: BTreeMap<RequestId, Instant>,
     /// The copies that wait for credit.
     pub copies: BTreeSet<RequestId>,
+    /// The envelopes before it are old: they were late before this connection opened, or have missed their bound.
+    pub first_recent_id: RequestId,
+    /// The unanswered requests that were old when they were sent, and their weight.
+    old_requests: BTreeSet<RequestId>,
+    old_weight: usize,
     round_trips: VecDeque<Duration>,
 }
 
@@ -48,13 +55,17 @@ impl Link {
         self.is_connected && (self.unanswered.is_empty() || weight <= self.get_available_weight())
     }
 
-    /// Returns the oldest copy from `first_recent_id` on, or else the oldest of all.
-    pub fn find_next_copy(&self, first_recent_id: RequestId) -> Option<RequestId> {
-        self.copies.range(first_recent_id..).next().or(self.copies.first()).copied()
+    /// Returns the first recent copy, or else the first old one.
+    pub fn find_next_copy(&self) -> Option<RequestId> {
+        let has_room =
+            OLD_COPY_DIVISOR * self.old_weight <= self.unanswered_weight + self.get_available_weight();
+        self.copies.range(self.first_recent_id..).next().or(self.copies.first().filter(|_| has_room)).copied()
     }
 
-    pub fn is_holding(&self, request_id: RequestId) -> bool {
-        self.unanswered.contains_key(&request_id)
+    pub fn queue_copy(&mut self, request_id: RequestId) {
+        if self.is_connected && !self.unanswered.contains_key(&request_id) {
+            self.copies.insert(request_id);
+        }
     }
 
     pub fn holds_late_envelope(&self, timeout: Duration, now: Instant) -> bool {
@@ -65,11 +76,19 @@ impl Link {
         self.unanswered.insert(request_id, (weight, send_time));
         self.unanswered_weight += weight;
         self.sent_weight += weight as u64;
+        if request_id < self.first_recent_id && self.old_requests.insert(request_id) {
+            self.old_weight += weight;
+        }
     }
 
     /// Returns false if the sequencer did not hold the envelope.
     pub fn record_answer(&mut self, request_id: RequestId) -> bool {
-        self.unanswered.remove(&request_id).inspect(|(weight, _)| self.unanswered_weight -= weight).is_some()
+        let Some((weight, _)) = self.unanswered.remove(&request_id) else { return false };
+        self.unanswered_weight -= weight;
+        if self.old_requests.remove(&request_id) {
+            self.old_weight -= weight;
+        }
+        true
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {

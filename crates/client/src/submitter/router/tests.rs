@@ -19,7 +19,7 @@ impl Client {
         let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO, id_window);
         for index in 0..4 {
             router.handle_credit(index, (envelope_count * WEIGHT) as u64);
-            router.handle_accepting(index, true);
+            router.handle_accepting(index, true, Instant::now());
         }
         Self { router, now: Instant::now(), next_request_id: 0 }
     }
@@ -31,6 +31,7 @@ impl Client {
         let (index, _) = self.router.select_sequencer(demand, self.now)?;
         self.router.add_envelope(self.next_request_id, WEIGHT, self.now);
         self.router.record_first_send(index, self.next_request_id);
+        self.router.record_backlog_wait(self.next_request_id, demand.waiting_since, self.now);
         self.next_request_id += 1;
         Some(index)
     }
@@ -90,6 +91,35 @@ fn late_envelopes_are_copied_once_to_each_other_sequencer_within_its_credit() {
 }
 
 #[test]
+fn end_of_a_backlog_is_copied_at_once_only_if_it_waited_through_a_stall() {
+    for (has_stall, wait_ms, expected_count) in [(true, 600, 3), (true, 400, 0), (false, 600, 0)] {
+        let mut client = Client::connect(10);
+        client.send_envelopes(usize::from(has_stall));
+        client.advance_time(600 * MS);
+        client.send_envelope(wait_ms * MS);
+        assert_eq!(client.advance_time(MS), [], "new operations may still need the credit");
+        client.router.copy_delayed_envelopes();
+        assert_eq!(client.advance_time(MS).len(), expected_count);
+    }
+}
+
+#[test]
+fn copies_from_before_a_connection_leave_most_of_its_credit_to_new_envelopes() {
+    let mut client = Client::connect(0);
+    client.router.handle_credit(0, (20 * WEIGHT) as u64);
+    (1..4).for_each(|index| client.router.handle_disconnect(index, client.now));
+    client.send_envelopes(20);
+    client.advance_time(600 * MS);
+    client.router.handle_credit(1, (10 * WEIGHT) as u64);
+    client.router.handle_accepting(1, true, client.now);
+    assert_eq!(client.advance_time(MS), [(1, 0), (1, 1), (1, 2)]);
+    assert_eq!(client.send_envelopes(100), [1; 7]);
+    client.deliver_receipt(1, 0);
+    client.router.handle_credit(1, (11 * WEIGHT) as u64);
+    assert_eq!(client.advance_time(MS), [(1, 3)], "old copies must not starve");
+}
+
+#[test]
 fn sequencer_is_avoided_only_if_a_copy_did_better() {
     for (copy_latency_ms, expected_index) in [(20, 1), (1_200, 0)] {
         let mut client = Client::connect(10);
@@ -121,7 +151,7 @@ fn closed_connection_moves_its_envelopes_without_restarting_their_timer() {
     client.router.handle_disconnect(0, client.now);
     assert_eq!(client.advance_time(Duration::ZERO), [(1, 0)]);
     assert_eq!(client.advance_time(100 * MS), [(2, 0), (3, 0)]);
-    client.router.handle_accepting(0, true);
+    client.router.handle_accepting(0, true, client.now);
     assert_eq!(client.advance_time(Duration::ZERO), [(0, 0)]);
 }
 
