@@ -5,6 +5,7 @@
 
 mod driver;
 mod epoch_exchange;
+mod execution_timer;
 mod frame;
 mod frame_policy;
 mod host;

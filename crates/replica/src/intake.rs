@@ -79,6 +79,8 @@ pub struct Intake {
     node: NodeIndex,
     limits: IntakeLimits,
     credits: Credits,
+    /// The lowest sum of the credits since all backlogged clients were last granted theirs.
+    announced_credit: usize,
     /// By hash, the envelopes of this sequencer's clients that lack an answer.
     open_envelopes: HashMap<Hash, OpenEnvelope>,
     queue: FairQueue,
@@ -110,6 +112,7 @@ impl Intake {
             node,
             limits,
             credits: Credits::new(limits),
+            announced_credit: 0,
             open_envelopes: HashMap::new(),
             queue: FairQueue::default(),
             own_stream: OwnStream::new(limits, session),
@@ -140,7 +143,7 @@ impl Intake {
     }
 
     fn get_total_credit(&self) -> usize {
-        IntakeLimits::get_total_credit(self.own_stream.get_window_size())
+        IntakeLimits::get_total_credit(self.own_stream.get_term_window())
     }
 
     pub fn add_client(&mut self, sink: Arc<dyn ClientSink>, token: TokenId) -> ClientId {
@@ -161,7 +164,7 @@ impl Intake {
         IntakeStatistics {
             queued_operations: self.queue.get_operation_count(),
             stream_weight: self.own_stream.get_weight(),
-            window_weight: self.own_stream.get_window_size(),
+            window_weight: self.own_stream.window.get_size(),
         }
     }
 
@@ -223,7 +226,7 @@ impl Intake {
             if builders.contains(&self.node) && !self.is_builder() {
                 self.streams.rewind_streams();
             }
-            self.own_stream.set_leading(builders.first() == Some(&self.node));
+            self.own_stream.is_leading = builders.first() == Some(&self.node);
             self.builders = builders;
             self.request_step();
         }
@@ -288,6 +291,24 @@ impl Intake {
         }
         self.record_tip_weights(&recent);
         self.recent_blocks.push_block(recent);
+    }
+
+    /// The executor has built or executed a block in `duration_us`.
+    pub fn record_execution_time(&mut self, block_weight: usize, duration_us: u64) {
+        self.own_stream.window.record_execution_time(block_weight, duration_us);
+        self.announce_larger_credit();
+    }
+
+    /// Receipts would bring it too late: a stalled stream gets none until the end of the honest term.
+    fn announce_larger_credit(&mut self) {
+        let total_credit = self.get_total_credit();
+        self.announced_credit = self.announced_credit.min(total_credit);
+        if total_credit > self.announced_credit * 9 / 8 {
+            self.announced_credit = total_credit;
+            for client in self.credits.list_backlogged_clients() {
+                self.list_answers(client);
+            }
+        }
     }
 
     pub(crate) fn record_finality(&mut self, block: Arc<Block>, proof: FinalityProof) {

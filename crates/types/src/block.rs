@@ -205,6 +205,11 @@ impl Block {
         self.header.height
     }
 
+    /// Returns the sum of `Envelope::get_weight`, without the attachments.
+    pub fn get_weight(&self) -> usize {
+        crate::ENVELOPE_WEIGHT * self.get_body().get_envelopes().len() + self.get_results().len()
+    }
+
     #[inline]
     pub fn get_body(&self) -> &BlockBody {
         &self.body

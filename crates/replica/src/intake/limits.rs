@@ -19,8 +19,11 @@ pub(super) const MAX_TARGET_LATENCY_US: u64 = 300_000;
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
-/// No overload holds a batch this long. A leader that was held back has the largest window for as long.
-pub(super) const STALL_US: u64 = 1_000_000;
+/// A stalled origin collects at most what it executes in this time, which is half of a short term.
+pub(super) const BACKLOG_EXECUTION_US: u64 = 200_000;
+/// A batch that has spent this long in its origin's terms has outlasted a short one. The cluster is then slow, and a
+/// larger backlog would only cause copies.
+pub(super) const MAX_OWN_DELAY_US: u64 = 700_000;
 /// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
@@ -72,9 +75,14 @@ impl IntakeLimits {
         8 * self.get_max_window().max(MAX_ENVELOPE_WEIGHT)
     }
 
+    /// With the queue, it holds 5 s of the promised load in the larger envelopes of a stall.
+    pub(super) fn get_max_stream_weight(&self) -> usize {
+        8 * self.get_initial_window()
+    }
+
     /// An origin appends while its window has any room, so the last envelope can exceed it.
     pub(super) fn get_max_received_weight(&self) -> usize {
-        self.get_max_window() + MAX_ENVELOPE_WEIGHT
+        self.get_max_stream_weight() + MAX_ENVELOPE_WEIGHT
     }
 
     /// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000, and the default block has 32,768

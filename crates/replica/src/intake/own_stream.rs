@@ -6,7 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, MAX_TARGET_LATENCY_US, REPAIR_INTERVAL_US, STALL_US};
+use super::limits::{IntakeLimits, MAX_LAG_US, MAX_OWN_DELAY_US, REPAIR_INTERVAL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -18,8 +18,9 @@ struct OpenBatch {
     /// The weight of the stream with this batch.
     stream_weight: usize,
     append_us: u64,
-    /// `OwnStream::final_weight` at that time.
+    /// `OwnStream::final_weight` and `OwnStream::led_us` at that time.
     final_weight: u64,
+    led_us: u64,
 }
 
 #[derive(Default)]
@@ -40,14 +41,11 @@ pub(super) struct OwnStream {
     pub window: Window,
     /// The weight of all final blocks so far.
     final_weight: u64,
-    sequencer_count: usize,
-    is_leading: bool,
-    /// The time of the first step of this sequencer's current term.
-    term_start_us: Option<u64>,
-    /// Whether that term has the largest window, because it began with a lag.
-    pub is_clearing_backlog: bool,
-    /// Whether the last own term that was long enough left batches open that preceded it.
-    is_cluster_slow: bool,
+    /// How long other leaders had held the oldest batch back at the last step.
+    held_us: u64,
+    pub is_leading: bool,
+    /// The sum of this sequencer's terms so far.
+    led_us: u64,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
     pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
@@ -63,11 +61,9 @@ impl OwnStream {
             weight: 0,
             window: Window::new(limits),
             final_weight: 0,
-            sequencer_count: 1,
+            held_us: 0,
             is_leading: false,
-            term_start_us: None,
-            is_clearing_backlog: false,
-            is_cluster_slow: false,
+            led_us: 0,
             deficit_us: 0,
             recipients: BTreeMap::new(),
         }
@@ -77,22 +73,19 @@ impl OwnStream {
         self.weight
     }
 
-    pub fn set_leading(&mut self, is_leading: bool) {
-        (self.is_leading, self.term_start_us) = (is_leading, self.term_start_us.filter(|_| is_leading));
-        self.is_clearing_backlog &= is_leading;
-    }
-
-    /// After liars' terms, one short term must clear the clients' backlog, and the window would take too long to grow.
-    pub fn get_window_size(&self) -> usize {
-        if self.is_clearing_backlog { self.limits.get_max_window() } else { self.window.size }
+    pub fn get_term_window(&self) -> usize {
+        self.window.get_term_size(self.held_us)
     }
 
     pub fn get_room(&self) -> usize {
-        self.get_window_size().saturating_sub(self.weight)
+        // Until the own term, a backlog waits in the queue, where it costs the other sequencers nothing.
+        let size = if self.is_leading { self.get_term_window() } else { self.window.get_size() };
+        size.saturating_sub(self.weight)
     }
 
     /// `has_queue` says whether envelopes waited for the stream during `elapsed_us`.
-    pub fn update_deficit(&mut self, elapsed_us: u64, has_queue: bool) {
+    pub fn advance_time(&mut self, elapsed_us: u64, has_queue: bool) {
+        self.led_us += u64::from(self.is_leading) * elapsed_us;
         self.deficit_us = if has_queue && self.get_room() == 0 {
             (self.deficit_us + elapsed_us).min(2 * MAX_LAG_US)
         } else {
@@ -120,6 +113,7 @@ impl OwnStream {
             stream_weight,
             append_us: now_us,
             final_weight: self.final_weight,
+            led_us: self.led_us,
         });
     }
 
@@ -130,20 +124,8 @@ impl OwnStream {
         })
     }
 
-    pub fn record_final_block(&mut self, weight: usize, sequencer_count: usize) {
+    pub fn record_final_block(&mut self, weight: usize) {
         self.final_weight += weight as u64;
-        self.sequencer_count = sequencer_count;
-    }
-
-    /// Returns whether the stream has a lag that the load on the cluster does not explain.
-    fn is_held_back(&self, now_us: u64, block_interval_us: u64) -> bool {
-        let Some(oldest) = self.batches.front().filter(|_| self.deficit_us >= MAX_LAG_US) else {
-            return false;
-        };
-        let wait_us = (now_us - oldest.append_us).max(REPAIR_INTERVAL_US);
-        let weight_per_second = (self.final_weight - oldest.final_weight) * 1_000_000 / wait_us;
-        weight_per_second < 2 * self.limits.get_promised_weight_per_second()
-            || wait_us >= STALL_US + block_interval_us
     }
 
     /// Drops the leading batches without an open envelope.
@@ -151,16 +133,8 @@ impl OwnStream {
         &mut self,
         is_open: impl Fn(&Arc<HashedEnvelope>) -> bool,
         is_included: impl Fn(&Hash) -> bool,
-        (now_us, block_interval_us): (u64, u64),
+        now_us: u64,
     ) {
-        if self.is_leading && self.term_start_us.is_none() {
-            // In a cluster that lags by itself, the largest window would only cause copies and more lag.
-            let has_capacity = !self.is_cluster_slow && self.window.size >= self.limits.get_initial_window();
-            self.is_clearing_backlog = has_capacity && self.is_held_back(now_us, block_interval_us);
-        }
-        let term_start_us = if self.is_leading { *self.term_start_us.get_or_insert(now_us) } else { now_us };
-        // The only remaining sequencer leads without an end.
-        self.is_clearing_backlog &= now_us < term_start_us + STALL_US;
         while let Some(batch) = self.batches.front_mut() {
             let remaining = &batch.envelopes[batch.first_open_index..];
             batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();
@@ -169,13 +143,11 @@ impl OwnStream {
             }
             // A refusal takes no block, so its latency says nothing about the capacity.
             if is_included(&batch.envelopes[0].hash) {
-                let OpenBatch { weight, stream_weight, append_us, final_weight, .. } = *batch;
+                let OpenBatch { weight, stream_weight, append_us, final_weight, led_us, .. } = *batch;
                 let final_weight = (self.final_weight - final_weight) as usize;
-                let equal_share = final_weight / self.sequencer_count;
-                let (latency_us, own_term_us) = (now_us - append_us, now_us - append_us.max(term_start_us));
-                let sample =
-                    Sample { weight, stream_weight, final_weight, equal_share, latency_us, own_term_us };
-                self.window.record_sample(sample, block_interval_us);
+                let (latency_us, own_term_us) = (now_us - append_us, self.led_us - led_us);
+                let sample = Sample { weight, stream_weight, final_weight, latency_us, own_term_us };
+                self.window.record_sample(sample);
             }
             let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
             self.deficit_us = self.deficit_us.saturating_sub(repaid_us);
@@ -183,10 +155,8 @@ impl OwnStream {
             self.first_open_number += 1;
             self.batches.pop_front();
         }
-        if self.is_leading {
-            self.is_cluster_slow |= now_us >= term_start_us + MAX_TARGET_LATENCY_US;
-            self.is_cluster_slow &= self.batches.front().is_some_and(|batch| batch.append_us < term_start_us);
-        }
+        let held_batch = self.batches.front().filter(|batch| self.led_us - batch.led_us < MAX_OWN_DELAY_US);
+        self.held_us = held_batch.map_or(0, |batch| now_us - batch.append_us);
     }
 
     fn create_update(&self, number: u64) -> Option<StreamMessage> {

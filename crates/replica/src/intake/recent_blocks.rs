@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use attestlog_types::wire::{ServerMessage, encode_frame};
-use attestlog_types::{Block, ENVELOPE_WEIGHT, Hash};
+use attestlog_types::{Block, Hash};
 use bytes::Bytes;
 
 /// A copy of an envelope arrives within this time of the first. A later one is refused as logged, and looked up.
@@ -37,7 +37,7 @@ impl RecentBlock {
     }
 
     pub(super) fn get_weight(&self) -> usize {
-        ENVELOPE_WEIGHT * self.hashes.len() + self.block.get_results().len()
+        self.block.get_weight()
     }
 
     pub(super) fn encode_receipt(&self, envelope_index: usize, request_id: u64) -> Bytes {

@@ -87,20 +87,14 @@ impl Intake {
         }
     }
 
-    fn close_batches(&mut self, block_interval_us: u64) {
+    fn close_batches(&mut self) {
         // An envelope that was refused can be admitted again, and then waits for a batch of its own.
         let is_open = |hashed: &Arc<HashedEnvelope>| {
             self.open_envelopes.get(&hashed.hash).is_some_and(|open| Arc::ptr_eq(&open.hashed, hashed))
         };
         let is_included = |hash: &_| self.recent_blocks.contains_envelope(hash);
-        let was_clearing_backlog = self.own_stream.is_clearing_backlog;
-        self.own_stream.close_batches(is_open, is_included, (self.now_us, block_interval_us));
-        // The first receipts would bring the larger credits only halfway through the term.
-        if self.own_stream.is_clearing_backlog && !was_clearing_backlog {
-            for client in self.credits.list_backlogged_clients() {
-                self.list_answers(client);
-            }
-        }
+        self.own_stream.close_batches(is_open, is_included, self.now_us);
+        self.announce_larger_credit();
     }
 
     fn has_next_batch(&self) -> bool {
@@ -152,13 +146,16 @@ impl Replica {
         let final_blocks = mem::take(&mut self.intake.lock().final_blocks);
         let old_blocks: Vec<_> =
             final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof, now_us)).collect();
-        let block_interval_us = u64::from(self.get_committee().block_interval_ms.unwrap_or(0)) * 1000;
+        let committee = self.get_committee();
         let mut intake = self.intake.lock();
         let elapsed_us = now_us.saturating_sub(mem::replace(&mut intake.now_us, now_us));
         intake.timed_block.iter_mut().for_each(|(_, start_us)| *start_us = start_us.or(Some(now_us)));
         let has_queue = !intake.queue.is_empty();
-        intake.own_stream.update_deficit(elapsed_us, has_queue);
-        intake.close_batches(block_interval_us);
+        intake.own_stream.advance_time(elapsed_us, has_queue);
+        intake.own_stream.window.block_interval_us =
+            u64::from(committee.block_interval_ms.unwrap_or(0)) * 1000;
+        intake.own_stream.window.sequencer_count = committee.get_sequencers().count();
+        intake.close_batches();
         let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
         drop(intake);
         replies.into_iter().for_each(|reply| reply.send_frames(&self.trace_hook));
@@ -175,9 +172,8 @@ impl Replica {
         let known = known.filter(|recent| recent.get_block().get_hash() == block.get_hash());
         let recent = known.unwrap_or_else(|| RecentBlock::new(block.clone(), None));
         let _ = recent.finality_frame.set(encode_frame(&ServerMessage::Finality(Box::new(proof))));
-        let sequencer_count = self.get_committee().get_sequencers().count();
         let mut intake = self.intake.lock();
-        intake.own_stream.record_final_block(recent.get_weight(), sequencer_count);
+        intake.own_stream.record_final_block(recent.get_weight());
         intake.time_final_block(&block, now_us);
         for (envelope_index, hash) in recent.hashes.iter().enumerate() {
             intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });

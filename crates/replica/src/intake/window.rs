@@ -1,10 +1,12 @@
 //! How much of its own stream a sequencer may have in flight. See `journal/intake-credits.md`.
 //!
 //! The window holds what the cluster finalizes of the stream in the target latency, or an equal share of all streams if
-//! that is more. Light traffic says nothing about that, and leaves it unchanged. Only this sequencer's own terms shrink
-//! it, because a liar can delay anything in its.
+//! that is more. Only a full window shows that rate, so until then the speed of execution stands for it. Only this
+//! sequencer's own terms shrink it, because a liar can delay anything in its.
 
-use super::limits::{IntakeLimits, MAX_TARGET_LATENCY_US, TARGET_LATENCY_US};
+use super::limits::{
+    BACKLOG_EXECUTION_US, IntakeLimits, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US, TARGET_LATENCY_US,
+};
 
 /// For each small block. A mean would follow the load, and a higher target would then add to it.
 const BLOCK_LATENCY_RISE_US: u64 = 100;
@@ -16,8 +18,6 @@ pub(super) struct Sample {
     pub stream_weight: usize,
     /// What all streams had finalized during `latency_us`.
     pub final_weight: usize,
-    /// `final_weight` divided by the number of sequencers.
-    pub equal_share: usize,
     pub latency_us: u64,
     /// The part of `latency_us` in which this sequencer led.
     pub own_term_us: u64,
@@ -25,14 +25,68 @@ pub(super) struct Sample {
 
 pub(super) struct Window {
     limits: IntakeLimits,
-    pub size: usize,
+    pub sequencer_count: usize,
+    pub block_interval_us: u64,
+    /// The size that the samples suggest.
+    size: usize,
+    /// Whether a sample has shrunk the window, and the traffic has not been light and fast since.
+    is_congested: bool,
+    /// Decaying sums over the last blocks that this sequencer built or executed.
+    executed_weight: f64,
+    execution_time_us: f64,
     /// The lowest recent time from building a block to its finality. It shows the distance between the sites.
     block_latency_us: u64,
 }
 
 impl Window {
     pub fn new(limits: IntakeLimits) -> Self {
-        Self { limits, size: limits.get_initial_window(), block_latency_us: MAX_TARGET_LATENCY_US / 5 }
+        Self {
+            limits,
+            sequencer_count: 1,
+            block_interval_us: 0,
+            size: limits.get_initial_window(),
+            is_congested: false,
+            executed_weight: 0.0,
+            execution_time_us: 0.0,
+            block_latency_us: MAX_TARGET_LATENCY_US / 5,
+        }
+    }
+
+    /// Returns the weight that this sequencer executes in `duration_us`.
+    fn get_capacity(&self, duration_us: u64) -> usize {
+        (self.executed_weight * duration_us as f64 / self.execution_time_us.max(1.0)) as usize
+    }
+
+    pub fn get_size(&self) -> usize {
+        if self.is_congested {
+            return self.size;
+        }
+        let equal_share = self.get_capacity(self.get_target_us()) / self.sequencer_count;
+        equal_share.clamp(self.size, self.limits.get_max_window())
+    }
+
+    /// Returns the size for the next own term, if other leaders have held the stream for `wait_us`. Liars can leave that
+    /// term time for only one round, so the clients' backlog must be here when it starts.
+    pub fn get_term_size(&self, wait_us: u64) -> usize {
+        let size = self.get_size();
+        let backlog_weight = (size as u64 * wait_us / (PRIORITY_DELAY_US + self.block_interval_us)) as usize;
+        let max_size = self.get_capacity(BACKLOG_EXECUTION_US).min(self.limits.get_max_stream_weight());
+        backlog_weight.min(max_size).max(size)
+    }
+
+    fn get_target_us(&self) -> u64 {
+        // Across sites, an envelope's hops, the wait for a block and jitter take that long without any queue.
+        let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
+        target_us.max(2 * self.block_latency_us) + self.block_interval_us
+    }
+
+    /// A block counts by its weight, because the time of a small one is mostly a fixed cost.
+    pub fn record_execution_time(&mut self, block_weight: usize, duration_us: u64) {
+        let (weight, history_weight) = (block_weight as f64, self.limits.get_max_window() as f64);
+        let add_block =
+            |sum: f64, value: f64| sum * history_weight / (history_weight + weight) + weight * value;
+        self.executed_weight = add_block(self.executed_weight, weight);
+        self.execution_time_us = add_block(self.execution_time_us, duration_us as f64);
     }
 
     pub fn record_block_latency(&mut self, block_weight: usize, latency_us: u64) {
@@ -40,28 +94,28 @@ impl Window {
         self.block_latency_us = latency_us.min(self.block_latency_us + rise_us);
     }
 
-    pub fn record_sample(&mut self, sample: Sample, block_interval_us: u64) {
+    pub fn record_sample(&mut self, sample: Sample) {
+        let (size, target_us) = (self.get_size(), self.get_target_us());
+        if sample.stream_weight < self.size / 2 {
+            self.is_congested &= sample.latency_us > target_us;
+            return;
+        }
         // The latency can exceed the target without any queue. So the window keeps what the other streams leave unused
         // of the four smallest windows that even two cores carry.
         let (min_window, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
         let other_weight = sample.final_weight.saturating_sub(sample.stream_weight);
         let min_size = min_window + (3 * min_window).saturating_sub(other_weight);
-        // Across sites, an envelope's hops, the wait for a block and jitter take that long without any queue.
-        let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
-        let target_us = target_us.max(2 * self.block_latency_us) + block_interval_us;
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
-        let served_weight = sample.stream_weight.max(sample.equal_share) as u64;
+        let served_weight = sample.stream_weight.max(sample.final_weight / self.sequencer_count) as u64;
         let estimate_size = |latency_us: u64| {
             ((served_weight * target_us / latency_us.max(1)) as usize).clamp(min_size, max_size)
         };
         // A whole window of samples moves the size most of the way up, but half as far down, so that a pause costs little.
-        let scale_step = |distance: usize| (distance * sample.weight).div_ceil(self.size).min(distance);
-        if sample.stream_weight < self.size / 2 {
-            return;
-        }
-        if sample.own_term_us > target_us && estimate_size(sample.own_term_us) < self.size {
-            self.size -= scale_step((self.size - estimate_size(sample.own_term_us)) / 2);
+        let scale_step = |distance: usize| (distance * sample.weight).div_ceil(size).min(distance);
+        if sample.own_term_us > target_us && estimate_size(sample.own_term_us) < size {
+            self.size = size - scale_step((size - estimate_size(sample.own_term_us)) / 2);
+            self.is_congested = true;
         } else {
             self.size += scale_step(estimate_size(sample.latency_us).saturating_sub(self.size));
         }
@@ -74,63 +128,59 @@ mod tests {
 
     const LIMITS: IntakeLimits = IntakeLimits { block_operations: 32_768 };
 
+    fn create_window() -> Window {
+        Window { sequencer_count: 4, ..Window::new(LIMITS) }
+    }
+
     fn record_own_sample(window: &mut Window, weight: usize, stream_weight: usize, latency_us: u64) {
-        window.record_sample(
-            Sample {
-                weight,
-                stream_weight,
-                final_weight: 4 * stream_weight,
-                equal_share: 0,
-                latency_us,
-                own_term_us: latency_us,
-            },
-            0,
-        );
+        window.record_sample(Sample {
+            weight,
+            stream_weight,
+            final_weight: 4 * stream_weight,
+            latency_us,
+            own_term_us: latency_us,
+        });
     }
 
     /// Returns the size after a long overload of a cluster that finalizes `weight_per_second` of this stream.
     fn run_overload(window: &mut Window, idle_latency_us: u64, weight_per_second: u64) -> usize {
         (0..20_000).for_each(|_| window.record_block_latency(8, idle_latency_us));
         for _ in 0..2_000 {
-            let latency_us = idle_latency_us.max(window.size as u64 * 1_000_000 / weight_per_second);
-            record_own_sample(window, 1_000, window.size, latency_us);
+            let latency_us = idle_latency_us.max(window.get_size() as u64 * 1_000_000 / weight_per_second);
+            record_own_sample(window, 1_000, window.get_size(), latency_us);
         }
-        window.size
+        window.get_size()
     }
 
     #[test]
     fn other_leaders_cannot_shrink_it() {
-        let mut window = Window::new(LIMITS);
-        let size = window.size;
+        let mut window = create_window();
+        let size = window.get_size();
         for own_term_us in [0, 30_000].repeat(1000) {
-            window.record_sample(
-                Sample {
-                    weight: 1_000,
-                    stream_weight: size,
-                    final_weight: size,
-                    equal_share: 0,
-                    latency_us: 3_000_000,
-                    own_term_us,
-                },
-                0,
-            );
+            window.record_sample(Sample {
+                weight: 1_000,
+                stream_weight: size,
+                final_weight: size,
+                latency_us: 3_000_000,
+                own_term_us,
+            });
         }
-        assert_eq!(window.size, size);
+        assert_eq!(window.get_size(), size);
     }
 
     #[test]
     fn latency_of_distant_sites_does_not_shrink_it() {
-        let mut window = Window::new(LIMITS);
+        let mut window = create_window();
         for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(500) {
-            let stream_weight = window.size;
+            let stream_weight = window.get_size();
             record_own_sample(&mut window, 1_000, stream_weight, latency_us);
         }
-        assert_eq!(window.size, LIMITS.get_max_window());
+        assert_eq!(window.get_size(), LIMITS.get_max_window());
     }
 
     #[test]
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
-        let mut window = Window::new(LIMITS);
+        let mut window = create_window();
         for (idle_ms, rate, expected) in
             [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 98_304)]
         {
@@ -141,63 +191,78 @@ mod tests {
 
     #[test]
     fn small_window_keeps_an_equal_share_while_other_streams_raise_the_latency() {
-        let mut window = Window::new(LIMITS);
+        let mut window = create_window();
         window.record_block_latency(8, 20_000);
         for _ in 0..2_000 {
-            let (stream_weight, latency_us) = (window.size, 240_000);
+            let (stream_weight, latency_us) = (window.get_size(), 240_000);
             let sample = Sample {
                 weight: 1_000,
                 stream_weight,
                 final_weight: 200_000,
-                equal_share: 50_000,
                 latency_us,
                 own_term_us: latency_us,
             };
-            window.record_sample(sample, 0);
+            window.record_sample(sample);
         }
-        assert!(window.size.abs_diff(25_000) <= 500, "{}", window.size);
+        assert!(window.get_size().abs_diff(25_000) <= 500, "{}", window.get_size());
     }
 
     #[test]
     fn streams_share_four_smallest_windows_if_the_latency_always_exceeds_the_target() {
         for (stream_count, expected) in [(1, 24_576), (2, 12_288), (4, 6_144)] {
-            let mut window = Window::new(LIMITS);
+            let mut window = create_window();
             for _ in 0..2_000 {
-                let (stream_weight, latency_us) = (window.size, 400_000);
+                let (stream_weight, latency_us) = (window.get_size(), 400_000);
                 let final_weight = stream_count * stream_weight;
-                let equal_share = final_weight / 4;
                 let sample = Sample {
                     weight: 1_000,
                     stream_weight,
                     final_weight,
-                    equal_share,
                     latency_us,
                     own_term_us: latency_us,
                 };
-                window.record_sample(sample, 0);
+                window.record_sample(sample);
             }
-            assert!(window.size.abs_diff(expected) <= expected / 50, "{} of {stream_count}", window.size);
+            assert!(
+                window.get_size().abs_diff(expected) <= expected / 50,
+                "{} of {stream_count}",
+                window.get_size()
+            );
         }
     }
 
     #[test]
     fn slow_full_blocks_do_not_raise_the_target() {
-        let mut window = Window::new(LIMITS);
+        let mut window = create_window();
         window.record_block_latency(0, 12_000);
         for _ in 0..2_000 {
             window.record_block_latency(LIMITS.block_operations, 100_000);
-            let stream_weight = window.size;
+            let stream_weight = window.get_size();
             record_own_sample(&mut window, 1_000, stream_weight, 4 * stream_weight as u64);
         }
-        assert!(window.size.abs_diff(30_000) <= 600, "{}", window.size);
+        assert!(window.get_size().abs_diff(30_000) <= 600, "{}", window.get_size());
+    }
+
+    #[test]
+    fn speed_of_execution_sets_the_size_unless_the_cluster_is_congested() {
+        let mut window = create_window();
+        window.record_block_latency(8, 20_000);
+        window.record_execution_time(30_000, 15_000);
+        assert_eq!(window.get_size(), 60_000);
+        // The verifiers are slower than this sequencer.
+        let size = run_overload(&mut window, 20_000, 100_000);
+        window.record_execution_time(30_000, 15_000);
+        assert!(size.abs_diff(12_000) <= 240 && window.get_size() == size, "{size}");
+        record_own_sample(&mut window, 100, 1_000, 20_000);
+        assert_eq!(window.get_size(), 60_000);
     }
 
     #[test]
     fn light_traffic_changes_nothing_however_slowly_it_is_served() {
-        let mut window = Window::new(LIMITS);
+        let mut window = create_window();
         for latency_us in [20_000, 3_000_000].repeat(1000) {
             record_own_sample(&mut window, 100, 3_000, latency_us);
         }
-        assert_eq!(window.size, 32_768);
+        assert_eq!(window.get_size(), 32_768);
     }
 }

@@ -29,6 +29,9 @@ pub struct AttackArguments {
     /// More payments, and executors that work most of the time
     #[arg(long)]
     busy: bool,
+    /// Charge processor time, as on nodes of four cores at 25,000 transfers a second
+    #[arg(long, conflicts_with = "busy")]
+    costs: bool,
     /// The last faulty sequencer ends an epoch, which restarts the rotation
     #[arg(long)]
     epoch: bool,
@@ -56,6 +59,7 @@ pub fn run_attack(arguments: AttackArguments) -> Result<(), Violation> {
         changes_epoch: arguments.epoch,
         block_interval_ms: arguments.block_interval,
         is_busy: arguments.busy,
+        has_costs: arguments.costs,
         duration_us: arguments.seconds * SECOND,
         strategy: arguments.strategy,
     };

@@ -5,7 +5,7 @@ mod search;
 use attestlog_types::NodeIndex;
 
 pub use self::search::{Goal, search_attacks};
-use crate::{Behavior, MILLISECOND, SECOND, Setup, Simulation, Strategy, Usage, Violation};
+use crate::{Behavior, CostModel, MILLISECOND, SECOND, Setup, Simulation, Strategy, Usage, Violation};
 
 const VERIFIER_COUNT: NodeIndex = 7;
 const FAULTY_VERIFIER_COUNT: NodeIndex = 2;
@@ -27,6 +27,8 @@ pub struct Attack {
     pub has_sites: bool,
     /// Whether there are four times as many payments, and the executors work most of the time.
     pub is_busy: bool,
+    /// Whether work costs processor time, as on nodes of four cores at the promised load.
+    pub has_costs: bool,
     /// Whether the last faulty sequencer ends an epoch late in its term, so that the others lead again before the honest one.
     pub changes_epoch: bool,
     pub block_interval_ms: Option<u32>,
@@ -64,6 +66,12 @@ impl Attack {
         if self.is_busy {
             (setup.payment_interval_us, setup.max_execution_delay_us) = (12 * MILLISECOND, 10 * MILLISECOND);
             (setup.core.max_block_operations, setup.core.backlog_operations) = (200, 50);
+        }
+        if self.has_costs {
+            // Each submitter and each transfer stands for 100.
+            (setup.submitter_count, setup.payment_interval_us) = (4, 16 * MILLISECOND);
+            (setup.core.max_block_operations, setup.core.backlog_operations) = (327, 82);
+            setup.cost_model = Some(CostModel { core_count: 4, ..CostModel::new(100, 100) });
         }
         // A node's default limit doubles with a block interval.
         setup.core.max_block_operations *= if self.block_interval_ms.is_some() { 2 } else { 1 };

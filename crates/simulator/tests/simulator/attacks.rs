@@ -16,6 +16,7 @@ pub fn create_attack(faulty_sequencer_count: u16, strategy: &str) -> Attack {
         has_faulty_verifiers: faulty_sequencer_count > 1,
         has_sites: false,
         is_busy: false,
+        has_costs: false,
         changes_epoch: false,
         block_interval_ms: None,
         duration_us: 20 * SECOND,

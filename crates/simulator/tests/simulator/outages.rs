@@ -57,6 +57,18 @@ fn liars_that_keep_the_verifiers_busy_delay_no_payment_by_five_seconds() {
 }
 
 #[test]
+fn liars_that_leave_the_honest_term_full_blocks_to_finalize_delay_no_payment_by_five_seconds() {
+    let strategy = format!(
+        "{CENSORS} padding=continuous omits_bodies=yes proposal_targets=blocking_set reply_delay=never \
+        lock_delay=never credit_claim=unlimited false_reports=own vote_delay=never timeout_delay=never \
+        overdue_delay=never receipt_delay=never"
+    );
+    let attack = Attack { has_sites: true, has_costs: true, ..create_attack(3, &strategy) };
+    require_max_delay(attack, RESUME_TIMEOUT_US);
+    repeat_outages(attack.create_setup(), 6 * SECOND, check_payments);
+}
+
+#[test]
 fn standby_that_a_liar_keeps_behind_still_leads() {
     let mut setup = Setup::new(0, &[1; 4], 2);
     (setup.submitter_count, setup.max_execution_delay_us) = (1, 10 * MILLISECOND);

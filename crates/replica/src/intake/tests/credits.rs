@@ -71,9 +71,9 @@ fn reconnecting_exhausts_the_limit_of_the_own_token_only() {
 }
 
 #[test]
-fn lagging_origin_has_the_largest_window_and_grants_credit_at_the_start_of_its_term() {
-    for (wait_us, is_lagging, keeps_leading) in
-        [(300_000, false, false), (500_000, true, false), (500_000, true, true)]
+fn fast_execution_enlarges_the_window_and_the_credits_before_any_receipt() {
+    for (duration_us, expected_size) in
+        [(1_000, LIMITS.get_max_window()), (200_000, LIMITS.get_initial_window())]
     {
         let mut cluster = Cluster::new();
         cluster.set_leader(2);
@@ -82,19 +82,37 @@ fn lagging_origin_has_the_largest_window_and_grants_credit_at_the_start_of_its_t
             spend_credit(&mut cluster, &mut client);
             cluster.advance_time(2_000);
         }
-        cluster.advance_time(wait_us);
         assert!(client.get_unused_credit() < UNIT_WEIGHT);
-        let get_window_size = |cluster: &Cluster| cluster.lock_intake(1).own_stream.get_window_size();
-        let size = get_window_size(&cluster);
-        cluster.set_leader(1);
+        cluster.lock_intake(1).record_execution_time(LIMITS.block_operations, duration_us);
         cluster.advance_time(2_000);
-        assert_eq!(get_window_size(&cluster), if is_lagging { LIMITS.get_max_window() } else { size });
-        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, is_lagging);
-        if keeps_leading {
-            cluster.advance_time(1_000_000)
-        } else {
-            cluster.set_leader(2)
+        assert_eq!(cluster.lock_intake(1).get_statistics().window_weight, expected_size);
+        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, expected_size == LIMITS.get_max_window());
+    }
+}
+
+#[test]
+fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
+    let size = LIMITS.get_initial_window();
+    // In 200 ms, the first origin executes 2.5 windows, and the second 1.
+    for (execution_us, expected_size) in [(80_000, size * 5 / 2), (200_000, size)] {
+        let mut cluster = Cluster::new();
+        cluster.set_leader(2);
+        let mut client = cluster.connect_client(1, 0);
+        cluster.advance_time(2_000);
+        cluster.lock_intake(1).record_execution_time(size, execution_us);
+        for _ in 0..200 {
+            spend_credit(&mut cluster, &mut client);
+            cluster.advance_time(10_000);
         }
-        assert_eq!(get_window_size(&cluster), size);
+        let statistics = cluster.lock_intake(1).get_statistics();
+        assert!(statistics.stream_weight < statistics.window_weight + UNIT_WEIGHT, "{statistics:?}");
+        assert!(statistics.window_weight < 2 * size, "{statistics:?}");
+        cluster.set_leader(1);
+        (0..20).for_each(|_| cluster.advance_time(1_000));
+        let weight = cluster.lock_intake(1).get_statistics().stream_weight;
+        assert!(
+            (expected_size..expected_size + UNIT_WEIGHT).contains(&weight),
+            "{weight}, not {expected_size}"
+        );
     }
 }
