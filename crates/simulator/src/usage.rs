@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
-use attestlog_consensus::{CoreStatus, StallReason, StateSyncReason};
+use attestlog_consensus::{CoreStatus, Message};
 use attestlog_driver::PeerFrame;
 use attestlog_types::{Block, Hash, NodeIndex};
 
@@ -72,11 +72,18 @@ impl PendingExecutions {
     }
 }
 
+/// What an honest node that began without any block has been sent, each with its sender.
+#[derive(Default)]
+struct InitialDownload {
+    replies: BTreeSet<(ProcessIndex, SyncRequest)>,
+    heights: BTreeSet<(ProcessIndex, u64)>,
+}
+
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub peak: Usage,
-    /// For each honest node that downloads a state because it has no block, who has sent it which data.
-    initial_downloads: BTreeMap<NodeIndex, BTreeSet<(ProcessIndex, SyncRequest)>>,
+    /// Each ends when its node is ready.
+    initial_downloads: BTreeMap<NodeIndex, InitialDownload>,
     second: u64,
     /// Of `second`.
     usages: BTreeMap<ProcessIndex, Usage>,
@@ -108,11 +115,10 @@ impl World {
     }
 
     pub fn record_status(&mut self, node: NodeIndex, status: &CoreStatus) {
-        let is_behind = matches!(status.stall_reason, Some(StallReason::StateSync(StateSyncReason::Behind)));
-        if is_behind && status.final_height == 0 && !self.checker.is_byzantine(node) {
-            self.usage.initial_downloads.entry(node).or_default();
-        } else {
+        if status.ready || self.checker.is_byzantine(node) {
             self.usage.initial_downloads.remove(&node);
+        } else if status.final_height == 0 {
+            self.usage.initial_downloads.entry(node).or_default();
         }
     }
 
@@ -124,8 +130,12 @@ impl World {
         byte_count: usize,
     ) {
         let is_necessary = match (frame, self.usage.initial_downloads.get_mut(&to)) {
-            (PeerFrame::Sync(SyncMessage::Reply(request, reply)), Some(replies)) => {
-                !matches!(reply, SyncReply::Unavailable) && replies.insert((from, *request))
+            (PeerFrame::Sync(SyncMessage::Reply(request, reply)), Some(download)) => {
+                !matches!(reply, SyncReply::Unavailable) && download.replies.insert((from, *request))
+            }
+            (PeerFrame::Consensus(Message::FinalBlocks { blocks, .. }), Some(download)) => {
+                !blocks.is_empty()
+                    && blocks.iter().all(|block| download.heights.insert((from, block.get_height())))
             }
             _ => false,
         };
