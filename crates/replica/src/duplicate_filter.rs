@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use attestlog_storage::Cache;
+use attestlog_types::wire::MIN_RETURNED_OPERATIONS;
 use attestlog_types::{Hash, Operation, TransferId};
 
 use crate::HashedEnvelope;
 
-/// The duplicates of a smaller envelope cost less than signing it again.
-const MIN_ENVELOPE_OPERATIONS: usize = 64;
 /// An envelope is returned if at least one in this many of its ids is logged.
 const IDS_PER_DUPLICATE: usize = 8;
 /// Other envelopes cost only a sample of their ids. A prime avoids the period of a regular pattern.
@@ -34,7 +33,7 @@ impl DuplicateFilter {
         is_logged: impl Fn(TransferId) -> bool,
     ) -> Option<Vec<bool>> {
         let operations = hashed.envelope.get_operations();
-        if operations.len() < MIN_ENVELOPE_OPERATIONS || self.returned_hashes.get(&hashed.hash).is_some() {
+        if operations.len() < MIN_RETURNED_OPERATIONS || self.returned_hashes.get(&hashed.hash).is_some() {
             return None;
         }
         let check_ids = |stride| {
@@ -58,7 +57,7 @@ pub(crate) fn find_superseded_envelopes<'a, I: Iterator<Item = TransferId>>(
     list_new_ids: impl Fn(&'a [Operation]) -> I,
 ) -> Vec<usize> {
     let get_operations = |index: usize| envelopes[index].envelope.get_operations();
-    let is_returnable = |index: usize| get_operations(index).len() >= MIN_ENVELOPE_OPERATIONS;
+    let is_returnable = |index: usize| get_operations(index).len() >= MIN_RETURNED_OPERATIONS;
     if !(0..envelopes.len()).any(is_returnable) {
         return Vec::new();
     }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use attestlog_types::ENVELOPE_WEIGHT;
 use tokio::time::Instant;
 
 /// The interval is this fraction of the time for which the last envelope queued.
@@ -16,7 +17,7 @@ const MAX_INTERVAL_FACTOR: u32 = 16;
 /// With fewer unresolved envelopes, the next operation is unlikely to arrive within the interval.
 const MIN_BUSY_ENVELOPE_COUNT: usize = 4;
 
-/// The interval grows by the time for which the middle unresolved envelope has waited beyond this, up to this. Liars can
+/// The interval grows by the time for which a quarter of the unresolved envelopes have waited beyond this, up to this. Liars can
 /// grant any credit, and the honest sequencer must later carry every envelope that was signed meanwhile.
 const STALL_TIME: Duration = Duration::from_millis(250);
 
@@ -44,16 +45,22 @@ impl Linger {
     pub fn get_send_time(
         &self,
         now: Instant,
-        (unresolved_envelope_count, middle_age): (usize, Duration),
+        (unresolved_envelope_count, quartile_age): (usize, Duration),
         is_full: bool,
     ) -> Instant {
-        let stall_interval = middle_age.saturating_sub(STALL_TIME + self.block_interval).min(STALL_TIME);
+        let stall_interval = quartile_age.saturating_sub(STALL_TIME + self.block_interval).min(STALL_TIME);
         let interval = match (unresolved_envelope_count >= MIN_BUSY_ENVELOPE_COUNT, is_full) {
             (true, _) => self.busy_interval.max(stall_interval),
             (false, false) => self.min_interval,
             (false, true) => Duration::ZERO,
         };
         self.last_send_time.map_or(now, |time| now.max(time + interval))
+    }
+
+    /// Returns the smallest envelopes into which credit may split a backlog. A liar could otherwise have each operation
+    /// signed alone, and the copies would outweigh what the honest sequencer can take.
+    pub fn get_min_split_weight(&self, quartile_age: Duration) -> usize {
+        ENVELOPE_WEIGHT * if quartile_age >= 2 * STALL_TIME + self.block_interval { 5 } else { 2 }
     }
 
     pub fn record_send(&mut self, now: Instant) {
