@@ -79,7 +79,7 @@ pub struct Intake {
     node: NodeIndex,
     limits: IntakeLimits,
     credits: Credits,
-    /// The lowest sum of the credits since all backlogged clients were last granted theirs.
+    /// The lowest sum of the credits since all waiting clients were last granted theirs.
     announced_credit: usize,
     /// By hash, the envelopes of this sequencer's clients that lack an answer.
     open_envelopes: HashMap<Hash, OpenEnvelope>,
@@ -305,7 +305,7 @@ impl Intake {
         self.announced_credit = self.announced_credit.min(total_credit);
         if total_credit > self.announced_credit * 9 / 8 {
             self.announced_credit = total_credit;
-            for client in self.credits.list_backlogged_clients() {
+            for client in self.credits.list_waiting_clients() {
                 self.list_answers(client);
             }
         }

@@ -314,7 +314,8 @@ impl Replay {
         let is_urgent = urgency.poll_height(context, protocol, height);
         let covering = self.requests.values().filter(|request| request.heights.contains(&height));
         let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
-        let delay_us = context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
+        // A hedge within a round trip between sites would only add replies that delay each other.
+        let delay_us = context.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
         let (heights, is_late) =
             (height..latest.heights.end, context.clock.get_now_us() >= latest.sent_us + delay_us);
         let is_needed = match context.role {

@@ -15,6 +15,8 @@ use crate::{
     TipReport,
 };
 
+/// How many full blocks may await finality in a short term. Executing them takes about a fifth of one.
+const MAX_SHORT_TERM_DEPTH: usize = 3;
 /// How long a leader may overrun a short term, and the most that a busy pipeline adds to that. Each liar can use both,
 /// so the 5 s bound does not let them grow with the cluster.
 const SHORT_TERM_GRACE_US: u64 = 200_000;
@@ -110,6 +112,7 @@ impl VerifierState {
         context: &mut Context,
         protocol: &mut ProtocolState,
         monitor: &LeaderMonitor,
+        is_term_short: bool,
         batch: &mut SignedBatch,
     ) {
         let lock_rank = protocol.rules.get_lock().get_rank();
@@ -121,7 +124,9 @@ impl VerifierState {
         let proposals: Vec<Proposal> = protocol.iter_current_proposals().filter(is_needed).copied().collect();
         for proposal in proposals {
             let target = proposal.get_view_block();
-            if !poll_timestamp(context, protocol, target.block) {
+            if !poll_timestamp(context, protocol, target.block)
+                || (is_term_short && is_pipeline_full(context, protocol, target.block))
+            {
                 continue;
             }
             let chain = LocalChain::new(&protocol.tree, &protocol.rules);
@@ -382,6 +387,16 @@ impl Chain<Hash> for LocalChain<'_> {
     }
 }
 
+/// A leader can hide its unfinalized blocks from the next one, which must then execute them within its own short term.
+fn is_pipeline_full(context: &Context, protocol: &ProtocolState, id: BlockId) -> bool {
+    let known_height = protocol.get_certified_height().max(protocol.view.opening_height);
+    let ancestors =
+        protocol.tree.iter_ancestors(id).take(id.height.saturating_sub(known_height) as usize).skip(1);
+    let full_weight = context.config.max_block_operations;
+    let weight: usize = ancestors.map(|node| node.block.get_weight().min(full_weight)).sum();
+    weight >= MAX_SHORT_TERM_DEPTH * full_weight
+}
+
 fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
     Vote { phase, view: target.view, height: target.block.height, block_hash: target.block.hash }
 }
@@ -404,7 +419,13 @@ impl Core {
             && !self.protocol.rules.is_fenced()
             && !self.protocol.has_long_backlog()
         {
-            self.verifier.attest_proposals(&mut self.context, &mut self.protocol, &self.monitor, &mut batch);
+            self.verifier.attest_proposals(
+                &mut self.context,
+                &mut self.protocol,
+                &self.monitor,
+                self.overdue.has_overdue_envelope(),
+                &mut batch,
+            );
             self.verifier.commit_locks(&self.context, &mut self.protocol, &self.monitor, &mut batch);
             self.divergence.repeat_dissent_for_view(&mut self.context, &self.protocol);
         }
@@ -423,7 +444,7 @@ impl Core {
         let (view, sequencer) = (protocol.rules.get_view(), protocol.get_view_sequencer(context));
         // The complaints of a skip certificate can precede a starvation.
         let is_skipped = protocol.skips.contains(view)
-            && (self.monitor.has_objection() || !self.overdue.has_starved_stream(context, sequencer));
+            && (self.monitor.has_certain_objection() || !self.overdue.has_starved_stream(context, sequencer));
         let is_view_hopeless = protocol.rules.is_fenced()
             || protocol.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
@@ -442,12 +463,9 @@ impl Core {
             return context.clock.poll_deadline(protocol.view.entered_us + delay_us);
         }
         let timeout_us = protocol.apply_backoff(context, context.config.progress_timeout_us);
-        if context.clock.poll_deadline(self.verifier.get_progress_deadline_us(
-            context,
-            protocol,
-            &self.monitor,
-            timeout_us,
-        )) {
+        let deadline_us =
+            self.verifier.get_progress_deadline_us(context, protocol, &self.monitor, timeout_us);
+        if context.clock.poll_deadline(deadline_us + self.overdue.get_extension_us(context, protocol)) {
             self.monitor.record_suspicion(context, protocol, ComplaintReason::Stalled);
             return true;
         }

@@ -178,8 +178,12 @@ impl Credits {
         }
     }
 
-    pub fn list_backlogged_clients(&self) -> Vec<ClientId> {
-        self.connections.iter().filter(|(_, it)| it.backlog_weight > 0).map(|(client, _)| *client).collect()
+    pub fn list_waiting_clients(&self) -> Vec<ClientId> {
+        self.connections
+            .iter()
+            .filter(|(_, it)| it.unanswered_weight > 0)
+            .map(|(client, _)| *client)
+            .collect()
     }
 
     fn get_spare_credit(&self, token: &Token) -> usize {

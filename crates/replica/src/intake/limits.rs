@@ -77,7 +77,7 @@ impl IntakeLimits {
 
     /// With the queue, it holds 5 s of the promised load in the larger envelopes of a stall.
     pub(super) fn get_max_stream_weight(&self) -> usize {
-        8 * self.get_initial_window()
+        10 * self.get_initial_window()
     }
 
     /// An origin appends while its window has any room, so the last envelope can exceed it.

@@ -43,6 +43,8 @@ pub(super) struct OwnStream {
     final_weight: u64,
     /// How long other leaders had held the oldest batch back at the last step.
     held_us: u64,
+    /// The largest `get_term_window` since the queue was last empty in this term, so that the whole backlog enters blocks.
+    leading_size: usize,
     pub is_leading: bool,
     /// The sum of this sequencer's terms so far.
     led_us: u64,
@@ -62,6 +64,7 @@ impl OwnStream {
             window: Window::new(limits),
             final_weight: 0,
             held_us: 0,
+            leading_size: 0,
             is_leading: false,
             led_us: 0,
             deficit_us: 0,
@@ -79,12 +82,17 @@ impl OwnStream {
 
     pub fn get_room(&self) -> usize {
         // Until the own term, a backlog waits in the queue, where it costs the other sequencers nothing.
-        let size = if self.is_leading { self.get_term_window() } else { self.window.get_size() };
+        let size = self.window.get_size().max(self.leading_size);
         size.saturating_sub(self.weight)
     }
 
     /// `has_queue` says whether envelopes waited for the stream during `elapsed_us`.
     pub fn advance_time(&mut self, elapsed_us: u64, has_queue: bool) {
+        let term_size = Some(self.get_term_window()).filter(|size| *size > self.window.get_size());
+        self.leading_size = match self.is_leading && has_queue {
+            true => self.leading_size.max(term_size.unwrap_or(0)),
+            false => 0,
+        };
         self.led_us += u64::from(self.is_leading) * elapsed_us;
         self.deficit_us = if has_queue && self.get_room() == 0 {
             (self.deficit_us + elapsed_us).min(2 * MAX_LAG_US)

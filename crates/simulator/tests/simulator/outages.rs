@@ -68,6 +68,43 @@ fn liars_that_leave_the_honest_term_full_blocks_to_finalize_delay_no_payment_by_
     repeat_outages(attack.create_setup(), 6 * SECOND, check_payments);
 }
 
+fn require_bound_with_costs(has_sites: bool, strategy: &str) {
+    require_max_delay(Attack { has_sites, has_costs: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+}
+
+#[test]
+fn false_timeout_does_not_end_an_honest_term_with_full_blocks() {
+    require_bound_with_costs(
+        false,
+        "proposal_delay=never equivocates_batches=yes stream_flood=valid verifier_behavior=Accomplice false_relays=yes",
+    );
+}
+
+#[test]
+fn liars_cannot_split_a_backlog_into_single_operations() {
+    for claims in ["", "term=never timeout_delay=never false_reports=distinct"] {
+        let strategy = format!(
+            "sequencer_behavior=StarveStandbys proposal_delay=never proposal_targets=blocking_set reply_delay=never \
+            false_term_ending=yes false_proposals=yes pong_delay=190 padding=continuous envelope_delay=never \
+            refusal=partly_logged overdue_delay=never stream_flood=valid {claims}"
+        );
+        require_bound_with_costs(false, &strategy);
+    }
+}
+
+#[test]
+fn hidden_chain_does_not_use_up_the_honest_term() {
+    for claims in ["false_reports=own", "term=never timeout_delay=never false_reports=distinct"] {
+        let strategy = format!(
+            "sequencer_behavior=StarveStandbys short_term=never proposal_delay=10 proposal_targets=blocking_set \
+            lock_delay=10 finality_delay=never reply_delay=never heartbeat_claim=behind pong_delay=190 padding=continuous \
+            envelope_delay=never overdue_delay=never receipt_delay=never stream_flood=forged \
+            verifier_behavior=ExtremeValues vote_delay=never {claims}"
+        );
+        require_bound_with_costs(true, &strategy);
+    }
+}
+
 #[test]
 fn standby_that_a_liar_keeps_behind_still_leads() {
     let mut setup = Setup::new(0, &[1; 4], 2);

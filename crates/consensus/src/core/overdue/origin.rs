@@ -1,5 +1,6 @@
 //! A sequencer reports the oldest envelope of its stream when that has waited too long.
 
+use super::verifier::is_starved;
 use super::{get_report_pause_us, get_starvation_memory_us};
 use crate::core::{Context, DivergenceState, OverdueState, ProtocolState};
 use crate::{Action, ExecutionRequest, Message, OverdueEnvelope, OverdueSearch, Recipients};
@@ -42,6 +43,9 @@ impl OverdueState {
         let OverdueEnvelope { envelope, blames_leader } = overdue;
         self.search_us += get_report_pause_us(context, &envelope);
         self.alert_end_us = context.clock.get_now_us() + get_starvation_memory_us(context);
+        if is_starved(context, &envelope) {
+            self.own_starvation_end_us = self.alert_end_us;
+        }
         let view = if blames_leader { view } else { NO_VIEW };
         context.outbox.send(Recipients::Verifiers, Message::Overdue { view, envelope });
     }

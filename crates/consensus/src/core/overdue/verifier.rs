@@ -85,7 +85,7 @@ fn send_to_leader(context: &mut Context, protocol: &ProtocolState, envelope: Env
 }
 
 /// An origin cannot hold back a client's envelope for this long, because the client copies it to the others.
-fn is_starved(context: &Context, envelope: &Envelope) -> bool {
+pub(super) fn is_starved(context: &Context, envelope: &Envelope) -> bool {
     let max_time_ms = context.clock.now.wall_us.saturating_sub(context.config.starvation_us) / 1000;
     envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms)
 }
@@ -131,10 +131,11 @@ impl OverdueState {
     }
 
     pub fn has_starved_stream(&self, context: &Context, origin: NodeIndex) -> bool {
-        self.reports
-            .starvation_ends_us
-            .get(&origin)
-            .is_some_and(|end_us| context.clock.get_now_us() < *end_us)
+        context.clock.get_now_us() < self.get_starvation_end_us(origin)
+    }
+
+    pub(super) fn get_starvation_end_us(&self, origin: NodeIndex) -> u64 {
+        self.reports.starvation_ends_us.get(&origin).copied().unwrap_or(0)
     }
 
     /// Such a check names this verifier as its sender.

@@ -41,6 +41,14 @@ fn send_false_reports(context: &mut Context, kind: &str) {
     }
 }
 
+/// Reports an envelope with an old id, and blames nobody. Its sender is not skipped, and gets longer terms.
+fn claim_starvation(context: &mut Context) {
+    let time_ms = (context.world.get_wall_us() - context.world.setup.core.starvation_us) / 1000 - 1;
+    let operations = create_transfers(context, 1, time_ms);
+    let envelope = sign_envelope(context, operations, false);
+    context.broadcast_message(Recipients::Verifiers, &Message::Overdue { view: 0, envelope });
+}
+
 /// `claim` is a value of `Parameter::ClientFlood`.
 fn submit_flood_envelope(context: &mut Context, sequencer: NodeIndex, claim: &str) {
     let operation_count =
@@ -78,6 +86,9 @@ impl Member {
         }
         if !is_own_view && strategy.is_set(Parameter::FalseReports) {
             send_false_reports(context, strategy.get_value(Parameter::FalseReports));
+        }
+        if strategy.get_value(Parameter::FalseReports) == "distinct" {
+            claim_starvation(context);
         }
         for sequencer in context.get_committee().get_sequencers() {
             let is_honest = !context.world.checker.is_byzantine(sequencer);

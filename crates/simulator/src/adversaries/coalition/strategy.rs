@@ -73,7 +73,7 @@ pub enum Parameter {
     AcceptingClaim,
     CreditClaim,
     /// What a standby reports as overdue in honest views: a client's latest envelope, one of the coalition's
-    /// client, a different one of those for each verifier, or a forgery.
+    /// client, a different one of those for each verifier, or a forgery. With `distinct`, it also claims to be starved.
     FalseReports,
 
     /// Of the batches of its own stream.
