@@ -3,16 +3,23 @@
 use std::collections::BTreeSet;
 
 use attestlog_client::LookupResult;
-use attestlog_types::wire::{Answer, Refusal, ServerMessage};
+use attestlog_types::wire::{Answer, MIN_RETURNED_OPERATIONS, Refusal, ServerMessage};
 use attestlog_types::{Operation, ResultCode};
 
 use crate::cluster::*;
+
+/// Appends new transfers, so that a sequencer may return the envelope.
+fn add_padding(mut operations: Vec<Operation>) -> Vec<Operation> {
+    operations.extend((0..MIN_RETURNED_OPERATIONS).map(|_| create_transfer(1)));
+    operations
+}
 
 /// The sequencer returns one envelope with each of `flags`, and includes the later ones.
 fn return_envelopes(cluster: &MockCluster, flags: Vec<Vec<bool>>) {
     let mut flags = flags.into_iter();
     cluster.set_submit_handler(FIRST_SEQUENCER, move |chain, request_id, envelope| match flags.next() {
-        Some(is_logged) => {
+        Some(mut is_logged) => {
+            is_logged.extend([is_logged.iter().all(|flag| *flag); MIN_RETURNED_OPERATIONS]);
             vec![ServerMessage::Refused { request_id, refusal: Refusal::PartlyLogged { is_logged } }]
         }
         None => chain.include_envelope(request_id, envelope),
@@ -31,8 +38,9 @@ async fn logged_groups_are_removed_and_a_partly_logged_group_stays_whole() {
     let (new, linked) = (create_transfer(1), link(create_transfer(2)));
     return_envelopes(&cluster, vec![vec![true, false, false, true, false], vec![false, false, true, true]]);
 
-    let operations = vec![first, new, linked, third, second];
-    let outcomes = cluster.start_submitter().await.submit(operations).await.unwrap();
+    let operations = add_padding(vec![first, new, linked, third, second]);
+    let mut outcomes = cluster.start_submitter().await.submit(operations.clone()).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes.split_off(5)), ["committed"; MIN_RETURNED_OPERATIONS]);
     assert_eq!(
         describe_outcomes(&outcomes),
         ["committed", "committed", "group_conflict", "group_conflict", "zero_amount"]
@@ -40,7 +48,7 @@ async fn logged_groups_are_removed_and_a_partly_logged_group_stays_whole() {
     let positions: Vec<_> =
         outcomes.iter().map(|outcome| outcome.get_receipt().unwrap().get_position()).collect();
     assert_eq!(positions, [0, 3, 4, 2, 1]);
-    assert_eq!(get_last_operations(&cluster), [new, linked, third]);
+    assert_eq!(get_last_operations(&cluster), [&[new, linked, third], &operations[5..]].concat());
 }
 
 #[tokio::test]
@@ -50,11 +58,26 @@ async fn false_or_malformed_flags_change_no_outcome() {
     {
         let cluster = MockCluster::start();
         return_envelopes(&cluster, vec![is_logged.clone()]);
-        let operations = vec![create_transfer(1), create_transfer(2)];
+        let operations = add_padding(vec![create_transfer(1), create_transfer(2)]);
         let outcomes = cluster.start_submitter().await.submit(operations.clone()).await.unwrap();
-        assert_eq!(describe_outcomes(&outcomes), ["committed"; 2], "{is_logged:?}");
+        assert_eq!(describe_outcomes(&outcomes), ["committed"; 2 + MIN_RETURNED_OPERATIONS], "{is_logged:?}");
         assert!(operations.iter().all(|operation| cluster.count_commits(operation.id) == 1));
     }
+}
+
+#[tokio::test]
+async fn small_envelope_is_not_split_by_false_flags() {
+    let cluster = MockCluster::start();
+    let mut flags = Some(vec![true, false]);
+    cluster.set_submit_handler(FIRST_SEQUENCER, move |chain, request_id, envelope| match flags.take() {
+        Some(is_logged) => {
+            vec![ServerMessage::Refused { request_id, refusal: Refusal::PartlyLogged { is_logged } }]
+        }
+        None => chain.include_envelope(request_id, envelope),
+    });
+    let operations = vec![create_transfer(1), create_transfer(2)];
+    cluster.start_submitter().await.submit(operations.clone()).await.unwrap();
+    assert_eq!(get_last_operations(&cluster), operations);
 }
 
 /// A replacement discards the receipt of the envelope that it replaces, so unlimited ones would delay every outcome.
@@ -79,12 +102,12 @@ async fn sequencer_that_always_flags_one_id_causes_few_replacements() {
 #[tokio::test]
 async fn envelope_signed_elsewhere_is_resent_unchanged() {
     let cluster = MockCluster::start();
-    let operations = vec![create_transfer(1), create_transfer(2)];
+    let operations = add_padding(vec![create_transfer(1), create_transfer(2)]);
     cluster.commit_operations(vec![operations[0]]);
     return_envelopes(&cluster, vec![vec![true, false]]);
     let envelope = cluster.keys.sign_envelope(operations.clone());
     let outcomes = cluster.start_submitter().await.submit_envelope(envelope).await.unwrap();
-    assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 2 + MIN_RETURNED_OPERATIONS]);
     assert_eq!(get_last_operations(&cluster), operations);
 }
 

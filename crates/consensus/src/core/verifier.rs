@@ -7,7 +7,7 @@ use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
 use super::block_time::poll_timestamp;
 use super::{Context, Core, LeaderMonitor, ProtocolState};
-use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict};
+use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict, get_block_id};
 use crate::rules::{BlockEpoch, Chain, Refusal, Rule, SigningRules, ViewBlock};
 use crate::safety_store::{SafetyWriter, StoredVotes};
 use crate::{
@@ -124,8 +124,10 @@ impl VerifierState {
         let proposals: Vec<Proposal> = protocol.iter_current_proposals().filter(is_needed).copied().collect();
         for proposal in proposals {
             let target = proposal.get_view_block();
+            // A verifier that skipped the last block within the limit could not vote with those that stop there.
+            let may_exceed_limit = !is_term_short && self.is_parent_attested(protocol, target);
             if !poll_timestamp(context, protocol, target.block)
-                || (is_term_short && is_pipeline_full(context, protocol, target.block))
+                || (!may_exceed_limit && is_pipeline_full(context, protocol, target.block))
             {
                 continue;
             }
@@ -135,6 +137,13 @@ impl VerifierState {
                 self.sign_vote(context, protocol, monitor, Phase::Attest, target, batch);
             }
         }
+    }
+
+    fn is_parent_attested(&self, protocol: &ProtocolState, target: ViewBlock<Hash>) -> bool {
+        protocol.tree.iter_ancestors(target.block).nth(1).is_some_and(|parent| {
+            let parent = ViewBlock { block: get_block_id(&parent.block), ..target };
+            parent == protocol.rules.get_lock() || self.has_voted(&create_vote(Phase::Attest, parent))
+        })
     }
 
     fn record_tip(&mut self, protocol: &ProtocolState, proposal: Proposal) {
@@ -389,7 +398,10 @@ impl Chain<Hash> for LocalChain<'_> {
 
 /// A leader can hide its unfinalized blocks from the next one, which must then execute them within its own short term.
 fn is_pipeline_full(context: &Context, protocol: &ProtocolState, id: BlockId) -> bool {
-    let known_height = protocol.get_certified_height().max(protocol.view.opening_height);
+    let is_base_inherited = protocol.rules.get_lock().view < protocol.rules.get_view();
+    let inherited_height =
+        if is_base_inherited { protocol.rules.get_base().height } else { protocol.view.opening_height };
+    let known_height = protocol.get_certified_height().max(inherited_height);
     let ancestors =
         protocol.tree.iter_ancestors(id).take(id.height.saturating_sub(known_height) as usize).skip(1);
     let full_weight = context.config.max_block_operations;
