@@ -164,7 +164,7 @@ impl Intake {
         IntakeStatistics {
             queued_operations: self.queue.get_operation_count(),
             stream_weight: self.own_stream.get_weight(),
-            window_weight: self.own_stream.window.get_size(),
+            window_weight: self.own_stream.window.size,
         }
     }
 
@@ -296,7 +296,6 @@ impl Intake {
     /// The executor has built or executed a block in `duration_us`.
     pub fn record_execution_time(&mut self, block_weight: usize, duration_us: u64) {
         self.own_stream.window.record_execution_time(block_weight, duration_us);
-        self.announce_larger_credit();
     }
 
     /// Receipts would bring it too late: a stalled stream gets none until the end of the honest term.

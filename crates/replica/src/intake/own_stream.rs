@@ -82,13 +82,13 @@ impl OwnStream {
 
     pub fn get_room(&self) -> usize {
         // Until the own term, a backlog waits in the queue, where it costs the other sequencers nothing.
-        let size = self.window.get_size().max(self.leading_size);
+        let size = self.window.size.max(self.leading_size);
         size.saturating_sub(self.weight)
     }
 
     /// `has_queue` says whether envelopes waited for the stream during `elapsed_us`.
     pub fn advance_time(&mut self, elapsed_us: u64, has_queue: bool) {
-        let term_size = Some(self.get_term_window()).filter(|size| *size > self.window.get_size());
+        let term_size = Some(self.get_term_window()).filter(|size| *size > self.window.size);
         self.leading_size = match self.is_leading && has_queue {
             true => self.leading_size.max(term_size.unwrap_or(0)),
             false => 0,

@@ -1,8 +1,8 @@
 //! How much of its own stream a sequencer may have in flight. See `journal/intake-credits.md`.
 //!
 //! The window holds what the cluster finalizes of the stream in the target latency, or an equal share of all streams if
-//! that is more. Only a full window shows that rate, so until then the speed of execution stands for it. Only this
-//! sequencer's own terms shrink it, because a liar can delay anything in its.
+//! that is more. Light traffic says nothing about that, and leaves it unchanged. Only this sequencer's own terms shrink
+//! it, because a liar can delay anything in its.
 
 use super::limits::{
     BACKLOG_EXECUTION_US, IntakeLimits, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US, TARGET_LATENCY_US,
@@ -27,10 +27,7 @@ pub(super) struct Window {
     limits: IntakeLimits,
     pub sequencer_count: usize,
     pub block_interval_us: u64,
-    /// The size that the samples suggest.
-    size: usize,
-    /// Whether a sample has shrunk the window, and the traffic has not been light and fast since.
-    is_congested: bool,
+    pub size: usize,
     /// Decaying sums over the last blocks that this sequencer built or executed.
     executed_weight: f64,
     execution_time_us: f64,
@@ -45,7 +42,6 @@ impl Window {
             sequencer_count: 1,
             block_interval_us: 0,
             size: limits.get_initial_window(),
-            is_congested: false,
             executed_weight: 0.0,
             execution_time_us: 0.0,
             block_latency_us: MAX_TARGET_LATENCY_US / 5,
@@ -57,18 +53,10 @@ impl Window {
         (self.executed_weight * duration_us as f64 / self.execution_time_us.max(1.0)) as usize
     }
 
-    pub fn get_size(&self) -> usize {
-        if self.is_congested {
-            return self.size;
-        }
-        let equal_share = self.get_capacity(self.get_target_us()) / self.sequencer_count;
-        equal_share.clamp(self.size, self.limits.get_max_window())
-    }
-
     /// Returns the size for the next own term, if other leaders have held the stream for `wait_us`. Liars can leave that
     /// term time for only one round, so the clients' backlog must be here when it starts.
     pub fn get_term_size(&self, wait_us: u64) -> usize {
-        let size = self.get_size();
+        let size = self.size;
         let backlog_weight = (size as u64 * wait_us / (PRIORITY_DELAY_US + self.block_interval_us)) as usize;
         let max_size = self.get_capacity(BACKLOG_EXECUTION_US).min(self.limits.get_max_stream_weight());
         backlog_weight.min(max_size).max(size)
@@ -95,9 +83,8 @@ impl Window {
     }
 
     pub fn record_sample(&mut self, sample: Sample) {
-        let (size, target_us) = (self.get_size(), self.get_target_us());
+        let (size, target_us) = (self.size, self.get_target_us());
         if sample.stream_weight < self.size / 2 {
-            self.is_congested &= sample.latency_us > target_us;
             return;
         }
         // The latency can exceed the target without any queue. So the window keeps what the other streams leave unused
@@ -115,7 +102,6 @@ impl Window {
         let scale_step = |distance: usize| (distance * sample.weight).div_ceil(size).min(distance);
         if sample.own_term_us > target_us && estimate_size(sample.own_term_us) < size {
             self.size = size - scale_step((size - estimate_size(sample.own_term_us)) / 2);
-            self.is_congested = true;
         } else {
             self.size += scale_step(estimate_size(sample.latency_us).saturating_sub(self.size));
         }
@@ -146,16 +132,16 @@ mod tests {
     fn run_overload(window: &mut Window, idle_latency_us: u64, weight_per_second: u64) -> usize {
         (0..20_000).for_each(|_| window.record_block_latency(8, idle_latency_us));
         for _ in 0..2_000 {
-            let latency_us = idle_latency_us.max(window.get_size() as u64 * 1_000_000 / weight_per_second);
-            record_own_sample(window, 1_000, window.get_size(), latency_us);
+            let latency_us = idle_latency_us.max(window.size as u64 * 1_000_000 / weight_per_second);
+            record_own_sample(window, 1_000, window.size, latency_us);
         }
-        window.get_size()
+        window.size
     }
 
     #[test]
     fn other_leaders_cannot_shrink_it() {
         let mut window = create_window();
-        let size = window.get_size();
+        let size = window.size;
         for own_term_us in [0, 30_000].repeat(1000) {
             window.record_sample(Sample {
                 weight: 1_000,
@@ -165,17 +151,17 @@ mod tests {
                 own_term_us,
             });
         }
-        assert_eq!(window.get_size(), size);
+        assert_eq!(window.size, size);
     }
 
     #[test]
     fn latency_of_distant_sites_does_not_shrink_it() {
         let mut window = create_window();
         for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(500) {
-            let stream_weight = window.get_size();
+            let stream_weight = window.size;
             record_own_sample(&mut window, 1_000, stream_weight, latency_us);
         }
-        assert_eq!(window.get_size(), LIMITS.get_max_window());
+        assert_eq!(window.size, LIMITS.get_max_window());
     }
 
     #[test]
@@ -194,7 +180,7 @@ mod tests {
         let mut window = create_window();
         window.record_block_latency(8, 20_000);
         for _ in 0..2_000 {
-            let (stream_weight, latency_us) = (window.get_size(), 240_000);
+            let (stream_weight, latency_us) = (window.size, 240_000);
             let sample = Sample {
                 weight: 1_000,
                 stream_weight,
@@ -204,7 +190,7 @@ mod tests {
             };
             window.record_sample(sample);
         }
-        assert!(window.get_size().abs_diff(25_000) <= 500, "{}", window.get_size());
+        assert!(window.size.abs_diff(25_000) <= 500, "{}", window.size);
     }
 
     #[test]
@@ -212,7 +198,7 @@ mod tests {
         for (stream_count, expected) in [(1, 24_576), (2, 12_288), (4, 6_144)] {
             let mut window = create_window();
             for _ in 0..2_000 {
-                let (stream_weight, latency_us) = (window.get_size(), 400_000);
+                let (stream_weight, latency_us) = (window.size, 400_000);
                 let final_weight = stream_count * stream_weight;
                 let sample = Sample {
                     weight: 1_000,
@@ -223,11 +209,7 @@ mod tests {
                 };
                 window.record_sample(sample);
             }
-            assert!(
-                window.get_size().abs_diff(expected) <= expected / 50,
-                "{} of {stream_count}",
-                window.get_size()
-            );
+            assert!(window.size.abs_diff(expected) <= expected / 50, "{} of {stream_count}", window.size);
         }
     }
 
@@ -237,24 +219,10 @@ mod tests {
         window.record_block_latency(0, 12_000);
         for _ in 0..2_000 {
             window.record_block_latency(LIMITS.block_operations, 100_000);
-            let stream_weight = window.get_size();
+            let stream_weight = window.size;
             record_own_sample(&mut window, 1_000, stream_weight, 4 * stream_weight as u64);
         }
-        assert!(window.get_size().abs_diff(30_000) <= 600, "{}", window.get_size());
-    }
-
-    #[test]
-    fn speed_of_execution_sets_the_size_unless_the_cluster_is_congested() {
-        let mut window = create_window();
-        window.record_block_latency(8, 20_000);
-        window.record_execution_time(30_000, 15_000);
-        assert_eq!(window.get_size(), 60_000);
-        // The verifiers are slower than this sequencer.
-        let size = run_overload(&mut window, 20_000, 100_000);
-        window.record_execution_time(30_000, 15_000);
-        assert!(size.abs_diff(12_000) <= 240 && window.get_size() == size, "{size}");
-        record_own_sample(&mut window, 100, 1_000, 20_000);
-        assert_eq!(window.get_size(), 60_000);
+        assert!(window.size.abs_diff(30_000) <= 600, "{}", window.size);
     }
 
     #[test]
@@ -263,6 +231,6 @@ mod tests {
         for latency_us in [20_000, 3_000_000].repeat(1000) {
             record_own_sample(&mut window, 100, 3_000, latency_us);
         }
-        assert_eq!(window.get_size(), 32_768);
+        assert_eq!(window.size, 32_768);
     }
 }

@@ -71,26 +71,6 @@ fn reconnecting_exhausts_the_limit_of_the_own_token_only() {
 }
 
 #[test]
-fn fast_execution_enlarges_the_window_and_the_credits_before_any_receipt() {
-    for (duration_us, expected_size) in
-        [(1_000, LIMITS.get_max_window()), (200_000, LIMITS.get_initial_window())]
-    {
-        let mut cluster = Cluster::new();
-        cluster.set_leader(2);
-        let mut client = cluster.connect_client(1, 0);
-        for _ in 0..10 {
-            spend_credit(&mut cluster, &mut client);
-            cluster.advance_time(2_000);
-        }
-        assert!(client.get_unused_credit() < UNIT_WEIGHT);
-        cluster.lock_intake(1).record_execution_time(LIMITS.block_operations, duration_us);
-        cluster.advance_time(2_000);
-        assert_eq!(cluster.lock_intake(1).get_statistics().window_weight, expected_size);
-        assert_eq!(client.get_unused_credit() >= UNIT_WEIGHT, expected_size == LIMITS.get_max_window());
-    }
-}
-
-#[test]
 fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
     let size = LIMITS.get_initial_window();
     // In 200 ms, the first origin executes 2.5 windows, and the second 1.
