@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{NodeIndex, Role};
 
-use super::{Context, Core, ProtocolState};
+use super::{Context, Core, OverdueState, ProtocolState};
 use crate::{Message, Recipients};
 
 /// About this many verifiers answer each heartbeat of a lagging sequencer.
@@ -36,13 +36,23 @@ pub(super) struct Heartbeats {
 }
 
 impl Heartbeats {
-    pub fn send_heartbeat(&mut self, context: &mut Context, protocol: &ProtocolState) {
+    pub fn send_heartbeat(
+        &mut self,
+        context: &mut Context,
+        protocol: &ProtocolState,
+        overdue: &OverdueState,
+    ) {
         if context.clock.poll_periodic(&mut self.send_us, context.config.heartbeat_interval_us) {
             let heartbeat = Message::Heartbeat {
                 view: protocol.rules.get_view(),
                 certified_height: protocol.get_certified_height(),
             };
             context.outbox.send(Recipients::All, heartbeat);
+            // A heartbeat shows no missed lock, and the own term is too short to fetch and execute a hidden chain.
+            if overdue.suspects_leaders(context) && protocol.get_view_sequencer(context) != context.node {
+                let verifier = context.sampler.draw_verifier(&context.committee);
+                context.outbox.send(Recipients::Node(verifier), Message::CertificatesRequest);
+            }
         }
     }
 

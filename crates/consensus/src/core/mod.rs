@@ -277,7 +277,7 @@ impl Core {
         }
         // Verifiers would time out of the first view of a joining sequencer that they had not heard.
         if self.context.membership.own.role == Role::Sequencer {
-            self.heartbeats.send_heartbeat(&mut self.context, &self.protocol);
+            self.heartbeats.send_heartbeat(&mut self.context, &self.protocol, &self.overdue);
             self.overdue.search_overdue_envelope(&mut self.context, &mut self.protocol, &mut self.divergence);
         }
         self.finalize_blocks();
