@@ -19,11 +19,11 @@ pub(super) const MAX_TARGET_LATENCY_US: u64 = 300_000;
 pub(super) const MAX_LAG_US: u64 = 400_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.
 pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
-/// A stalled origin collects at most what it executes in this time, which is half of a short term.
+/// A stalled origin collects at most what it executes in this time, so that a short term can clear it.
 pub(super) const BACKLOG_EXECUTION_US: u64 = 200_000;
 /// A batch that has spent this long in its origin's terms has outlasted a short one. The cluster is then slow, and a
 /// larger backlog would only cause copies.
-pub(super) const MAX_OWN_DELAY_US: u64 = 700_000;
+pub(super) const MAX_OWN_DELAY_US: u64 = 1_200_000;
 /// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.
