@@ -166,7 +166,7 @@ impl Requests {
     /// Returns whether the request was in flight. If not, the reply must be ignored.
     pub fn accept_reply(&mut self, peer: NodeIndex, request: SyncRequest, reply: &SyncReply) -> bool {
         let Some(sent_us) = self.send_times_us.remove(&(peer, request)) else { return false };
-        let penalty_us = (self.now_us - sent_us).min(HEDGE_DELAY_US) * self.peers.len() as u64;
+        let penalty_us = self.compute_penalty_us(sent_us);
         if matches!(reply, SyncReply::Unavailable) {
             self.delay_peer(peer, REFUSAL_DELAY_US);
             self.postpone_turn(peer, request, penalty_us.max(RESEND_DELAY_US));
@@ -177,6 +177,19 @@ impl Requests {
             self.postpone_turn(peer, request, if was_lost { 0 } else { penalty_us });
         }
         true
+    }
+
+    fn compute_penalty_us(&self, sent_us: u64) -> u64 {
+        (self.now_us - sent_us).min(HEDGE_DELAY_US) * self.peers.len() as u64
+    }
+
+    /// Cancels the requests of a complete download, and charges each like a reply. The silent peers would otherwise
+    /// have the earliest turns, and the next download would wait for each of them in a row.
+    pub fn finish_download(&mut self) {
+        for ((peer, request), sent_us) in std::mem::take(&mut self.send_times_us) {
+            let remaining_us = self.turn_times_us[usize::from(peer)].saturating_sub(self.now_us);
+            self.postpone_turn(peer, request, self.compute_penalty_us(sent_us).max(remaining_us));
+        }
     }
 
     pub fn cancel_requests(&mut self) {
@@ -233,4 +246,35 @@ impl Requests {
 /// Returns how many requests each of `peer_count` peers gets, so that about `total_count` are in flight.
 pub(crate) fn divide_requests(total_count: usize, peer_count: usize) -> usize {
     total_count.div_ceil(peer_count.max(1)).clamp(1, 6)
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn peers_that_were_silent_in_one_download_come_last_in_the_next() {
+        let mut requests = Requests::new(TestCluster::new(&[1; 31], 1, 2).committee.clone(), 31, [1; 4]);
+        let (peers, is_silent) = (requests.get_peers().to_vec(), |peer: NodeIndex| peer < 10);
+        for index in 0..300 {
+            let request = SyncRequest::Chunk { height: 9, index };
+            let peer = requests.choose_peer(peers.clone(), request, 2).unwrap();
+            requests.send_request(peer, request);
+            requests.set_time(requests.get_now_us() + 10_000);
+            if !is_silent(peer) {
+                requests.accept_reply(peer, request, &SyncReply::Chunk(Default::default()));
+            }
+        }
+        requests.finish_download();
+        let request = SyncRequest::Blocks { first_height: 1, last_height: 9, is_backfill: false };
+        let hedge_request = || {
+            requests
+                .choose_peer(peers.clone(), request, 1)
+                .inspect(|peer| requests.send_request(*peer, request))
+        };
+        let silent_flags: Vec<_> = std::iter::from_fn(hedge_request).map(is_silent).collect();
+        assert_eq!(silent_flags, [&[false; 21][..], &[true; 10]].concat());
+    }
 }

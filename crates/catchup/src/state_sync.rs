@@ -198,7 +198,7 @@ impl StateSync {
         requests: &mut Requests,
         outputs: &mut Vec<Output>,
     ) -> Result<(), CatchUpError> {
-        requests.cancel_requests();
+        requests.finish_download();
         self.phase = match std::mem::replace(&mut self.phase, Phase::INITIAL) {
             Phase::State { assembly, .. } => {
                 let (target, ledger) = assembly.finish_state(&resources.ledger_config)?;

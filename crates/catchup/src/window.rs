@@ -57,7 +57,7 @@ impl WindowDownload {
         if download.is_import_due() || download.is_complete() || is_exhausted {
             download.import_blocks(resources)?;
             if download.is_complete() {
-                requests.cancel_requests();
+                requests.finish_download();
                 self.download = None;
             } else if is_exhausted {
                 return Err(CatchUpError::BlockUnavailable { height: download.get_next_height() });
