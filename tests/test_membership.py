@@ -87,7 +87,7 @@ def check_offline_proofs(cluster, offline, receipts, first_statement):
     statement = cluster.fetch_json("/v1/accounts/1/statement")
     assert verify_offline(offline, statement, checkpoint, kind="statement").returncode == 0
     assert (
-        "is unconfirmed"
+        "is unconfirmed: the verifiers' keys or stakes have changed"
         in verify_offline(
             offline, first_statement | {"epoch_proofs": statement["epoch_proofs"]}, checkpoint, kind="statement"
         ).stderr

@@ -64,12 +64,21 @@ def approve_proposal(cluster, names):
         cluster.run_step("Approve the proposal", name)
 
 
+def list_verifier_keys_and_stakes(status):
+    return [(node["public_key"], node["stake"]) for node in status["nodes"] if node["role"] == "verifier"]
+
+
 def complete_change(cluster):
+    previous = read_epoch(cluster)
     epoch = json.loads((cluster.directory / "proposal.json").read_text())["proposal"]["config"]["epoch"]
     cluster.run_step("Submit the change")
     cluster.run_step("Publish the checkpoint")
     status = read_epoch(cluster)
     assert (epoch, (cluster.directory / "checkpoint").read_text().strip()) == (status["epoch"], status["checkpoint"])
+    if list_verifier_keys_and_stakes(status) == list_verifier_keys_and_stakes(previous):
+        assert status["checkpoint"] == previous["checkpoint"]
+    else:
+        assert status["checkpoint"].startswith(f"{epoch}:")
     commit_transfer(cluster)
     cluster.run_script('cp checkpoint "$D/"; attestlog audit --dir "$D" --replay')
 

@@ -11,10 +11,11 @@ from local_cluster import LocalCluster
 from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 
 
-def check_audits(cluster, epoch):
+def check_audits(cluster, epoch, checkpoint_epoch):
     for name in NODE_NAMES:
         audit = cluster.run_json("audit", "--node", name, "--replay")
         assert audit["valid"] and audit["replayed"] and audit["epoch"] == epoch, audit
+        assert audit["checkpoint"].startswith(f"{checkpoint_epoch}:"), audit
 
 
 def verify_proofs(cluster, *options):
@@ -27,7 +28,7 @@ def verify_proofs(cluster, *options):
 def test_stored_activations_replay_and_their_proofs_verify(tmp_path):
     with LocalCluster(tmp_path) as cluster:
         unpack_release(cluster, RELEASE_DIRECTORY / "4fc387a-epochs.tar.xz")
-        check_audits(cluster, epoch=2)
+        check_audits(cluster, epoch=2, checkpoint_epoch=0)
         cluster.start_nodes()
         checkpoint = cluster.run_json("epoch", "status")["checkpoint"]
         assert [result.returncode for result in verify_proofs(cluster, f"--checkpoint={checkpoint}")] == [0] * 6
@@ -35,8 +36,8 @@ def test_stored_activations_replay_and_their_proofs_verify(tmp_path):
         cluster.run_command("cluster", "set-stake", "verifier-0", "2")
         cluster.run_command("compare")
         cluster.run_command("cluster", "down")
-        check_audits(cluster, epoch=3)
+        check_audits(cluster, epoch=3, checkpoint_epoch=3)
 
-        assert all("is unconfirmed" in result.stderr for result in verify_proofs(cluster))
+        assert all(result.returncode == 1 and "is unconfirmed" in result.stderr for result in verify_proofs(cluster))
         (cluster.directory / "epochs.bin").unlink()
         assert [result.returncode for result in verify_proofs(cluster)] == [0] * 6
