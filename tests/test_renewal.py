@@ -1,6 +1,10 @@
 """`attestlog renew` and `POST /v1/receipts/renew`. `test_suite_stored_proofs.py` has the forged receipts."""
 
 import json
+import shutil
+import subprocess
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +15,7 @@ from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 from harness.cluster import GATEWAY
 
 MAX_RENEWED_BYTES = 8000
+LOOKUP_SLOT_COUNT = 256
 
 
 @pytest.fixture(scope="module")
@@ -28,8 +33,14 @@ def stored(cluster):
     results += cluster.submit_transfers(make_transfer(1, 2, 10**12))
     receipts = [look_up_receipt(cluster, result["id"]) for result in results]
     balance = cluster.run_json("balance", 2)
+    group = [make_transfer(1, 2, 3) | {"linked": True}, make_transfer(1, 2, 4)]
+    reply = cluster.fetch_json("/v1/transfers?receipts=true", {"transfers": group})
+    ids = [results[0]["id"], group[0]["id"], make_transfer(1, 2, 5)["id"]]
+    lookup = cluster.fetch_json("/v1/transfers/lookup?receipts=true&fresh=true", {"ids": ids}, server="observer-0")
+    backup = cluster.working_directory / "old-backup"
+    cluster.run_command("backup", "observer-0", "--output", backup)
     cluster.run_command("cluster", "rekey", *cluster.node_names)
-    return SimpleNamespace(receipts=receipts, balance=balance)
+    return SimpleNamespace(receipts=receipts, balance=balance, reply=reply, lookup=lookup, backup=backup)
 
 
 def get_counts(result):
@@ -56,6 +67,33 @@ def test_balance_proof_is_renewed_at_its_own_height(cluster, stored):
     _, [renewed] = renew_documents(cluster, [stored.balance], "--known-epoch=2", kind="balance")
     assert (renewed["height"], "epoch_proofs" in renewed) == (stored.balance["height"], False)
     assert get_verdict(cluster, renewed, "balance", with_epoch_file=True) == "valid"
+
+
+def test_every_receipt_of_a_reply_is_renewed(cluster, stored):
+    assert get_verdict(cluster, stored.reply) == "unconfirmed"
+    pending = stored.lookup["results"][2]
+    invalid = [{"results": [stored.reply["results"][0], {"receipt": "00"}]}, {"results": [pending]}]
+    result, [reply, lookup, *copies] = renew_documents(cluster, [stored.reply, stored.lookup, *invalid])
+    assert (get_counts(result), copies) == ([2, 0, 2, 0], invalid), result.stderr
+    assert (get_verdict(cluster, reply), len(reply["results"])) == ("valid", 2)
+    assert (lookup["results"].pop(), len(lookup["linked_entries"])) == (pending, 1)
+    proven_fields = {name: lookup[name] for name in ("results", "linked_entries", "epoch_proofs")}
+    assert get_verdict(cluster, proven_fields) == "valid"
+    result, repeated = renew_documents(cluster, [reply])
+    assert (get_counts(result), repeated) == ([0, 1, 0, 0], [reply])
+
+
+def test_source_of_an_earlier_epoch_leaves_documents_unchanged(cluster, stored, tmp_path):
+    _, [linked] = renew_documents(cluster, stored.receipts[:1], "--node=observer-0")
+    _, [signed] = renew_documents(cluster, stored.receipts[:1], "--known-epoch=2")
+    unconfirmed = stored.receipts[0] | {"epoch_proofs": linked["epoch_proofs"]}
+    path, text = tmp_path / "receipts.jsonl", "".join(f"{json.dumps(it)}\n" for it in (linked, signed, unconfirmed))
+    path.write_text(text)
+    options = ["--genesis", shutil.copy(cluster.directory / "genesis.json", tmp_path), "--archive", stored.backup]
+    command = [cluster.binary, "renew", "receipt", path, "--output", path, "--json", *options]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, get_counts(result), path.read_text()) == (1, [0, 0, 0, 3], text)
+    assert "is older than the document" in result.stderr
 
 
 def test_invalid_document_is_named_and_kept(cluster, stored):
@@ -105,6 +143,18 @@ def test_renewal_needs_a_quorum_and_no_more(cluster, stored):
         with cluster.pause_process("verifier-1"):
             result, output = renew_documents(cluster, stored.receipts, "--min-height=0")
     assert (result.returncode, get_counts(result), output) == (1, [0, 0, 0, 3], stored.receipts)
+
+
+def test_lookup_does_not_wait_for_renewals_that_lack_a_quorum(cluster, stored):
+    [result] = cluster.submit_transfers(make_transfer(1, 2, 6))
+    body = json.dumps({"receipt": stored.receipts[0]["receipt"]})
+    headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/json"}
+    with cluster.pause_process("verifier-0"), cluster.pause_process("verifier-1"), ExitStack() as stack:
+        for _ in range(LOOKUP_SLOT_COUNT + 50):
+            connection = stack.enter_context(closing(HTTPConnection(cluster.get_http_address(GATEWAY))))
+            connection.request("POST", "/v1/receipts/renew", body, headers)
+        for _ in range(3):
+            assert cluster.fetch_json(f"/v1/transfers/{result['id']}?min_height=0")["status"] == "committed"
 
 
 @pytest.mark.parametrize(

@@ -81,7 +81,7 @@ async fn renew_receipt(
     body: RequestBody,
 ) -> Result<Json<RenewedReceipt>, Problem> {
     // The slot bounds the decoded receipts in memory, and their signature checks.
-    let _slot = acquire_read_slot(ReadClass::Lookup { id_count: 1 }).await?;
+    let _slot = acquire_read_slot(ReadClass::RenewalRequest).await?;
     let Hex(receipt) = body.parse_json(|RenewalRequest { receipt }| Ok(receipt)).await?;
     state.get_service().confirm_fresh_height().await?;
     let receipt = state.renew_receipt(&receipt).await.map_err(|error| match error {

@@ -3,12 +3,15 @@
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_types::epoch::EpochProof;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 pub const EPOCH_PROOFS_FIELD: &str = "epoch_proofs";
+/// The lists of a reply with `receipts=true` whose items hold receipts.
+pub const REPLY_LIST_FIELDS: [&str; 2] = ["results", "linked_entries"];
 
 /// The fields of a JSON object, each with the text that a reader sees.
 pub struct Fields(Vec<(String, Box<RawValue>)>);
@@ -37,6 +40,19 @@ impl Fields {
 
     pub fn take_optional_string(&mut self, name: &str) -> Result<Option<String>> {
         self.has_field(name).then(|| self.take_string(name)).transpose()
+    }
+
+    /// Removes the field `name`, which must be a list of objects.
+    pub fn take_optional_list(&mut self, name: &str) -> Result<Option<Vec<Self>>> {
+        let items = self.take_field(name).map(|text| serde_json::from_str(text.get()));
+        items.transpose().with_context(|| format!("the field {name} is invalid"))
+    }
+
+    /// Removes the epoch proofs, and returns them unverified.
+    pub fn take_epoch_proofs(&mut self) -> Result<Vec<EpochProof>> {
+        let Some(digits) = self.take_optional_string(EPOCH_PROOFS_FIELD)? else { return Ok(Vec::new()) };
+        let bytes = const_hex::decode(digits).context("the epoch proofs are not hexadecimal")?;
+        borsh::from_slice(&bytes).with_context(|| format!("the {EPOCH_PROOFS_FIELD} is malformed"))
     }
 
     /// Removes the field `name`, and appends it with `value` if there is one.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_api::json::{Hex, LogEntry, StatementDocument};
 use attestlog_consensus::Evidence;
-use attestlog_types::epoch::{EpochChain, EpochProof, SignedClaim};
+use attestlog_types::epoch::{EpochChain, SignedClaim};
 use attestlog_types::state::BalanceProof;
 use attestlog_types::statement::Statement;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use crate::backend::{KeyArguments, describe_balance};
 use crate::connection::CheckpointArguments;
 use crate::output::OutputArguments;
-use crate::proof_document::{EPOCH_PROOFS_FIELD, Fields};
+use crate::proof_document::{Fields, REPLY_LIST_FIELDS};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -108,11 +108,7 @@ fn verify_document(mut epochs: EpochChain, kind: ProofKind, text: &str) -> Resul
         return verify_proof(&epochs, kind, text, None);
     }
     let mut document = Fields::parse(text)?;
-    if let Some(digits) = document.take_optional_string(EPOCH_PROOFS_FIELD)? {
-        let bytes = const_hex::decode(digits).context("the epoch proofs are not hexadecimal")?;
-        let proofs: Vec<EpochProof> = decode_proof(&bytes, EPOCH_PROOFS_FIELD)?;
-        epochs.append_proofs(proofs).map_err(add_hint)?;
-    }
+    epochs.append_proofs(document.take_epoch_proofs()?).map_err(add_hint)?;
     match kind {
         ProofKind::Receipt if document.has_field("results") => verify_submission(&epochs, document),
         _ => verify_object(&epochs, kind, document),
@@ -122,10 +118,8 @@ fn verify_document(mut epochs: EpochChain, kind: ProofKind, text: &str) -> Resul
 /// Verifies every receipt in the reply to a submission.
 fn verify_submission(epochs: &EpochChain, mut reply: Fields) -> Result<Value> {
     let mut facts = json!({});
-    for name in ["results", "linked_entries"] {
-        let Some(text) = reply.take_field(name) else { continue };
-        let items: Vec<Fields> =
-            serde_json::from_str(text.get()).with_context(|| format!("the field {name} is invalid"))?;
+    for name in REPLY_LIST_FIELDS {
+        let Some(items) = reply.take_optional_list(name)? else { continue };
         ensure!(!items.is_empty(), "the field {name} is empty");
         let verify_item = |(index, item)| {
             verify_object(epochs, ProofKind::Receipt, item).with_context(|| format!("{name}[{index}]"))
@@ -354,16 +348,23 @@ mod tests {
 
     #[test]
     fn keys_sign_statements_only_within_their_epoch() {
+        for replaces_keys in [false, true] {
+            check_statement_bounds(replaces_keys);
+        }
+    }
+
+    fn check_statement_bounds(replaces_keys: bool) {
         let cluster = TestCluster::new(&[1, 1, 1, 1], 1, 2);
-        let (keys, mut epochs) = (TestKeys::new(&cluster), EpochChain::new(cluster.genesis.clone()));
-        let next_config = cluster.committee.get_config().create_successor();
+        let (mut keys, mut epochs) = (TestKeys::new(&cluster), EpochChain::new(cluster.genesis.clone()));
+        let config = cluster.committee.get_config();
+        let next_config = if replaces_keys { keys.replace_keys(config) } else { config.create_successor() };
         let parent = build_unexecuted_block(cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 9, &[]);
         let proof = keys.prove_boundary(&epochs, parent.get_header(), next_config);
         let (Header { height, timestamp_us, .. }, boundary_hash) =
             (proof.boundary, proof.boundary.compute_hash());
         epochs.append_proof(proof).unwrap();
         let account = Account::new(1, "KES".parse().unwrap(), AccountKind::Wallet, 9_000_000);
-        for (epoch, height, timestamp_us, block_hash, expected) in [
+        for (epoch, height, timestamp_us, block_hash, is_within_epoch) in [
             (0, height - 1, timestamp_us - 1, Hash([7; 32]), true),
             (0, height, timestamp_us, boundary_hash, true),
             (1, height + 1, timestamp_us + 1, Hash([7; 32]), true),
@@ -384,7 +385,12 @@ mod tests {
                 Statement { signatures: committee.get_verifiers().map(sign_claim).collect(), claim };
             let text = const_hex::encode(encode_frame(&statement));
             let result = verify_document(epochs.clone(), ProofKind::Statement, &text);
-            assert_eq!(result.is_ok(), expected, "{:?}: {result:?}", statement.claim);
+            let expected = match is_within_epoch {
+                false => Some(VerifyError::OutsideEpoch { epoch, height }),
+                true => (replaces_keys && epoch == 0).then_some(VerifyError::RetiredKeys { epoch }),
+            };
+            let error = result.err().map(|error| error.downcast::<VerifyError>().unwrap());
+            assert_eq!(error, expected, "{:?}", statement.claim);
         }
     }
 }

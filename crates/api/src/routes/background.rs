@@ -30,6 +30,9 @@ static READS_IN_PROGRESS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX
 static LARGE_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
 /// A small one mostly waits for a node.
 static SMALL_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(256, MAX_SLOT_WAIT));
+/// A request for a renewal holds a decoded receipt while it waits for one of `RENEWALS`.
+static RENEWAL_REQUESTS: LazyLock<Arc<FairSemaphore>> =
+    LazyLock::new(|| FairSemaphore::new(32, MAX_SLOT_WAIT));
 /// A renewal costs every verifier a read and a signature.
 static RENEWALS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
 
@@ -42,6 +45,7 @@ pub enum ReadClass {
     /// A page that ends at the head of the log.
     Feed,
     Page,
+    RenewalRequest,
     Renewal,
 }
 
@@ -52,6 +56,7 @@ pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryErro
         ReadClass::Lookup { .. } => LARGE_READS.acquire(0).await,
         ReadClass::Feed => LARGE_READS.acquire(1).await,
         ReadClass::Page => LARGE_READS.acquire(2).await,
+        ReadClass::RenewalRequest => RENEWAL_REQUESTS.acquire(0).await,
         ReadClass::Renewal => RENEWALS.acquire(0).await,
     }
 }

@@ -7,11 +7,11 @@ use attestlog_api::json::encode_epoch_proofs;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
-use attestlog_types::{FinalityProof, RangeReceipt};
+use attestlog_types::{FinalityProof, RangeReceipt, VerifyError};
 use rayon::prelude::*;
 
 use super::RenewedKind;
-use crate::proof_document::{EPOCH_PROOFS_FIELD, Fields};
+use super::document::{CheckedProof, Document, encode_document};
 use crate::source::Source;
 
 /// The first two variants hold the document's new text.
@@ -20,13 +20,6 @@ pub enum Outcome {
     Renewed(String),
     Invalid(anyhow::Error),
     Unavailable(anyhow::Error),
-}
-
-struct Document<T> {
-    /// Those beside the proof. `None` for a proof in hexadecimal alone.
-    fields: Option<Fields>,
-    stored: StoredProof<T>,
-    needs_renewal: bool,
 }
 
 pub struct BatchRenewer<'a> {
@@ -53,38 +46,37 @@ impl BatchRenewer<'_> {
     fn renew_field<T: InclusionProof + Send>(&self, name: &str, texts: &[String]) -> Vec<Outcome> {
         let epochs = self.source.get_epochs();
         let documents: Vec<_> =
-            texts.par_iter().map(|text| Self::parse_document::<T>(&epochs, name, text)).collect();
-        let unconfirmed = documents.iter().flatten().filter(|document| document.needs_renewal);
-        let proofs = self.fetch_proofs(&epochs, unconfirmed.map(|it| it.stored.get_height()).collect());
+            texts.par_iter().map(|text| Document::<T>::parse(&epochs, name, text)).collect();
+        let heights = documents.iter().flatten().flat_map(Document::iter_unconfirmed_heights);
+        let finalities = self.fetch_proofs(&epochs, heights.collect());
         let epoch_proofs = encode_epoch_proofs(&self.source.get_epochs(), self.known_epoch);
-        let renew_document = |Document { fields, mut stored, needs_renewal }: Document<T>| {
-            if needs_renewal {
-                match &proofs[&stored.get_height()] {
-                    Ok(finality) => stored = stored.replace_finality(finality.clone())?,
-                    Err(error) => return Ok(Outcome::Unavailable(anyhow!("{error:#}"))),
+        let renew_document = |document: Document<T>| {
+            let is_renewed = document.iter_unconfirmed_heights().next().is_some();
+            let mut proof_texts = Vec::new();
+            for CheckedProof { mut stored, needs_renewal } in document.proofs {
+                if needs_renewal {
+                    match &finalities[&stored.get_height()] {
+                        Ok(finality) => stored = stored.replace_finality(finality.clone())?,
+                        Err(error) => return Ok(Outcome::Unavailable(anyhow!("{error:#}"))),
+                    }
                 }
+                proof_texts.push(const_hex::encode(stored.encode()));
             }
-            let mut text = const_hex::encode(stored.encode());
-            if let Some(mut fields) = fields {
-                fields.replace_field(name, Some(&text))?;
-                fields.replace_field(EPOCH_PROOFS_FIELD, epoch_proofs.as_ref())?;
-                text = serde_json::to_string(&fields)?;
-            }
-            Ok(if needs_renewal { Outcome::Renewed(text) } else { Outcome::StillValid(text) })
+            let text = encode_document(document.fields, name, proof_texts, epoch_proofs.as_ref())?;
+            Ok(if is_renewed { Outcome::Renewed(text) } else { Outcome::StillValid(text) })
         };
         documents
             .into_par_iter()
-            .map(|it| it.and_then(renew_document).unwrap_or_else(Outcome::Invalid))
+            .map(|it| it.and_then(renew_document).unwrap_or_else(|error| self.classify_error(error)))
             .collect()
     }
 
-    fn parse_document<T: InclusionProof>(epochs: &EpochChain, name: &str, text: &str) -> Result<Document<T>> {
-        let mut fields = text.starts_with('{').then(|| serde_json::from_str::<Fields>(text)).transpose()?;
-        let digits = fields.as_mut().map(|fields| fields.take_string(name)).transpose()?;
-        let bytes = const_hex::decode(digits.as_deref().unwrap_or(text))
-            .with_context(|| format!("the {name} is not hexadecimal"))?;
-        let stored = StoredProof::decode(&bytes).with_context(|| format!("the {name} is malformed"))?;
-        Ok(Document { fields, needs_renewal: stored.needs_renewal(epochs)?, stored })
+    fn classify_error(&self, error: anyhow::Error) -> Outcome {
+        if matches!(error.downcast_ref(), Some(VerifyError::UnknownEpoch { .. })) {
+            Outcome::Unavailable(error.context(format!("{} is older than the document", self.source.name)))
+        } else {
+            Outcome::Invalid(error)
+        }
     }
 
     fn fetch_proofs(

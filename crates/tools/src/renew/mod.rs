@@ -1,6 +1,7 @@
 //! `attestlog renew`: rewrites stored proofs so that they are valid under the latest checkpoint.
 
 mod batch;
+mod document;
 mod input;
 
 use std::fs::{self, File};
@@ -24,7 +25,7 @@ const THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum RenewedKind {
-    /// The field `receipt` of each document.
+    /// The field `receipt` of each document, or of each result in a reply with `receipts=true`.
     Receipt,
     /// The field `proof` of each document. It still proves the balance at its own height.
     Balance,
