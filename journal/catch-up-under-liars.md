@@ -65,6 +65,25 @@ Two sequencers and the observer lose their disks at once, and the only honest ho
 
 Three single copies already exceed the limit, so only slower serving or another check would pass. Neither was changed, and the seed is not among the regression seeds.
 
+## Seed 30018108
+
+The only sequencer stayed in a state sync for over 5 s after a period of message loss. The choice of the head was suspected, but the sync made only one attempt.
+The requests for two chunks, or their replies, were lost at all four sources, so only a retransmission could help. It repeated the oldest request once a second, and the oldest
+were those to the stalling verifier, for chunks that others had already sent. Requests for missing data now have priority. Retransmissions also rotate among the peers,
+because a silent peer can be the only one with the oldest needed request while lost requests fill the others' slots. The rotation was not measured separately.
+
+| | Before | After |
+| --- | --- | --- |
+| Failures in 400 variants of the seed | 3 | 0 |
+| Of 48 syncs with a silent source, those that last over 4 s after 4 s of 40% loss | 6 | 0 |
+| The slowest of the 48 | 10.4 s | 2.9 s |
+
+- Cancelling the obsolete requests was not built: it would free the slots of a silent peer, and remove the bound on a slow peer's queue.
+- A retransmission timer for each peer was not built: on a slow link, every peer would send duplicates. So any reply with data still postpones the retransmission by 1 s,
+  and after a loss a liar that times its replies can delay it until the 10 s timeout.
+
+With the change, 1,500 seeds from 41,000,000 on pass.
+
 ## Random seeds
 
 With these changes, 5,000 seeds from 40,000,000 on and 500 with `--epochs` pass. Seed 40004700 waited 4.6 s for a block. Its 200 variants pass, and 80 wait over 4 s, up to 4,721 ms, both before and after the changes.

@@ -100,6 +100,11 @@ impl StateAssembly {
         self.missing_chunks.is_empty()
     }
 
+    pub fn is_chunk_needed(&self, index: u32) -> bool {
+        self.missing_chunks.contains(&index)
+            && self.received_chunks.iter().all(|(_, received_index, _)| *received_index != index)
+    }
+
     pub fn compute_progress(&self, now_us: u64) -> CatchUpProgress {
         self.meter.compute_progress(self.missing_chunks.len() as u64, now_us)
     }

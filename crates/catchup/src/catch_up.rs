@@ -179,7 +179,8 @@ impl CatchUp {
         self.requests.set_time(now_us);
         self.requests.set_committee(self.resources.replica.get_committee());
         self.requests.expire_requests();
-        self.requests.resend_oldest_request();
+        let is_needed = |request| self.state_sync.as_ref().is_none_or(|it| it.is_request_needed(request));
+        self.requests.resend_overdue_request(is_needed);
         let next_round_us = self.guard.request_statements(self.requests.get_peers(), now_us, outputs);
         let is_runnable = match &mut self.state_sync {
             Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),

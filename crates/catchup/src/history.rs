@@ -100,6 +100,12 @@ impl HistoryDownload {
         self.next_height < *self.plan.heights.start()
     }
 
+    /// Whether the range has an unverified block, and no reply holds the highest of those.
+    pub fn is_range_needed(&self, first_height: u64, last_height: u64) -> bool {
+        let height = last_height.min(self.next_height);
+        first_height <= height && self.batches.range(height..).all(|(_, batch)| batch.first_height > height)
+    }
+
     /// Whether no peer can provide the next block.
     pub fn is_exhausted(&self, requests: &Requests) -> bool {
         requests.get_peers().iter().all(|peer| self.failed_peers.contains(peer))

@@ -10,7 +10,7 @@ use crate::{Output, Priority, SyncReply, SyncRequest};
 
 /// A request this old is sent to a second peer if progress depends on it. The first reply is used.
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
-/// After this long without data from any peer, the oldest request or its reply was probably lost.
+/// After this long without data from any peer, a request or its reply was probably lost.
 const RESEND_DELAY_US: u64 = 1_000_000;
 /// A reply this soon after a retransmission suggests a loss and not a slow link, so the next old request follows at once.
 const PROMPT_REPLY_US: u64 = 250_000;
@@ -34,6 +34,8 @@ pub(crate) struct Requests {
     /// The peer with the earliest time gets the next request for data. A reply postpones that time by its latency
     /// times the number of peers, so the time spent waiting for slow peers is at most their share of all peers.
     turn_times_us: Vec<u64>,
+    /// The time of the last retransmission to each peer.
+    resend_times_us: Vec<u64>,
     /// Breaks ties. It is secret and weighted by stake, so that faulty peers cannot arrange to follow each other.
     random_ranks: Vec<u64>,
     secret_seed: [u64; 4],
@@ -55,6 +57,7 @@ impl Requests {
             send_times_us: BTreeMap::new(),
             retry_times_us: Vec::new(),
             turn_times_us: Vec::new(),
+            resend_times_us: Vec::new(),
             random_ranks: Vec::new(),
             secret_seed,
             now_us: 0,
@@ -90,6 +93,7 @@ impl Requests {
         let id_limit = self.retry_times_us.len().max(committee.get_id_limit());
         self.retry_times_us.resize(id_limit, 0);
         self.turn_times_us.resize(id_limit, 0);
+        self.resend_times_us.resize(id_limit, 0);
         self.random_ranks.resize(id_limit, 0);
         for &peer in &self.peers {
             let hash = ORDER_DOMAIN.hash_value(&(self.secret_seed, peer));
@@ -207,15 +211,28 @@ impl Requests {
     /// Hedging cannot help once every peer that holds the data has been asked. Only one request is repeated,
     /// because the link may be slow instead. Requests for a manifest are repeated beside it, so that neither a silent
     /// source nor a silent candidate hides the other's loss.
-    pub fn resend_oldest_request(&mut self) {
+    ///
+    /// The oldest requests are those of a silent peer. So a request that satisfies `is_needed` has priority, and
+    /// retransmissions rotate among the peers.
+    pub fn resend_overdue_request(&mut self, is_needed: impl Fn(SyncRequest) -> bool) {
+        if self.now_us - self.activity_us < RESEND_DELAY_US {
+            return;
+        }
         let is_manifest = |request: &SyncRequest| matches!(request, SyncRequest::Manifest { .. });
-        let oldest = self.iter_requests().max_by_key(|(request, age_us)| (!is_manifest(request), *age_us));
-        let Some((oldest, age_us)) = oldest else { return };
-        if age_us.min(self.now_us - self.activity_us) >= RESEND_DELAY_US {
-            (self.activity_us, self.resent) = (self.now_us, Some((oldest, self.now_us)));
-            let copies =
-                self.send_times_us.keys().filter(|(_, request)| *request == oldest || is_manifest(request));
-            self.outputs.extend(copies.map(|&(to, request)| Output::Request { to, request }));
+        let is_overdue = |sent_us: u64| self.now_us - sent_us >= RESEND_DELAY_US;
+        let entry = self.send_times_us.iter().min_by_key(|&(&(peer, request), &sent_us)| {
+            let peer_order = (self.resend_times_us[usize::from(peer)], self.random_ranks[usize::from(peer)]);
+            (is_manifest(&request), !is_needed(request), !is_overdue(sent_us), peer_order, sent_us)
+        });
+        let Some((&(_, selected), _)) = entry.filter(|(_, sent_us)| is_overdue(**sent_us)) else { return };
+        (self.activity_us, self.resent) = (self.now_us, Some((selected, self.now_us)));
+        for &(to, request) in self.send_times_us.keys() {
+            if request == selected {
+                self.resend_times_us[usize::from(to)] = self.now_us;
+            }
+            if request == selected || is_manifest(&request) {
+                self.outputs.push(Output::Request { to, request });
+            }
         }
     }
 

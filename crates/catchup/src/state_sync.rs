@@ -96,6 +96,19 @@ impl StateSync {
         }
     }
 
+    /// Returns false if another peer has already sent the data of `request`.
+    pub fn is_request_needed(&self, request: SyncRequest) -> bool {
+        match (&self.phase, request) {
+            (Phase::State { assembly, .. }, SyncRequest::Chunk { index, .. }) => {
+                assembly.is_chunk_needed(index)
+            }
+            (Phase::Window(window), SyncRequest::Blocks { first_height, last_height, .. }) => {
+                window.download.as_ref().is_some_and(|it| it.is_range_needed(first_height, last_height))
+            }
+            _ => true,
+        }
+    }
+
     pub fn handle_reply(
         &mut self,
         resources: &Resources,

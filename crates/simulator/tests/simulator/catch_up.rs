@@ -2,7 +2,9 @@
 
 use attestlog_consensus::{StallReason, StateSyncThreshold};
 use attestlog_ledger::ExecutionFault;
-use attestlog_simulator::{Behavior, DiskLoss, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation};
+use attestlog_simulator::{
+    Behavior, DelayCatchUp, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation,
+};
 use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 use attestlog_types::state::CHUNK_ACCOUNTS;
@@ -163,4 +165,23 @@ fn stalling_server_cannot_hold_a_state_sync_once_a_sequencer_is_reachable() {
         println!("seed {seed}, outage of {outage_us} us: {duration_us} us");
         assert!(duration_us < RESUME_TIMEOUT_US - SECOND);
     }
+}
+
+/// Found by seed 30018108. The silent source has the oldest requests, for chunks that other peers have since sent.
+#[test]
+fn silent_source_cannot_prevent_the_retransmission_of_lost_requests() {
+    let measure_recovery_us = |seed| {
+        let mut setup = create_setup(seed, &[1; 4], 12);
+        setup.adversaries.insert(1, Behavior::DelayCatchUp(DelayCatchUp::default()));
+        let mut simulation = begin_state_sync(setup);
+        simulation.set_link_faults(LinkFaults { loss_probability: 0.4, ..LinkFaults::default() });
+        simulation.run_for(4 * SECOND).unwrap();
+        simulation.set_link_faults(LinkFaults::default());
+        let start_us = simulation.get_now_us();
+        simulation.run_until(TIMEOUT_US, "the state sync to end", |it| !is_syncing(it)).unwrap();
+        simulation.get_now_us() - start_us
+    };
+    let durations_us: Vec<_> = (0..48).map(measure_recovery_us).collect();
+    println!("{durations_us:?}");
+    assert!(durations_us.iter().all(|duration_us| *duration_us < RESUME_TIMEOUT_US - SECOND));
 }
