@@ -4,6 +4,8 @@ use crate::{CoreConfig, Time};
 
 /// Leaves room below `MAX_ATTESTED_DEPTH` for verifiers that learn of finality late.
 const MAX_UNFINALIZED_BLOCKS: u64 = 16;
+/// A starved leader does not count this many inherited blocks. The sum stays within `MAX_ATTESTED_DEPTH`.
+pub(crate) const MAX_INHERITED_BLOCKS: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pipeline {

@@ -56,10 +56,10 @@ impl Window {
     /// Returns the size for the next own term, if other leaders have held the stream for `wait_us`. Liars can leave that
     /// term time for only one round, so the clients' backlog must be here when it starts.
     pub fn get_term_size(&self, wait_us: u64) -> usize {
-        let size = self.size;
-        let backlog_weight = (size as u64 * wait_us / (PRIORITY_DELAY_US + self.block_interval_us)) as usize;
+        let delay_us = wait_us.saturating_sub(PRIORITY_DELAY_US + self.block_interval_us);
+        let backlog_weight = (delay_us * self.limits.get_promised_weight_per_second() / 1_000_000) as usize;
         let max_size = self.get_capacity(BACKLOG_EXECUTION_US).min(self.limits.get_max_stream_weight());
-        backlog_weight.min(max_size).max(size)
+        (self.size + backlog_weight).min(max_size).max(self.size)
     }
 
     fn get_target_us(&self) -> u64 {
