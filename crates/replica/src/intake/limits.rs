@@ -23,7 +23,7 @@ pub(super) const PRIORITY_DELAY_US: u64 = 500_000;
 pub(super) const BACKLOG_EXECUTION_US: u64 = 200_000;
 /// A batch that has spent this long in its origin's terms has outlasted a short one. The cluster is then slow, and a
 /// larger backlog would only cause copies.
-pub(super) const MAX_OWN_DELAY_US: u64 = 1_200_000;
+pub(super) const MAX_OWN_DELAY_US: u64 = 1_000_000;
 /// A stream with priority gets this many shares of a block. If it got all, the other origins would report censorship.
 pub(super) const PRIORITY_SHARE_COUNT: usize = 8;
 /// Verifying more signatures at once would hold receipts back for several milliseconds.

@@ -80,6 +80,10 @@ impl Intake {
             return None;
         }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();
+        // The builder skipped it for a reason that has passed, such as a wrong clock, and no other leader may follow.
+        if self.own_stream.is_leading && self.is_waiting(&oldest.hash) && self.get_untaken_weight() == 0 {
+            self.last_built_hash = None;
+        }
         Some(OverdueEnvelope { envelope, blames_leader: omitted.is_some() })
     }
 

@@ -29,6 +29,7 @@ fn seeds_that_once_failed_pass() {
         24077930, 26073350, 30018108,
     ];
     require_passes(seeds, RunOptions::default());
+    require_passes([30053441], RunOptions::default());
     require_passes([27001450], RunOptions { changes_epochs: true, ..RunOptions::default() });
 }
 
