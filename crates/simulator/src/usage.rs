@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
-use attestlog_consensus::{CoreStatus, Message};
+use attestlog_consensus::{CoreStatus, Message, StallReason, StateSyncReason};
 use attestlog_driver::PeerFrame;
 use attestlog_types::{Block, Hash, NodeIndex};
 
@@ -72,18 +72,13 @@ impl PendingExecutions {
     }
 }
 
-/// What an honest node that began without any block has been sent, each with its sender.
-#[derive(Default)]
-struct InitialDownload {
-    replies: BTreeSet<(ProcessIndex, SyncRequest)>,
-    heights: BTreeSet<(ProcessIndex, u64)>,
-}
-
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub peak: Usage,
-    /// Each ends when its node is ready.
-    initial_downloads: BTreeMap<NodeIndex, InitialDownload>,
+    /// For each honest node that downloads a state because it has no block, who has sent it which data.
+    initial_downloads: BTreeMap<NodeIndex, BTreeSet<(ProcessIndex, SyncRequest)>>,
+    /// For each honest node that began without a block and is not ready yet, the heights that any peer has sent it.
+    initial_replays: BTreeMap<NodeIndex, BTreeSet<u64>>,
     second: u64,
     /// Of `second`.
     usages: BTreeMap<ProcessIndex, Usage>,
@@ -115,10 +110,16 @@ impl World {
     }
 
     pub fn record_status(&mut self, node: NodeIndex, status: &CoreStatus) {
-        if status.ready || self.checker.is_byzantine(node) {
-            self.usage.initial_downloads.remove(&node);
-        } else if status.final_height == 0 {
+        let is_empty = status.final_height == 0 && !self.checker.is_byzantine(node);
+        if is_empty && matches!(status.stall_reason, Some(StallReason::StateSync(StateSyncReason::Behind))) {
             self.usage.initial_downloads.entry(node).or_default();
+        } else {
+            self.usage.initial_downloads.remove(&node);
+        }
+        if status.ready {
+            self.usage.initial_replays.remove(&node);
+        } else if is_empty {
+            self.usage.initial_replays.entry(node).or_default();
         }
     }
 
@@ -129,13 +130,18 @@ impl World {
         frame: &PeerFrame,
         byte_count: usize,
     ) {
-        let is_necessary = match (frame, self.usage.initial_downloads.get_mut(&to)) {
-            (PeerFrame::Sync(SyncMessage::Reply(request, reply)), Some(download)) => {
-                !matches!(reply, SyncReply::Unavailable) && download.replies.insert((from, *request))
+        let is_necessary = match frame {
+            PeerFrame::Sync(SyncMessage::Reply(request, reply))
+                if !matches!(reply, SyncReply::Unavailable) =>
+            {
+                self.usage
+                    .initial_downloads
+                    .get_mut(&to)
+                    .is_some_and(|replies| replies.insert((from, *request)))
             }
-            (PeerFrame::Consensus(Message::FinalBlocks { blocks, .. }), Some(download)) => {
-                !blocks.is_empty()
-                    && blocks.iter().all(|block| download.heights.insert((from, block.get_height())))
+            PeerFrame::Consensus(Message::FinalBlocks { blocks, .. }) if !blocks.is_empty() => {
+                let heights = self.usage.initial_replays.get_mut(&to);
+                heights.is_some_and(|heights| blocks.iter().all(|block| heights.insert(block.get_height())))
             }
             _ => false,
         };
