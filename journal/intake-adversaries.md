@@ -159,3 +159,4 @@ The first column counts failures in 400 variants each of 15021790, 15045008 and 
 
 A lag is the signal that liars cannot hide, but every stream also lags after an honest pause. The cluster's recent rate tells the two apart. The whole mechanism exists because a node starts with a third of the largest window
 and learns better only in its own terms. A window that the node derived from its measured execution rate might replace it.
+[liars-with-processor-time.md](liars-with-processor-time.md) has what did.

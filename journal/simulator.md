@@ -141,5 +141,5 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 20,000,000 | `9683081` | About 23,000 | 1: a head without a state |
 | 22,000,000 | `1bca055` | About 15,000 | 1: the backfill's delay |
 | 24,000,000 | `76b683d` | 100,000 | 1: the replay's choice of a peer |
-| 26,000,000 | `0496f26` | 100,000, and 9,800 with `--epochs` | 2: sent bytes ([open](catch-up-under-liars.md#seed-26073350)), the step budget after reboots |
+| 26,000,000 | `0496f26` | 100,000, and 9,800 with `--epochs` | 2: sent bytes ([a wrong check](catch-up-under-liars.md#seed-26073350)), the step budget after reboots |
 | 28,000,000 | `ac7aa84` | 100,000, and 10,000 with `--epochs` | None |
