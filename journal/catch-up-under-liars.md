@@ -63,7 +63,8 @@ Two sequencers and the observer lose their disks at once, and the only honest ho
 | The observer | 1.9 MB by replay | 1,025 | 1,025 |
 | The diverging sequencer | 0.5 MB by replay, and then 3.0 MB of id window | 1,897 | 1,489 |
 
-Three single copies already exceed the limit, so only slower serving or another check would pass. Neither was changed, and the seed is not among the regression seeds.
+Three single copies already exceed the limit, so only slower serving or another check would pass. The check now exempts the first copy of each block that a wiped node replays.
+My first version exempted a copy from each sender, which the [second reader](independent-check-of-proofs-and-catch-up.md) found less strict. The seed and 50 variants pass.
 
 ## Seed 30018108
 
