@@ -204,3 +204,60 @@ Each row is the only run of its seed: 4 sequencers, 31 verifiers, 1,000,000 acco
 | `worst-case` | 65002 | 1,000,000 | 1,041 | 1,041 | 1,386 | None |
 | `disks` | 65003 | 1,000,001 | 72 | 72 | 395 | None |
 | `kill-all` | 65004 | 750,002 | 46 | 2,420 | 3,202 | None |
+
+## Commits ef3ff86..27e315a
+
+A model that wrote none of them read the changes to the consensus core, the intake, the driver and the submitter. **No change breaks safety, and no
+record shows a wrong answer.** Two faults cost time. Each was reproduced by a temporary test, and neither was noticed on real processes.
+
+| Fault at 27e315a | Evidence |
+| --- | --- |
+| **A client's link leaks credit.** `copy_delayed_envelopes` leaves an envelope in the first link's `uncopied`. If that connection closes, the envelope is sent again, also to a link that holds its copy. `Link::record_send` then adds the weight twice, and `record_answer` subtracts it once. | After every answer, `unanswered_weight` stayed at 20, one envelope. The leak lasts until that connection closes. By the code, at 131,072 the link takes no new envelope and one copy at a time. A liar can cause it on the honest sequencer's link. |
+| **An honest leader can be listed as `Censoring`.** It extends its short term to 650 ms after any report of an old id. A verifier allows that only if the envelope is not yet final there, and otherwise times out after about 600 ms. | With an injected report of a final envelope, as a lagging sequencer sends it, the verifiers timed out at 604 ms. After the second such term all four listed the leader, which then had no term for 20 s. Without the report it ended each term at 401 ms. |
+
+| Suspected | Result |
+| --- | --- |
+| `is_pipeline_full` stalls verifiers with different `max_block_operations` | Not found. A verifier may attest an ancestor of its last block, so all of them attest the blocks within the smallest limit. With limits of 8 and 65,536, a killed leader and reordered proposals, the longest gap of 50 runs was 117 ms, as with a limit of 65,536 everywhere. |
+| Old copies starve | Not found. A link with no old request may always send one, unless recent copies take all of its credit. After a reconnection, a copy is old at 500 ms, although it can still meet the bound. Seeds 8301 and 8302 reach that case. |
+| Unbounded memory | Not found. `delayed` and `old_requests` are subsets of bounded sets. A faulty sequencer's stream may now hold 10 B instead of 3 B. |
+| The overload of slow nodes collapses again | No collapse, but more copies. In paused `overload` runs with seeds 10 and 11, nodes 5, 7 and 10 times slower finalize 686 to 1,094, 308 to 531 and 123 to 167 transfers/s. ef3ff86 has 777 to 850, 390 to 511 and 107 to 187. At seven times, a transfer has 1.3 to 1.9 copies instead of 1.1 to 1.3. |
+
+| Changed test | Verdict |
+| --- | --- |
+| `mock_cluster/retries.rs` | As strict. The padding keeps each malformed list of flags malformed, the assertions are still exact, and a new test covers small envelopes. |
+| `intake/tests/credits.rs` | **Weaker.** The old test required that a short wait opens no window, and that the window closes after the term and for a sole leader. All 38 tests of the crate pass if `leading_size` is never reset, or if `get_term_size` ignores `PRIORITY_DELAY_US`. Removing `announce_larger_credit` does fail the new test. |
+
+### The promise check on 27e315a
+
+Each run had 4 sequencers, 7 verifiers, 208 accounts and 16 to 40 s of load. Two ran at a time on 12 of 32 cores, at a load average of 9 to 77. The 25 runs
+recorded 10,835,007 transfers. The added scenarios are new scripts, like those above but without `censored_signer` and lies about absence. Times are in ms.
+
+| Scenario | Seed | Transfers/s | Longest gap | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| Stalling liars; with blocks every 200 ms | 8101; 8106 | 25,000 | 1,329; 1,430 | 2,108; 2,174 |
+| Stalling liars, `flood` | 8211 | 5,000 | 680 | 609 |
+| Three censors | 8105 | 25,000 | 1,478 | 2,078 |
+| Liars; with `flood` | 8109; 8203 | 25,000; 3,000 | 251; 324 | 832; 689 |
+| Liars that are also killed and paused; with `flood` and blocks of 1,024 | 8102; 8206 | 25,000; 3,000 | 486; 591 | 1,002; 973 |
+| Churn; `worst-case`; `random` | 8103; 8107; 8108 | 25,000 | 79; 420; 153 | 246; 674; 308 |
+| Churn, blocks of 256 every 50 ms | 8208 | 8,000 | 207 | 4,029 |
+| `epochs` | 8207 | 3,000 | 50 | 267 |
+| Verifiers with a limit of 8: churn with `flood`; three censors | 8201; 8209 | 5,000 | 261; 1,542 | 667; 2,274 |
+| Verifiers with limits of 8 to 32,768: stalling liars | 8204 | 5,000 | 444 | 982 |
+
+The slowest transfers below include a declared outage or an overload.
+
+| Scenario | Seed | Transfers/s | Longest gap | With outages | Slowest transfer |
+| --- | --- | --- | --- | --- | --- |
+| `no-quorum`; with limits of 8 to 32,768 | 8104; 8202 | 25,000; 10,000 | 35; 71 | 9,782; 7,735 | 10,309; 8,156 |
+| `kill-all`; `partitions` | 8110; 8210 | 25,000; 1,000 | 11; 480 | 1,271; 3,725 | 1,512; 4,200 |
+| The only honest sequencer is twice down for 2 s, beside stalling liars; censors | 8301; 8302 | 25,000 | 1,616; 1,659 | 2,883; 1,996 | 3,150; 3,787 |
+| Syncs of 60 ms, two pauses of all verifiers, three sequencers killed | 8303 | 25,000 | 425 | 2,114 | 2,577 |
+| The same with blocks of 256, an overload | 8304 | 8,000 | 366 | 2,346 | 22,343 |
+| No faults, blocks of 16, an overload | 8205 | 8,000 | 25 | 25 | 32,651 |
+
+**One check failed: `resolved` in seed 8205**, with 17,821 transfers pending at the drain timeout and a steady 2,700 to 3,200/s. ef3ff86 fails it under the same
+load, with 36,675. In seed 8304 the rate fell from about 2,000/s to 350 to 1,300/s after the first pause, also in a repeat and with verifiers whose limit is out of reach.
+The cause is unknown, and ef3ff86 lacks that fault for a comparison.
+
+On 55582ac, stalling liars (seed 8501) and liars that are also killed and paused (8502) passed every check at 25,000/s. The slowest transfers took 720 and 650 ms.

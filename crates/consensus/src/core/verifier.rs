@@ -489,7 +489,9 @@ impl Core {
         let has_overrun = context.clock.poll_deadline(
             get_term_deadline_us(context, protocol, timeout_us).min(short_limit_us.unwrap_or(u64::MAX)),
         );
-        if has_overrun {
+        let is_excused =
+            short_limit_us.is_some() && self.overdue.has_unconfirmed_starvation(context, protocol);
+        if has_overrun && !is_excused {
             let omission = self
                 .monitor
                 .explain_omission(context, &self.divergence)

@@ -26,6 +26,8 @@ pub struct Executor {
     pub fault: Option<ExecutionFault>,
     /// Any value but 0 models damaged state: every state root differs.
     pub state_salt: u64,
+    /// The result of the next search. This cluster's clients send to the leader alone, so only a test sets it.
+    pub overdue: Option<attestlog_consensus::OverdueEnvelope>,
     executed_amounts: BTreeSet<u64>,
 }
 
@@ -36,6 +38,7 @@ impl Executor {
             pool: VecDeque::new(),
             fault: None,
             state_salt: 0,
+            overdue: None,
             executed_amounts: BTreeSet::new(),
         }
     }
@@ -86,8 +89,7 @@ impl Executor {
                 let state = if is_executed { EnvelopeState::Inadmissible } else { EnvelopeState::Admissible };
                 ExecutionResult::Checked(envelope, state)
             }
-            // This cluster's clients send to the leader alone.
-            ExecutionRequest::FindOverdueEnvelope(_) => ExecutionResult::FoundOverdue(None),
+            ExecutionRequest::FindOverdueEnvelope(_) => ExecutionResult::FoundOverdue(self.overdue.take()),
             ExecutionRequest::Trace { block } => {
                 let mut headers = self.chain.iter().chain(final_headers.iter().rev());
                 let parent = headers.find(|header| header.compute_hash() == block.get_header().parent_hash);

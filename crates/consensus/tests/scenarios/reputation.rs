@@ -227,3 +227,21 @@ fn only_live_sequencer_leads_although_it_is_listed() {
     cluster.run_for(10 * SECOND);
     assert!(cluster.get_longest_gap_us(start_us) < 250 * MS);
 }
+
+#[test]
+fn leader_whose_old_envelope_was_already_final_is_not_listed_for_its_longer_term() {
+    let mut cluster = start_warm_cluster(4);
+    let (leader, standby) = (cluster.get_sequencer(1), cluster.get_sequencer(2));
+    for _ in 0..3 {
+        cluster.wait_until(20 * SECOND, |it| it.get_status(leader).leading);
+        for (origin, time_ms) in [(leader, 0), (standby, cluster.get_time(0).wall_us / 1000)] {
+            let transfer = Operation::new_transfer(TransferId::new(time_ms, 5), 1, 2, 5);
+            let envelope = cluster.keys.sign_envelope(vec![transfer]);
+            cluster.get_process(origin).executor.overdue =
+                Some(attestlog_consensus::OverdueEnvelope { envelope, blames_leader: false });
+            cluster.run_for(20 * MS);
+        }
+        cluster.run_for(5 * SECOND);
+        assert_eq!(find_skip_reason(&mut cluster, leader), None);
+    }
+}

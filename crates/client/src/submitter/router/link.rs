@@ -62,6 +62,10 @@ impl Link {
         self.copies.range(self.first_recent_id..).next().or(self.copies.first().filter(|_| has_room)).copied()
     }
 
+    pub fn has_copy(&self, request_id: RequestId) -> bool {
+        self.copies.contains(&request_id) || self.unanswered.contains_key(&request_id)
+    }
+
     pub fn queue_copy(&mut self, request_id: RequestId) {
         if self.is_connected && !self.unanswered.contains_key(&request_id) {
             self.copies.insert(request_id);

@@ -233,3 +233,22 @@ fn recent_copies_go_before_those_of_an_earlier_outage() {
         assert_eq!(client.advance_time(MS), [(1, 3), (1, 4), (1, 1), (1, 2)]);
     }
 }
+
+#[test]
+fn disconnect_after_a_delayed_copy_leaks_no_weight() {
+    let mut client = Client::connect(10);
+    client.send_envelopes(1);
+    client.advance_time(600 * MS);
+    let first_index = client.send_envelope(600 * MS).unwrap();
+    client.router.copy_delayed_envelopes();
+    let copies = client.advance_time(MS);
+    client.router.handle_disconnect(first_index, client.now);
+    let repeated_sends = client.advance_time(MS);
+    for (index, request_id) in
+        [(1, 0), (2, 0), (3, 0)].into_iter().chain(copies).chain(repeated_sends.clone())
+    {
+        client.router.handle_answer(index, request_id);
+    }
+    let weights: Vec<_> = client.router.links.iter().map(Link::get_unanswered_weight).collect();
+    assert_eq!((repeated_sends, weights), (vec![], vec![0; 4]));
+}

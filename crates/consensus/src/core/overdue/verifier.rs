@@ -53,6 +53,8 @@ pub(in crate::core) struct Reports {
     report_times_us: BTreeMap<NodeIndex, u64>,
     /// By origin, until when its stream counts as starved.
     starvation_ends_us: BTreeMap<NodeIndex, u64>,
+    /// The same for every report of old ids, even of an envelope that is final here.
+    claim_ends_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl Reports {
@@ -120,7 +122,11 @@ impl OverdueState {
         let is_useful =
             !reports.relayed.contains_key(&origin) || reports.proposal_count >= CONCLUSIVE_PROPOSALS;
         let blames_leader = reported_view == view && !is_from_leader && is_useful;
-        if blames_leader || is_starved(context, &envelope) {
+        let claims_starvation = is_starved(context, &envelope);
+        if claims_starvation {
+            self.reports.claim_ends_us.insert(origin, now_us + get_starvation_memory_us(context));
+        }
+        if blames_leader || claims_starvation {
             check_envelope(
                 context,
                 protocol,
@@ -132,6 +138,13 @@ impl OverdueState {
 
     pub fn has_starved_stream(&self, context: &Context, origin: NodeIndex) -> bool {
         context.clock.get_now_us() < self.get_starvation_end_us(origin)
+    }
+
+    /// Whether the leader may expect a longer term than it gets, because it had not seen its envelope become final.
+    pub fn has_unconfirmed_starvation(&self, context: &Context, protocol: &ProtocolState) -> bool {
+        let claim_end_us = self.reports.claim_ends_us.get(&protocol.get_view_sequencer(context));
+        claim_end_us.is_some_and(|end_us| protocol.view.entered_us < *end_us)
+            && self.get_extension_us(context, protocol) == 0
     }
 
     pub(super) fn get_starvation_end_us(&self, origin: NodeIndex) -> u64 {

@@ -80,9 +80,10 @@ fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
         let mut client = cluster.connect_client(1, 0);
         cluster.advance_time(2_000);
         cluster.lock_intake(1).record_execution_time(size, execution_us);
-        for _ in 0..200 {
+        for step in 0..200 {
             spend_credit(&mut cluster, &mut client);
             cluster.advance_time(10_000);
+            assert!(step >= 50 || cluster.lock_intake(1).own_stream.get_term_window() == size, "step {step}");
         }
         let statistics = cluster.lock_intake(1).get_statistics();
         assert!(statistics.stream_weight < statistics.window_weight + UNIT_WEIGHT, "{statistics:?}");
@@ -94,5 +95,11 @@ fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
             (expected_size..expected_size + UNIT_WEIGHT).contains(&weight),
             "{weight}, not {expected_size}"
         );
+        cluster.commit_block(LIMITS.block_operations / 2);
+        cluster.set_leader(2);
+        cluster.commit_block(LIMITS.block_operations / 2);
+        (0..20).for_each(|_| cluster.advance_time(1_000));
+        let later_weight = cluster.lock_intake(1).get_statistics().stream_weight;
+        assert!(later_weight < size.max(weight - size / 4) + UNIT_WEIGHT, "{later_weight} after the term");
     }
 }
