@@ -27,7 +27,7 @@ Each row was found after the rows above it were fixed. Times are the slowest pay
 | Clients notice a stall late. | They watch the oldest quarter of their envelopes, and split into 60 operations. | 22 of 56 | 5 to 7 of 56 |
 | Four hidden blocks from each liar add up, and hedged replies delay each other. | Three blocks, and hedges after 50 ms. | 7.1 s | 5.2 s |
 | The standby learns of locks only at the handover. | It asks a random verifier with each heartbeat. | 2 of 56 | 1 of 84 |
-| Eight inherited blocks fill the honest leader's own pipeline, and a small window collects too slowly. | It does not count them, and collects three windows a second. | 6.0 s | 4.0 s |
+| Eight inherited blocks fill the honest leader's own pipeline, and a small window collects too slowly. | It does not count them, and collects five windows a second. | 6.0 s | 4.0 s |
 
 The counts of strategies come from running the worst ones of one search again. They are noisy, since any change shifts the timing.
 

@@ -406,7 +406,10 @@ fn is_pipeline_full(context: &Context, protocol: &ProtocolState, id: BlockId) ->
         protocol.tree.iter_ancestors(id).take(id.height.saturating_sub(known_height) as usize).skip(1);
     let full_weight = context.config.max_block_operations;
     let weight: usize = ancestors.map(|node| node.block.get_weight().min(full_weight)).sum();
-    weight >= MAX_SHORT_TERM_DEPTH * full_weight
+    // A block interval doubles the default size of a block.
+    weight
+        >= MAX_SHORT_TERM_DEPTH * full_weight
+            / if context.committee.block_interval_ms.is_some() { 2 } else { 1 }
 }
 
 fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {

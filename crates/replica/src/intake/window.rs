@@ -58,7 +58,7 @@ impl Window {
     pub fn get_term_size(&self, wait_us: u64) -> usize {
         let delay_us = wait_us.saturating_sub(PRIORITY_DELAY_US + self.block_interval_us);
         // A window that has shrunk shows that the cluster cannot carry the promised rate.
-        let rate = self.limits.get_promised_weight_per_second().min(3 * self.size as u64);
+        let rate = self.limits.get_promised_weight_per_second().min(5 * self.size as u64);
         let backlog_weight = (delay_us * rate / 1_000_000) as usize;
         let max_size = self.get_capacity(BACKLOG_EXECUTION_US).min(self.limits.get_max_stream_weight());
         (self.size + backlog_weight).min(max_size).max(self.size)
