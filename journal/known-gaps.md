@@ -6,33 +6,34 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 
 | Target | Measured | Cause |
 | --- | --- | --- |
-| Healthy p99 at 25,000/s no worse than 4fc387a; later 0.7 times | 98, 64, 58, 44, 36, 101 ms against 66, 48, 53, 32, 54, 118 | The tail follows the leader's machine, whose cost is the bytes of its proposals. Slow machines lead equally often. [Four attempts](intake-credits.md#the-healthy-tail). |
-| Overload at 1.5 times the rate of 4fc387a | Batched 1.3 to 1.4 in runs of 60 s (1.4 to 1.6 in runs of 16 s); single signatures 1.3 to 1.7 | One block is built at a time, and a sequencer on a slow machine trails the log. |
-| A small submitter's p99 of 250 ms in overload | Batched 258 to 296, once 652; met with single signatures | The same. The pipeline alone takes about 170 ms with full blocks. |
+| Healthy p99 at 25,000/s no worse than 4fc387a; later 0.7 times | 273, 136, 73 ms against 52, 124, 57 on noisy hosts. At `3f92ae0`: 98, 64, 58, 44, 36, 101 against 66, 48, 53, 32, 54, 118 | Network hops are over half of the tail, which follows the leader's machine. Slow machines lead equally often. [The trace](payment-trace.md#on-the-reference-cluster), [four attempts](intake-credits.md#the-healthy-tail). |
+| Overload at 1.5 times the rate of 4fc387a | 1.38 to 1.47 in runs of 20 s, batched and with single signatures | One block is built at a time, and a sequencer on a slow machine trails the log. |
+| Overload: 0.05 copies, nobody listed, recovery from a pause in 10 s | Batched 0.137, 0.039, 0.106; one of six runs listed a sequencer as slow; one of three pauses had not recovered after 11 s | Not isolated. `3e7f5c7` met all three on other hosts, at other rates. The hosts were noisy, but the backlog that a stalled origin now collects also doubles or triples the copies after a simulated pause. Compare with `ef3ff86` on one set of hosts. |
+| A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | As in the two rows above. The pipeline alone takes about 170 ms with full blocks. |
 | One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
-| One liar with a signer's key, simulated | p99 0.6 s; slowest 0.72 s, 1.03 s across sites, and 1.05 s in a search | Verifiers cannot tell it from the last honest sequencer, so it keeps short terms. |
+| One liar with a signer's key, simulated | Slowest 1.07 to 1.24 s in searches | Verifiers cannot tell it from the last honest sequencer, so it keeps its terms and can claim the longer ones. |
 | One liar: 90% of the rate | Censor 91 to 97%; floods 82 to 98% | As above. The flooder's own transfers were not counted. |
 | 1% loss: p99 within twice the healthy one | 72, 84, 87 on calm hosts, but 171, 204, 439 on noisy ones | [packet-loss.md](packet-loss.md) |
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
 | 2 cores and 500 submitters: the rate of 0.1.0 | 9.0, 8.3, 10.9 against 10.8, 9.4, 5.6 thousand/s | The medians differ by 4%, within the noise. |
-| A much smaller intake | 6,293 lines against 6,440. The router fell from 1,215 to 535. | Streams and credits grew the sequencer's side, and reports the reputation. |
+| A much smaller intake | 6,293 lines at `ef3ff86` against 6,440, and more rules since. The router fell from 1,215 to 535. | Streams and credits grew the sequencer's side, and reports the reputation. |
 | Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. |
-| The other rows of latency and highest rate, and the peers | Not measured with this intake | There is no trace of a payment's stages yet. |
+| The other rows of latency and highest rate, and the peers | Not measured with this intake | Only the trace of a payment's stages is built. |
 
-The cluster figures precede commit `93a013a`. Later commits change the window of a lone or held-back stream, the order of copies, replay and clocks, and ran only on one machine.
+The rows on one liar and on packet loss precede commit `93a013a`. Later commits change short terms, credits and copies.
 
 ## The 5 s bound
 
-- Searches reached 3.96 s with three liars, 3.58 s with an epoch change and 4.85 s across sites. Most earlier searches found a new cause, so a longer one may exceed 5 s.
-- The argument in [docs/intake.md](../docs/intake.md#the-5-s-bound) leaves out two cases that can each cost a rotation.
+- **With a block interval of 200 ms, a simulated strategy takes 5.4 s.** The honest leader carries over eight large blocks of a liar, more than honest verifiers attest in a short term.
+  It executes them again to check their signatures, and starts to cut after 650 ms. Dropping them could replace a signed block, so that needs a rule for which tips count.
+  [liars-with-processor-time.md](liars-with-processor-time.md#what-remains) has the strategy.
+- Other searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with a flooding client or with an outage of a quorum.
+- The leader's predecessor can leave it blocks that count as evidence of censorship. A starved leader keeps its term, but is listed.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
-- Liars can deny a held-back stream the largest window, if they finalize twice the promised load of their own and serve that stream at least once a second. Read from the code.
-  **That probably breaks the bound**: without that window, 103 to 259 of 400 variants of three seeds did ([intake-adversaries.md](intake-adversaries.md#when-to-open-the-window)).
-- After an outage, old copies take a client's credit before its new payments.
-- The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run, nor were the two large model checks.
+- The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run.
 
 ## Consensus and time
 
@@ -44,20 +45,23 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars are a quorum, as in a cold start,
   a second step of a quorum's wall clocks can exceed the limit.
 - `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
-- Liars that each hold a different withheld certificate can delay a state sync by 1.5 s each. Read from the code.
-- A node that is not ready hedges no replay request, so each silent peer can cost it 1 s, and one that answers "unavailable" late can do so repeatedly. Read from the code.
-- A state sync cannot be abandoned for a replay. A node whose execution always diverges repeats it without a backoff, limited only by its peers' `serve_bytes_per_second`.
-  **Seed 26073350 fails** the limit on sent bytes (8.3 MB against 8): its only verifier serves two such nodes while an observer replays the whole log.
+- Each stalling source of a state sync costs 500 ms. Their order is secret, so the bound is statistical: at most 3.9 s in 45 cases with a small state. Liars can waste the attempt that uses the highest head.
+- Any reply with data postpones a sync's retransmission by 1 s. If the requests to all honest sources were lost, a liar can delay it for 10 s. Read from the code.
+- A state sync cannot be abandoned for a replay. Its speed on real machines was not measured again with the new order of sources.
+- Seed 40004700 waited 4.6 s for a block before the longer terms, and was not traced.
 
 ## Intake
 
-- The default limits suit only nodes about as fast as the reference. In a simulated overload, nodes at half of that speed copy 0.1 to 0.25 of the transfers, and a small submitter waits seconds.
-  At a third they copy half, and it waits over 20 s. At a tenth, the rate falls to under half of the capacity.
+- The default limits suit only nodes about as fast as the reference. In a simulated overload, nodes at half of that speed copy 0.7 of the transfers, and a small submitter waits 2 s.
+  At a tenth, the rate falls to under half of the capacity.
+- **A cluster whose network is far slower than its processors collapses in a simulated overload.** With receiving 30 times dearer, it keeps 36 to 177 of about 1,000 transfers a second, and `ef3ff86` kept 229 to 480.
+  A stalled origin limits its backlog only by its speed of execution.
+- On real processes, harness seed 8205 (an overload with blocks of 16) left transfers pending at the drain timeout, as on `ef3ff86`. In seed 8304 (an overload with syncs of 60 ms) the rate fell
+  from 2,000/s to between 350 and 1,300/s after a pause. The cause is unknown.
 - When queues are as long as the id window, one submitter's ids can all expire while another's pay. Seed 18005129 passes, but 1 of 400 variants of it has no receipt for 30 s.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.
-- `is_clearing_backlog` and `is_cluster_slow` override `Window` from outside, because it learns the capacity too late. The fix belongs in `Window`. The comment on `STALL_US` is false for slow nodes.
 - 71 methods still take all of `Core`, and `ProtocolState` is open to every part.
 
 ## Keys, epochs and tools
@@ -73,12 +77,21 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 - Without a token or a quorum, `backup` relies on the machine's clock. A sink table that fell behind retention cannot continue.
 - A finished import whose blocks are pruned everywhere is refused when it runs again, and does not print its results.
 
+## Stored proofs
+
+- A renewed receipt is a current quorum's signature on the old header, not a path in an accumulator. It needs a quorum, and expires at the next change of the verifiers.
+- Statements cannot be renewed. Nor can a block of format 1 that lies over about 1,000 blocks before the upgrade, if only an archive holds it.
+- With pruned verifiers, renewing a receipt of format 1 takes linear time (87 s for 5 million blocks). A gateway answers 503 after 5 s, and the retry that continues has no test.
+- `POST /v1/transfers/lookup` at a node does not link old receipts. Bulk renewal from a node competes with its lookups, and its effect on payments was inconclusive.
+- A client without a checkpoint gets its receipt back unchanged from a gateway that withholds epoch proofs. `renew --output -` writes a file named `-`.
+- The fault harness's own parser does not know renewed receipts.
+
 ## Tests
 
 - The units' permissions are applied as directory modes, not through systemd.
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
-- Seed 27001450 with `--epochs` is not among the regression seeds. Its fault has a test in `clock/tests/cluster.rs`.
+- Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
@@ -86,4 +99,4 @@ The cluster figures precede commit `93a013a`. Later commits change the window of
 
 ## Not started
 
-Proofs that outlast pruning, keys for a peak day, reads of holds and statements in the Python and Java packages, the archive for seven years, and the explorer.
+Keys for a peak day, reads of holds and statements in the Python and Java packages, the archive for seven years, and the explorer.

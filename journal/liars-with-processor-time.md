@@ -46,7 +46,7 @@ A flood by liars looks to an origin exactly like the recovery from an honest pau
 | Only the credits grow, and the own term takes the queue (chosen) | 4.1 s | 3.3 to 4.3 s | |
 
 The backlog needs a limit from capacity. Without one, nodes five times slower fell from 850 to 300 transfers a second. The leader's block limit as a measure did not help, and the speed of execution did.
-Execution says nothing about the network, however. With receiving 30 times dearer, an overload keeps 33 to 251 transfers a second, against 229 to 480 before. Ending the growth once a batch has
+Execution says nothing about the network, however. With receiving 30 times dearer, an overload keeps 36 to 177 transfers a second, against 229 to 480 before. Ending the growth once a batch has
 outlasted an own term recovered only part of that.
 
 ## Tried and dropped
@@ -57,3 +57,17 @@ outlasted an own term recovered only part of that.
 ## Seed 30053441
 
 A sole sequencer with a slow clock skipped an envelope as too early, before it was ready to refuse it. It never rewinds its streams, so the envelope blocked the window. A lagging leader with nothing left to take now examines its streams again.
+
+## What remains
+
+Three windows a second left 5.9 s with `--epoch`, and five give 4.1 s. Halving the limit on unfinalized blocks with a block interval, together with that, took 7.1 s to 5.4 s. This strategy still misses the bound at `96fca87`:
+
+```sh
+simulate attack --costs --block-interval 200 "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 proposal_targets=blocking_set omits_bodies=yes lock_delay=never finality_delay=never handover_delay=never certificate_targets=blocking_set reply_delay=never false_term_ending=yes false_proposals=yes heartbeat_interval=90 pong_delay=190 padding=continuous victim_ratio=256 refusal=exceeds_credit overdue_delay=480 receipt_delay=never credit_claim=unlimited false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=supersets verifier_behavior=ExtremeValues vote_delay=never timeout_delay=never false_relays=yes"
+```
+
+The honest leader carries over eight unlocked blocks, and executes them for a second time because it had not checked their signatures.
+A fix must not drop a block that one honest verifier signed.
+
+On the reference cluster, a batched overload copied 0.04 to 0.14 of the transfers after these changes, against 0.003 to 0.026 before them on other hosts. I have not separated the changes from the hosts.
+One run of 46 core-hours was almost wholly lost, because I released the machines before I saw that the load hosts' results had not been copied.

@@ -59,3 +59,18 @@ The same machine. These show that the stages respond, and are no performance fig
 | 4 verifiers, 200,000/s with single signatures | 9.4 s | `client_backlog` 9,192 |
 
 Only the run with the killed leader had unattributed time.
+
+## On the reference cluster
+
+Three runs of 22 s at 25,000/s of real traffic, at commit `96fca87`. The hosts withheld up to 2.1, 1.7 and 1.1 cores of a sequencer's machine. Times are in ms.
+
+| Stages | Median | Slowest 1% |
+| --- | --- | --- |
+| The eight network hops, with dissemination | 21.3, 15.6, 22.7 | 169, 117, 56 |
+| Waiting for a block | 4.0, 4.4, 3.8 | 54, 9, 7 |
+| Building and executing | 2.6, 1.9, 2.5 | 56, 16, 9 |
+| Both syncs | 1.6, 1.3, 1.7 | 2.7, 1.8, 2.4 |
+| All | 32.3, 25.7, 33.3 | 311, 153, 78 |
+
+The same two sequencers led for at least 99% of the slowest payments in each run. Every hop starts or ends at a sequencer, and includes the wait for its threads and its tunnel.
+So turns by speed and fewer hops come first. Disks and execution have little to give.

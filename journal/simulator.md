@@ -143,3 +143,5 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 24,000,000 | `76b683d` | 100,000 | 1: the replay's choice of a peer |
 | 26,000,000 | `0496f26` | 100,000, and 9,800 with `--epochs` | 2: sent bytes ([a wrong check](catch-up-under-liars.md#seed-26073350)), the step budget after reboots |
 | 28,000,000 | `ac7aa84` | 100,000, and 10,000 with `--epochs` | None |
+| 30,000,000 | `499fe87` | 100,000, and 10,000 with `--epochs` | 2: lost requests of a state sync, an envelope that a sole sequencer skipped |
+| 32,000,000 | `96fca87` | 100,000, and 10,000 with `--epochs` | None |
