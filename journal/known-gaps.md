@@ -12,7 +12,7 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 | A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | As in the two rows above. The pipeline alone takes about 170 ms with full blocks. |
 | One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
-| One liar with a signer's key, simulated | Slowest 1.07 to 1.24 s in searches | Verifiers cannot tell it from the last honest sequencer, so it keeps its terms and can claim the longer ones. |
+| One liar with a signer's key, simulated | p99 0.6 s before the longer terms; slowest 1.07 to 1.24 s in searches | Verifiers cannot tell it from the last honest sequencer, so it keeps its terms and can claim the longer ones. |
 | One liar: 90% of the rate | Censor 91 to 97%; floods 82 to 98% | As above. The flooder's own transfers were not counted. |
 | 1% loss: p99 within twice the healthy one | 72, 84, 87 on calm hosts, but 171, 204, 439 on noisy ones | [packet-loss.md](packet-loss.md) |
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
@@ -30,6 +30,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
   [liars-with-processor-time.md](liars-with-processor-time.md#what-remains) has the strategy.
 - Other searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with a flooding client or with an outage of a quorum.
 - The leader's predecessor can leave it blocks that count as evidence of censorship. A starved leader keeps its term, but is listed.
+- A leader that reports any envelope with old ids, even a final one, is not suspected for overrunning a short term. The verifiers still end the term. Read from the code.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
@@ -62,6 +63,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.
+- The short term's length is computed in `find_short_term_end_us` and again in `is_term_over`, and the inherited height in `cut_block` and `is_pipeline_full`.
+  `has_unconfirmed_starvation` corrects a disagreement that arises because the leader and the verifiers each decide who is starved.
+- `send_backlog` calls `send_waiting_envelopes` even if no envelope was delayed, and `skip_old_routes` scans the routes once for each sequencer. Their cost was not measured.
 - 71 methods still take all of `Core`, and `ProtocolState` is open to every part.
 
 ## Keys, epochs and tools
