@@ -68,7 +68,7 @@ impl HeldRange {
         )
     }
 
-    fn parse_file_name(name: &str) -> Option<Self> {
+    pub(crate) fn parse_file_name(name: &str) -> Option<Self> {
         let mut fields = name.strip_suffix(SEGMENT_SUFFIX)?.split('-').map(str::parse::<u64>);
         let mut take_field = || fields.next()?.ok().filter(|value| *value < u64::MAX);
         let range = Self {
