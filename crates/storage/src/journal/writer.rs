@@ -163,7 +163,11 @@ impl JournalWriter {
                 self.pending.payload.push_safety(*key, value);
                 self.pending.safety.push((*key, value.clone()));
             }
-            Record::Epoch(proof) => self.log.store_epoch_proof(proof)?,
+            Record::Epoch(proof) => {
+                // A durable proof without the blocks up to its boundary would make this disk useless for a recovery.
+                self.sync()?;
+                self.log.store_epoch_proof(proof)?;
+            }
             Record::Finality(certificate) => self.append_finality(certificate)?,
             Record::Checkpoint { header, certificate } => self.append_checkpoint(header, certificate)?,
         }
