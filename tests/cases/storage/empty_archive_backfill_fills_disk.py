@@ -1,0 +1,62 @@
+"""A replaced verifier with `retention` and a new archive must return on a disk that is sized for its retention.
+
+An observer holds a log that is larger than that disk. `--control` omits `archive_directory`.
+Needs the permission to mount a tmpfs in a new mount namespace.
+"""
+
+import ctypes
+import subprocess
+import time
+
+from case_support import IS_CONTROL, run_case
+from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
+
+IS_EXPECTED_TO_FAIL = True
+REQUIREMENTS = ["root"]
+NODE = "verifier-0"
+CLONE_NEWNS = 0x20000
+DISK_MIB = 90
+
+
+def find_faults():
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS):
+        raise OSError(ctypes.get_errno(), "cannot create a mount namespace")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    with create_cluster(observer_count=2, options=SHORT_WINDOW_OPTIONS) as cluster:
+
+        def count_segment_mib(name):
+            return sum(path.stat().st_size for path in cluster.list_segments(name)) >> 20
+
+        for name in cluster.verifiers + cluster.sequencers:
+            cluster.write_settings(name, PRUNING_SETTINGS)
+        cluster.start_all()
+        while count_segment_mib("observer-0") < DISK_MIB - 10:
+            cluster.run_command("bench", "--rate=80000", "--duration=5s", "--no-stages")
+        time.sleep(10)
+        cluster.stop_process(NODE)
+        archive_setting = "" if IS_CONTROL else f'archive_directory = "{cluster.root / "archive"}"\n'
+        tuning = "max_replay_entries = 10000\nbackfill_bytes_per_second = 8000000\n"
+        cluster.write_settings(NODE, archive_setting + PRUNING_SETTINGS + tuning)
+        directory = cluster.get_data_directory(NODE)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}m", "tmpfs", directory], check=True)
+        try:
+            cluster.start_all()
+            cluster.run_command("bench", "--rate=25000", "--duration=60s", "--no-stages")
+            error_lines = [line for line in cluster.read_log(NODE).splitlines() if "No space left" in line]
+            exit_status, segment_mib = cluster.processes[NODE].poll(), count_segment_mib(NODE)
+            archived_count = len(list(cluster.root.glob("archive/segments/*.segment")))
+            print(
+                f"segment_mib={segment_mib} archived_count={archived_count}",
+                *error_lines[:1],
+                *error_lines[-1:],
+                sep="\n",
+            )
+            return (
+                [] if exit_status is None else [f"expired blocks filled the disk, and {NODE} exited with {exit_status}"]
+            )
+        finally:
+            subprocess.run(["umount", "--lazy", directory])
+
+
+if __name__ == "__main__":
+    run_case(find_faults)

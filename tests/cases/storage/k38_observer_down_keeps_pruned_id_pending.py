@@ -1,0 +1,30 @@
+"""An id that every node has pruned must be `unknown`, also while one observer is down (K38).
+
+`--control` leaves the observer running.
+"""
+
+from case_support import IS_CONTROL, run_case
+from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
+
+IS_EXPECTED_TO_FAIL = True
+
+
+def find_faults():
+    with create_cluster(observer_count=2, options=SHORT_WINDOW_OPTIONS) as cluster:
+        for name in cluster.nodes:
+            cluster.write_settings(name, PRUNING_SETTINGS)
+        cluster.start_all()
+        payment = cluster.commit_transfer()
+        cluster.wait_until_pruned(cluster.nodes, payment["height"])
+        if not IS_CONTROL:
+            cluster.stop_process("observer-1")
+        statuses = []
+        for _ in range(3):
+            status_code, body = cluster.send_request("gateway", "/v1/transfers", {"transfers": [payment["request"]]})
+            statuses.append(body["results"][0]["status"] if status_code == 200 else status_code)
+        print("lookup:", cluster.get_transfer_status(payment["id"]))
+    return [] if "unknown" in statuses else [f"three retries of a pruned id returned {statuses}"]
+
+
+if __name__ == "__main__":
+    run_case(find_faults)
