@@ -1,13 +1,13 @@
 //! The binary reads of the client protocol, for tools that verify raw blocks and reach only HTTP.
 
-use attestlog_types::wire::{Query, encode_frame};
+use attestlog_types::wire::{BlockSelector, Query, encode_frame};
 use axum::extract::State;
 use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::freshness::resolve_min_height;
-use crate::access::ReadAccess;
+use crate::access::{ReadAccess, TokenAccess};
 use crate::extract::{QueryParameters, RequestBody};
 use crate::{ApiState, Problem};
 
@@ -25,14 +25,30 @@ pub(super) struct BinaryQueryParameters {
     responses((status = OK, description = "The canonical `Result<QueryReply, QueryError>`",
         content_type = "application/octet-stream")))]
 pub(super) async fn run_query(
-    _: ReadAccess,
+    _: TokenAccess,
+    read_access: Result<ReadAccess, Problem>,
     State(state): State<ApiState>,
     QueryParameters(BinaryQueryParameters { fresh }): QueryParameters<BinaryQueryParameters>,
     body: RequestBody,
 ) -> Result<Bytes, Problem> {
     let (min_height, query) = body.parse_bytes(decode_query).await?;
+    if !is_needed_to_submit(&query) {
+        read_access?;
+    }
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
     Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
+}
+
+/// A client that submits must check the cluster's time, and verify receipts of any epoch. No answer holds an entry.
+fn is_needed_to_submit(query: &Query) -> bool {
+    matches!(
+        query,
+        Query::EpochProofs { .. }
+            | Query::EpochConfirmations { .. }
+            | Query::BoundaryLink { .. }
+            | Query::HeaderConfirmations { .. }
+            | Query::Finality(BlockSelector::Latest)
+    )
 }
 
 fn decode_query(body: Bytes) -> Result<(u64, Query), Problem> {

@@ -58,7 +58,14 @@ impl SharedRequest for SubmitRequest {
             }
             None => ("/v1/submit/operations", encode_frame(&items)),
         };
-        Evidence::verify_answer(server, server.post_request(path, body).await?, items.len()).await
+        let answer = server.post_request(path, body).await?;
+        Evidence::verify_answer(server, answer, items.len()).await.map_err(|error| match error {
+            // That refused a query for a proof. The submission itself was accepted.
+            ServerError::Refused { .. } => {
+                ServerError::Inconclusive(format!("cannot verify the reply: {error}"))
+            }
+            error => error,
+        })
     }
 }
 
