@@ -128,6 +128,7 @@ def compute_cluster_id(genesis: Json) -> bytes:
         bytes.fromhex(genesis["state_root"]),
         encode_list(nodes),
         encode_signers(get_genesis_signers(genesis)),
+        struct.pack("<H", genesis["protocol_version"]) if "protocol_version" in genesis else b"",
     ]
     return hash_tagged("genesis", b"".join(fields))
 

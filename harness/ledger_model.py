@@ -14,7 +14,7 @@ from harness.model import Entry, get_id_result, get_result
 MAX_BALANCE = 2**64 - 1
 TRANSFER, DEBIT_ISSUER, FREEZE, ADMINISTER, LIMITS = 1, 2, 4, 8, 16
 EXPIRY_INTERVAL_US, MAX_EXPIRY_COUNT = 9, 32_768
-KEY_PERIOD_MS = 86_400_000
+KEY_PERIOD_MS, RENEWAL_MARGIN_MS = 86_400_000, 60_000
 KEY_HEX_DIGITS = 24
 DIRECTIONS = frozenset({"debit", "credit"})
 
@@ -29,10 +29,11 @@ class Hold(NamedTuple):
 
 
 class LedgerModel:
-    """Takes the results of the id checks from the entries."""
+    """Takes the results of the id checks from the entries, and keeps the protocol version of the genesis."""
 
     def __init__(self, genesis: Json, accounts: dict[int, Account]) -> None:
         self.accounts = accounts
+        self.protocol_version: int = genesis.get("protocol_version", 2)
         self.signers = get_genesis_signers(genesis)
         self.holds: dict[str, Hold] = {}
         # A heap. It also has holds that are no longer open.
@@ -89,6 +90,8 @@ class LedgerModel:
         if key := group[0].idempotency_key_hash[:KEY_HEX_DIGITS]:
             first_position, deadline_ms = self.keys.get(key, (0, 0))
             if deadline_ms > self.time_ms:
+                if self.needs_renewal(group[0], deadline_ms):
+                    self.keys[key] = (first_position, self.time_ms + KEY_PERIOD_MS + RENEWAL_MARGIN_MS)
                 new_members = [entry for entry in group if not get_id_result(entry)]
                 self.effects |= {entry.position: {"first_position": first_position} for entry in new_members}
                 return [result or "duplicate_key" for result in results]
@@ -102,8 +105,22 @@ class LedgerModel:
                     undo()
                 for member in group:
                     self.effects.pop(member.position, None)
+                if results[index] == "unauthorized" and self.protocol_version >= 3 and self.is_allowed_by_mask(entry):
+                    self.keys.pop(key, None)
                 return [result or "linked_failed" for result in results]
         return ["committed"] * len(group)
+
+    def needs_renewal(self, first: Entry, deadline_ms: int) -> bool:
+        is_lookup = self.protocol_version >= 3 and first.kind == "void" and uuid.UUID(first.id).int >> 80 == 0
+        return is_lookup and deadline_ms <= min(uuid.UUID(first.hold_id).int >> 80, self.time_ms + KEY_PERIOD_MS)
+
+    def is_allowed_by_mask(self, entry: Entry) -> bool:
+        """Returns whether the mask has the permission for which `entry` is `unauthorized`."""
+        required = self.rules[entry.kind][0] if entry.kind in self.rules else ADMINISTER
+        if entry.kind == "open_account":
+            required = ADMINISTER if entry.code == "1" else TRANSFER
+        mask = int(entry.mask or 255)
+        return bool(mask & (DEBIT_ISSUER if self.parent_permissions[int(entry.signer)] & mask & required else required))
 
     def apply_operation(self, entry: Entry) -> str:
         """Returns the reason for a rejection, or "" after applying `entry`."""

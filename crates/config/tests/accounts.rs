@@ -57,6 +57,7 @@ fn create_genesis(manifest: &StateManifest) -> Genesis {
         state_root: manifest.compute_state_root(),
         nodes: nodes.into(),
         signers: Vec::new(),
+        protocol_version: None,
     };
     Genesis::new(document).unwrap()
 }

@@ -54,6 +54,7 @@ impl BlockContext {
             (parent.header.get_child_epoch(), parent.header.is_boundary().then_some(parent.hash));
         Self {
             format_version,
+            protocol_version: parent.registry.get_epoch_state().current.protocol_version,
             time_ms: timestamp_us / 1000,
             timestamp_us,
             epoch,

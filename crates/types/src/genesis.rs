@@ -1,13 +1,14 @@
 //! The genesis: the cluster's permanent identity, its first committee and its initial state.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::{EpochConfig, EpochLimits};
+use crate::epoch::{EpochConfig, EpochLimits, INITIAL_PROTOCOL_VERSION};
 use crate::{
     Committee, Domain, FORMAT_1, Hash, Header, MAX_SIGNERS, PublicKey, Signer, SignerIndex, TransferId,
 };
@@ -66,6 +67,15 @@ pub struct GenesisDocument {
     pub state_root: Hash,
     pub nodes: Vec<GenesisNode>,
     pub signers: Vec<Signer>,
+    /// That of epoch 0. Without one, it is `INITIAL_PROTOCOL_VERSION`.
+    #[borsh(serialize_with = "serialize_if_present")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol_version: Option<u16>,
+}
+
+/// Writes nothing for `None`, so that a genesis from before the field keeps its cluster id.
+fn serialize_if_present(value: &Option<u16>, writer: &mut impl io::Write) -> io::Result<()> {
+    value.map_or(Ok(()), |value| BorshSerialize::serialize(&value, writer))
 }
 
 impl GenesisDocument {
@@ -192,6 +202,9 @@ fn check_document(document: &GenesisDocument) -> Result<(), String> {
     let GenesisDocument { version, nodes, signers, .. } = document;
     if *version != FORMAT_1 {
         return Err(format!("version is {version}, expected {FORMAT_1}"));
+    }
+    if let Some(version) = document.protocol_version.filter(|version| *version < INITIAL_PROTOCOL_VERSION) {
+        return Err(format!("protocol_version is {version}, expected at least {INITIAL_PROTOCOL_VERSION}"));
     }
     if nodes.len() > MAX_NODES || signers.len() > MAX_SIGNERS {
         return Err(format!("there are more than {MAX_NODES} nodes or {MAX_SIGNERS} signers"));

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Raise this with any incompatible change to frames, messages or validity rules, and keep the previous behavior
 /// for the epochs that name the previous version.
-const LATEST_VERSION: u16 = 2;
+const LATEST_VERSION: u16 = 3;
 /// Version 1 had no epochs, so no binary speaks it together with a later one.
 const MIN_VERSION: u16 = 2;
+/// From this version on, a key lookup can renew its key, and a permission that the signer lacks binds no key.
+pub const KEY_RENEWAL_VERSION: u16 = 3;
 
 #[cfg(feature = "fault-injection")]
 static IS_TEST_VERSION_ENABLED: AtomicBool = AtomicBool::new(false);

@@ -72,6 +72,7 @@ impl TestCluster {
             state_root: StateManifest::new(account_count, chunk_roots, signers.clone()).compute_state_root(),
             nodes: verifiers.chain(sequencers).collect(),
             signers,
+            protocol_version: None,
         };
         change(&mut document);
         let node_keys = document.nodes.iter().map(|node| derive_test_key(&node.name)).collect();

@@ -9,6 +9,7 @@ use attestlog_config::check_duration;
 use attestlog_config::csv_input::ColumnArguments;
 use attestlog_config::genesis_files::{compute_generated_manifest, write_genesis_accounts};
 use attestlog_types::epoch::EpochLimits;
+use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::{FORMAT_1, Genesis, GenesisDocument, GenesisNode, Hash, Signer};
 use clap::Args;
 
@@ -84,6 +85,7 @@ impl GenesisArguments {
             state_root: Hash::ZERO,
             nodes,
             signers: signers.clone(),
+            protocol_version: Some(get_latest_version()),
         };
         // Reports invalid parameters before the slow pass over the accounts.
         Genesis::new(document.clone())?;

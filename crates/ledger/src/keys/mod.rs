@@ -103,17 +103,20 @@ impl KeyQueue {
         }
     }
 
-    /// Returns the key in `range` with `fingerprint` whose deadline is after `time_ms`.
+    /// Returns the last key in `range` with `fingerprint` whose deadline is after `time_ms`.
     pub fn find_key(
         &self,
         fingerprint: &KeyFingerprint,
         range: &KeyRange,
         time_ms: u64,
     ) -> Option<KeyRecord> {
-        self.filter.find_pages(fingerprint, &get_pages(range)).into_iter().find_map(|page| {
+        let mut pages = self.filter.find_pages(fingerprint, &get_pages(range));
+        // The filter's order differs between nodes, and the copies of a renewed key have different deadlines.
+        pages.sort_unstable();
+        pages.into_iter().rev().find_map(|page| {
             let cells = self.read_pages(page..page + 1);
             iter_keys(page, &cells, range)
-                .find(|key| key.fingerprint == *fingerprint && key.deadline_ms > time_ms)
+                .rfind(|key| key.fingerprint == *fingerprint && key.deadline_ms > time_ms)
         })
     }
 
@@ -222,7 +225,7 @@ fn iter_keys<'a>(
     page: u64,
     cells: &'a [Cell],
     range: &KeyRange,
-) -> impl Iterator<Item = KeyRecord> + use<'a> {
+) -> impl DoubleEndedIterator<Item = KeyRecord> + use<'a> {
     let get_offset = |number: u64| (number.saturating_sub(page * PAGE_KEYS) as usize).min(cells.len());
     cells[get_offset(range.first)..get_offset(range.end)].iter().map(|cell| zerocopy::transmute!(*cell))
 }

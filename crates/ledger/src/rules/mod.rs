@@ -3,15 +3,17 @@
 mod administration;
 mod epochs;
 mod holds;
+mod keys;
 mod payments;
 mod preview;
 mod usage;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use attestlog_types::epoch::EpochState;
 use attestlog_types::tables::{
-    Cell, KeyFingerprint, KeyRecord, LINKS_PER_CELL, Links, Resource, TableId, TableRecord, Terms,
+    Cell, KeyFingerprint, LINKS_PER_CELL, Links, Resource, TableId, TableRecord, Terms,
 };
 use attestlog_types::{
     Account, Action, BlockBody, Effect, Genesis, Hash, IndexedEffect, Operation, OperationKind, Permissions,
@@ -33,6 +35,8 @@ const MAX_REMOVED_KEYS: usize = attestlog_types::MAX_BLOCK_ENTRIES;
 #[derive(Clone, Copy)]
 pub(crate) struct BlockContext {
     pub format_version: u16,
+    /// That of the block's epoch.
+    pub protocol_version: u16,
     pub time_ms: u64,
     pub timestamp_us: u64,
     pub epoch: u64,
@@ -131,13 +135,18 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
         results: &mut [ResultCode],
     ) {
         let (mut group_start, mut index) = (range.start, range.start);
+        // The current group's key, which joins the queue once the group has its results.
+        let mut new_key = None;
         while index < range.end {
             let (operation, Authority { signer, permissions }) = (&operations[index], authorities[index]);
             if let Some(fingerprint) = get_key_fingerprint(operation) {
                 let group_end = find_group_end(operations, index);
-                if !self.apply_key(fingerprint, signer, index, &mut results[index..group_end]) {
-                    (group_start, index) = (group_end, group_end);
-                    continue;
+                match self.check_key(fingerprint, operation, signer, index, &mut results[index..group_end]) {
+                    ControlFlow::Continue(key) => new_key = key,
+                    ControlFlow::Break(()) => {
+                        (group_start, index) = (group_end, group_end);
+                        continue;
+                    }
                 }
             }
             let permissions = Permissions(permissions.0 & operation.mask.0);
@@ -155,6 +164,9 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
                 let group_end = find_group_end(operations, index);
                 self.revert_group(&mut results[group_start..group_end]);
                 results[index] = reason;
+                if let Some(key) = new_key.take() {
+                    self.bind_rejected_key(key, operation, permissions, reason);
+                }
                 (group_start, index) = (group_end, group_end);
                 continue;
             }
@@ -162,43 +174,11 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
             if !operation.linked {
                 self.group_undo.clear();
                 group_start = index;
+                if let Some(key) = new_key.take() {
+                    self.store.push_key(key);
+                }
             }
         }
-    }
-
-    /// Checks and binds the key of the group that begins at `first_index`. Returns false if that decides `results`.
-    #[inline(never)]
-    fn apply_key(
-        &mut self,
-        fingerprint: KeyFingerprint,
-        signer: SignerIndex,
-        first_index: usize,
-        results: &mut [ResultCode],
-    ) -> bool {
-        let BlockContext { time_ms, first_position, capacity, .. } = self.context;
-        if let Some(key) = self.store.find_key(&fingerprint, time_ms) {
-            for (index, result) in
-                (first_index as u32..).zip(results).filter(|(_, result)| result.is_outcome())
-            {
-                *result = ResultCode::DuplicateKey;
-                self.effects.push((index, Effect::DuplicateKey { first_position: key.position }));
-            }
-            return false;
-        }
-        if !results.iter().all(|result| result.is_outcome()) {
-            return true;
-        }
-        if let Err(reason) = self.reserve_capacity(Resource::Keys, signer) {
-            results.fill(ResultCode::LinkedFailed);
-            results[0] = reason;
-            return false;
-        }
-        // The key stays bound if the group fails.
-        self.group_undo.clear();
-        let position = first_position + first_index as u64;
-        let deadline_ms = time_ms + 1000 * u64::from(capacity.key_period_seconds);
-        self.store.push_key(KeyRecord { fingerprint, signer, reserved: [0; 2], position, deadline_ms });
-        true
     }
 
     fn revert_group(&mut self, results: &mut [ResultCode]) {

@@ -39,9 +39,13 @@ impl EpochFixture {
 
     /// Begins an epoch with other limits.
     pub fn change_limits(&mut self, change: impl FnOnce(&mut EpochLimits)) {
+        self.change_config(|config| change(&mut config.limits));
+    }
+
+    pub fn change_config(&mut self, change: impl FnOnce(&mut EpochConfig)) {
         let current = self.get_state().current;
         let mut config = current.create_successor();
-        change(&mut config.limits);
+        change(&mut config);
         let envelopes = self.sign_change(&current, &config);
         assert_eq!(self.base.build_from_envelopes(&envelopes).get_results(), [Committed; 2]);
     }

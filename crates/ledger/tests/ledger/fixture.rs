@@ -22,7 +22,15 @@ pub static KEYS: LazyLock<Vec<SigningKey>> =
     LazyLock::new(|| (0..12).map(|index| derive_test_key(&format!("signer-{index}"))).collect());
 
 pub fn create_genesis(accounts: &[impl Copy + Into<AccountState>]) -> Arc<Genesis> {
+    create_versioned_genesis(accounts, None)
+}
+
+pub fn create_versioned_genesis(
+    accounts: &[impl Copy + Into<AccountState>],
+    protocol_version: Option<u16>,
+) -> Arc<Genesis> {
     let cluster = TestCluster::with_changes(&[1], 1, 0, |document| {
+        document.protocol_version = protocol_version;
         let public_key = KEYS[usize::from(SUBMITTER)].get_public_key();
         document.signers.push(Signer { public_key, permissions: Permissions::TRANSFER, revoked: false });
         document.account_count = accounts.len() as u64;

@@ -9,6 +9,7 @@ mod fixture;
 mod history;
 mod holds;
 mod id_window;
+mod key_renewal;
 mod keys;
 mod model;
 mod model_comparison;

@@ -65,6 +65,18 @@ pub struct Model {
     next_position: u64,
 }
 
+fn get_required_permissions(action: Action) -> u8 {
+    match action {
+        Action::OpenAccount { kind: AccountKind::Issuer, .. } => 8,
+        Action::AddSigner { .. } | Action::RevokeSigner { .. } | Action::SetPermissions { .. } => 8,
+        Action::Freeze { .. } | Action::Unfreeze { .. } => 4,
+        Action::SetLimits { .. } => 16,
+        Action::ScheduleEpoch { .. } | Action::CancelEpoch { .. } => 8,
+        Action::ActivateEpoch { .. } => 0,
+        _ => 1,
+    }
+}
+
 fn reject_first(failures: &[(bool, ResultCode)]) -> Result<(), ResultCode> {
     failures.iter().find(|(has_failed, _)| *has_failed).map_or(Ok(()), |(_, reason)| Err(*reason))
 }
@@ -180,10 +192,20 @@ impl Model {
                 .map(|result| result.map_or(outcome, |result| (result, None)))
                 .collect::<Vec<_>>()
         };
+        let (protocol_version, previous_keys) =
+            (self.get_epoch_state(genesis).current.protocol_version, self.keys.clone());
         if let Some(key) = group[0].idempotency_key {
             let prefix = key.0[..12].try_into().unwrap();
-            let mut queue = self.keys.iter().skip(self.first_key);
-            if let Some(key) = queue.find(|key| key.prefix == prefix && key.deadline_ms > time_ms) {
+            let queue = self.keys.iter().skip(self.first_key);
+            let copies = queue.filter(|key| key.prefix == prefix && key.deadline_ms > time_ms);
+            if let Some(key) = copies.max_by_key(|key| key.deadline_ms).cloned() {
+                if let Action::Void { hold_id } = group[0].get_action()
+                    && protocol_version >= 3
+                    && group[0].id.get_time_ms() == 0
+                    && key.deadline_ms <= hold_id.get_time_ms().min(time_ms + 86_400_000)
+                {
+                    self.keys.push_back_mut(Key { signer, deadline_ms: time_ms + 86_460_000, ..key });
+                }
                 return fail_group((
                     DuplicateKey,
                     Some(Effect::DuplicateKey { first_position: key.position }),
@@ -201,7 +223,13 @@ impl Model {
             {
                 Ok(effect) => outcomes.push((Committed, effect)),
                 Err(result) => {
+                    // The signer's fault, if the mask allows the permission that the operation failed on.
+                    let required = get_required_permissions(operation.get_action());
+                    let denied = if context.permissions & required == required { 2 } else { required };
                     *self = saved_state;
+                    if protocol_version >= 3 && result == Unauthorized && operation.mask.0 & denied != 0 {
+                        self.keys = previous_keys;
+                    }
                     outcomes = fail_group((LinkedFailed, None));
                     outcomes[index].0 = result;
                     break;
@@ -213,15 +241,7 @@ impl Model {
 
     fn execute_operation(&mut self, operation: &Operation, position: u64, context: Context) -> Outcome {
         let (action, Context { time_ms, signer, permissions, .. }) = (operation.get_action(), context);
-        let required = match action {
-            Action::OpenAccount { kind: AccountKind::Issuer, .. } => 8,
-            Action::AddSigner { .. } | Action::RevokeSigner { .. } | Action::SetPermissions { .. } => 8,
-            Action::Freeze { .. } | Action::Unfreeze { .. } => 4,
-            Action::SetLimits { .. } => 16,
-            Action::ScheduleEpoch { .. } | Action::CancelEpoch { .. } => 8,
-            Action::ActivateEpoch { .. } => 0,
-            _ => 1,
-        };
+        let required = get_required_permissions(action);
         reject_first(&[(permissions & required != required, Unauthorized)])?;
         match action {
             Action::ScheduleEpoch { .. } | Action::ActivateEpoch { .. } | Action::CancelEpoch { .. } => {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use attestlog_ledger::{ExecutionPath, HeightPin, Ledger, LedgerConfig, PROVABLE_FINAL_HEIGHTS};
 use attestlog_types::{AccountState, Block, Header, Hold, ProvenAccounts, ResultCode};
 
-use crate::fixture::{PATHS, copy_ledger, create_genesis, finish_builder, read_all_accounts};
+use crate::fixture::{PATHS, copy_ledger, create_versioned_genesis, finish_builder, read_all_accounts};
 use crate::model::Model;
 use crate::workload::Workload;
 
@@ -24,13 +24,14 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, protocol_version: Option<u16>) -> Self {
         let mut workload = Workload::new(seed, [0, 5, 30, 130][seed as usize % 4]).with_format_2();
+        workload.has_key_lookups = protocol_version.is_some();
         let mut accounts: Vec<_> = workload.generate_accounts().into_iter().map(AccountState::from).collect();
         for state in accounts.iter_mut().skip(seed as usize % 200).step_by(9) {
             state.terms.set_limits(&state.account, Some(-7), Some(290));
         }
-        let genesis = create_genesis(&accounts);
+        let genesis = create_versioned_genesis(&accounts, protocol_version);
         let ledgers = [seed, !seed].map(|hash_seed| {
             let config = LedgerConfig { hash_seed: [hash_seed; 4], ..LedgerConfig::default() };
             Ledger::from_accounts(genesis.clone(), config, accounts.clone()).unwrap()
@@ -219,8 +220,10 @@ impl Scenario {
 #[test]
 fn both_paths_match_the_model() {
     let mut observed_results = BTreeSet::new();
-    for seed in 0..if cfg!(debug_assertions) { 12 } else { 100 } {
-        let mut scenario = Scenario::new(seed);
+    let seed_count = if cfg!(debug_assertions) { 12 } else { 100 };
+    for seed in 0..2 * seed_count {
+        let protocol_version = (seed >= seed_count).then_some(if seed % 5 == 0 { 2 } else { 3 });
+        let mut scenario = Scenario::new(seed, protocol_version);
         // The long scenario reaches heights whose low tree levels have been dropped.
         let step_count = if seed == 1 { 600 } else { 60 };
         (0..step_count).for_each(|_| scenario.run_step());

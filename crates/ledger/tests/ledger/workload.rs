@@ -1,5 +1,6 @@
 //! Seeded operations of every kind, biased towards the boundaries of the rules.
 
+use attestlog_types::key_lookup::KeyLookup;
 use attestlog_types::{
     Account, AccountKind, Action, Currency, Envelope, FreezeDirection, Genesis, Operation, Permissions,
     Signer, TransferId,
@@ -16,6 +17,7 @@ struct Format2History {
 }
 
 pub struct Workload {
+    pub has_key_lookups: bool,
     /// A SplitMix64 state. Pinned roots must not depend on a library's choice of generator.
     state: u64,
     account_count: u64,
@@ -31,7 +33,7 @@ fn get_account_id(number: u64) -> u64 {
 
 impl Workload {
     pub fn new(seed: u64, account_count: u64) -> Self {
-        Self { state: seed, account_count, used_ids: Vec::new(), format_2: None }
+        Self { state: seed, account_count, used_ids: Vec::new(), has_key_lookups: false, format_2: None }
     }
 
     /// Adds the kinds and fields of format 2.
@@ -104,6 +106,15 @@ impl Workload {
     /// Gives some groups a key, new or used, and a mask.
     fn decorate_group(&mut self, group: &mut [Operation]) {
         let key_count = self.format_2.as_ref().unwrap().key_count;
+        if self.has_key_lookups && group.len() > 1 && self.sample_below(4) == 0 {
+            let retain_until_ms = group[1].id.get_time_ms() + self.choose_value(&[0, 43_200_000, 90_000_000]);
+            let lookup =
+                KeyLookup { key: create_key(self.sample_below(key_count + 1)), retain_until_ms, origin: 7 };
+            group[0].id = TransferId::new(0, 0);
+            return group.copy_from_slice(
+                &lookup.create_group(&Vec::from_iter(group.iter().map(|member| member.id))),
+            );
+        }
         let key_number = match self.sample_below(8) {
             0 => Some(self.sample_below(key_count + 1)),
             1 | 2 => Some(key_count),

@@ -9,7 +9,7 @@ use super::{EpochError, EpochLimits};
 use crate::genesis::MAX_NODES;
 use crate::{Domain, GenesisDocument, Hash, NodeIndex, PublicKey, Role};
 
-/// The protocol version of epoch 0.
+/// The protocol version of epoch 0 if the genesis names none. Existing logs depend on it, so it never changes.
 pub const INITIAL_PROTOCOL_VERSION: u16 = 2;
 
 pub const NODE_NAME_RULE: &str =
@@ -68,7 +68,7 @@ impl EpochConfig {
         });
         Self {
             epoch: 0,
-            protocol_version: INITIAL_PROTOCOL_VERSION,
+            protocol_version: genesis.protocol_version.unwrap_or(INITIAL_PROTOCOL_VERSION),
             next_node_id: genesis.nodes.len() as NodeIndex,
             nodes: nodes.collect(),
             limits: EpochLimits::from_genesis(genesis),

@@ -1,0 +1,105 @@
+//! When a group finds, binds or renews its idempotency key.
+
+use std::ops::ControlFlow;
+
+use attestlog_types::key_lookup::KeyLookup;
+use attestlog_types::protocol_version::KEY_RENEWAL_VERSION;
+use attestlog_types::tables::{KeyFingerprint, KeyRecord, Resource};
+use attestlog_types::{Effect, Operation, Permissions, ResultCode, SignerIndex};
+
+use super::Interpreter;
+use crate::store::StateStore;
+
+/// A renewal lasts this much longer than a key period, so the queue gains at most one copy of a key in this time.
+const RENEWAL_MARGIN_MS: u64 = 60_000;
+
+impl<S: StateStore> Interpreter<'_, S> {
+    /// Checks the key of the group whose member `first` is at `first_index`. Breaks if that decides `results`.
+    /// Otherwise, if every id is new, returns the record that binds the key, with its capacity reserved.
+    #[inline(never)]
+    pub(super) fn check_key(
+        &mut self,
+        fingerprint: KeyFingerprint,
+        first: &Operation,
+        signer: SignerIndex,
+        first_index: usize,
+        results: &mut [ResultCode],
+    ) -> ControlFlow<(), Option<KeyRecord>> {
+        if let Some(key) = self.store.find_key(&fingerprint, self.context.time_ms) {
+            let renewal = self.renew_key(key, first, signer);
+            for (index, result) in
+                (first_index as u32..).zip(results).filter(|(_, result)| result.is_outcome())
+            {
+                *result = renewal.err().unwrap_or(ResultCode::DuplicateKey);
+                if renewal.is_ok() {
+                    self.effects.push((index, Effect::DuplicateKey { first_position: key.position }));
+                }
+            }
+            return ControlFlow::Break(());
+        }
+        if !results.iter().all(|result| result.is_outcome()) {
+            return ControlFlow::Continue(None);
+        }
+        if let Err(reason) = self.reserve_key_capacity(signer) {
+            results.fill(ResultCode::LinkedFailed);
+            results[0] = reason;
+            return ControlFlow::Break(());
+        }
+        let (position, deadline_ms) =
+            (self.context.first_position + first_index as u64, self.get_key_deadline_ms());
+        ControlFlow::Continue(Some(KeyRecord {
+            fingerprint,
+            signer,
+            reserved: [0; 2],
+            position,
+            deadline_ms,
+        }))
+    }
+
+    /// Binds `key` although `operation`, which had `permissions` after its mask, stopped the group. A permission that
+    /// only the signer lacks is an operator's fault, and the key must work after its repair.
+    #[cold]
+    pub(super) fn bind_rejected_key(
+        &mut self,
+        key: KeyRecord,
+        operation: &Operation,
+        permissions: Permissions,
+        reason: ResultCode,
+    ) {
+        if reason == ResultCode::Unauthorized && self.context.protocol_version >= KEY_RENEWAL_VERSION {
+            let required = operation.get_action().get_required_permissions();
+            let denied = if permissions.contains(required) { Permissions::DEBIT_ISSUER } else { required };
+            if operation.mask.contains(denied) {
+                return self.apply_usage(Resource::Keys, key.signer, -1);
+            }
+        }
+        self.store.push_key(key);
+    }
+
+    /// Appends a copy of `key` with a later deadline, if `first` begins a key lookup that needs one.
+    fn renew_key(
+        &mut self,
+        key: KeyRecord,
+        first: &Operation,
+        signer: SignerIndex,
+    ) -> Result<(), ResultCode> {
+        let period_end_ms = self.get_key_deadline_ms();
+        if self.context.protocol_version >= KEY_RENEWAL_VERSION
+            && let Some(lookup) = KeyLookup::from_first_member(first)
+            && key.deadline_ms <= lookup.retain_until_ms.min(period_end_ms)
+        {
+            self.reserve_key_capacity(signer)?;
+            self.store.push_key(KeyRecord { signer, deadline_ms: period_end_ms + RENEWAL_MARGIN_MS, ..key });
+        }
+        Ok(())
+    }
+
+    /// The failure of the group does not revert the reservation.
+    fn reserve_key_capacity(&mut self, signer: SignerIndex) -> Result<(), ResultCode> {
+        self.reserve_capacity(Resource::Keys, signer).map(|()| self.group_undo.clear())
+    }
+
+    fn get_key_deadline_ms(&self) -> u64 {
+        self.context.time_ms + 1000 * u64::from(self.context.capacity.key_period_seconds)
+    }
+}
