@@ -1,12 +1,12 @@
 //! Brings this node and its peers into the same epoch. Only proofs are believed.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use attestlog_consensus::{Input, MAX_EPOCH_PROOFS, Message};
 use attestlog_types::epoch::{EpochChain, EpochProof};
-use attestlog_types::{NodeIndex, get_view_epoch};
+use attestlog_types::{Committee, NodeIndex, get_view_epoch};
 
 use crate::PeerFrame;
 
@@ -14,6 +14,8 @@ use crate::PeerFrame;
 const EXCHANGE_INTERVAL_US: u64 = 200_000;
 /// For this long after a boundary, messages of the ended epoch are late and not stale.
 const LATE_MESSAGE_US: u64 = 50_000;
+/// The verifiers are asked about a proof that contradicts the final log at most this often.
+const CONFLICT_REQUEST_INTERVAL_US: u64 = 2_000_000;
 const MAX_EARLY_MESSAGES_PER_PEER: usize = 4;
 /// A list takes no further proof once it holds this many bytes.
 const MAX_LIST_BYTES: usize = 512 << 10;
@@ -54,6 +56,9 @@ pub(crate) struct EpochExchange {
     next_exchanges_us: BTreeMap<NodeIndex, u64>,
     /// The next epoch's first proposal can overtake the boundary's certificate, and a retransmission takes long.
     early_messages: BTreeMap<NodeIndex, VecDeque<Message>>,
+    /// The peers that have sent a valid proof that contradicts the final log.
+    conflicting_peers: BTreeSet<NodeIndex>,
+    next_conflict_request_us: u64,
 }
 
 impl EpochExchange {
@@ -97,10 +102,26 @@ impl EpochExchange {
         is_due
     }
 
+    /// Records that `peer` follows another log. Returns whether an honest verifier is among such peers.
+    pub fn record_conflict(&mut self, committee: &Committee, peer: Option<NodeIndex>) -> bool {
+        self.conflicting_peers.extend(peer.filter(|peer| committee.is_verifier(*peer)));
+        committee.is_blocking(self.conflicting_peers.iter().map(|peer| committee.get_stake(*peer)).sum())
+    }
+
+    /// Returns whether to ask the verifiers now which log they follow.
+    pub fn poll_conflict_request(&mut self, now_us: u64) -> bool {
+        let is_due = now_us >= self.next_conflict_request_us;
+        if is_due {
+            self.next_conflict_request_us = now_us + CONFLICT_REQUEST_INTERVAL_US;
+        }
+        is_due
+    }
+
     /// Returns the messages that arrived early, to be handled again.
     pub fn enter_epoch(&mut self, now_us: u64) -> Vec<Input> {
         self.entered_us = now_us;
         self.next_exchanges_us.clear();
+        self.conflicting_peers.clear();
         let by_peer = std::mem::take(&mut self.early_messages).into_iter();
         by_peer
             .flat_map(|(from, messages)| {

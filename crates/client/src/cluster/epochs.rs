@@ -52,9 +52,19 @@ impl Cluster {
     /// Verifies and adopts `proofs`. An error keeps those before the invalid one.
     pub fn add_epoch_proofs(&self, proofs: Vec<Arc<EpochProof>>) -> Result<(), VerifyError> {
         let mut result = Ok(());
+        let head = self.get_latest_finality().map(|proof| proof.header);
         let has_advanced = self.epochs.send_if_modified(|epochs| {
             let previous_epoch = epochs.get_latest().epoch;
             result = epochs.append_proofs(proofs);
+            // A node may have kept the proof of a boundary that a restore replaced. If the proofs retire the keys
+            // that certified `head`, they count nevertheless, because those keys may have forged it.
+            if let Some(head) = head
+                && epochs.get_proof(previous_epoch).is_some_and(|proof| proof.contradicts_header(&head))
+                && epochs.check_current_keys(head.epoch).is_ok()
+            {
+                epochs.truncate_epochs(previous_epoch);
+                result = Err(VerifyError::InvalidEpochProof { epoch: previous_epoch });
+            }
             epochs.get_latest().epoch > previous_epoch
         });
         if let Err(error @ VerifyError::ConflictingBoundaries { .. }) = &result {

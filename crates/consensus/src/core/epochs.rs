@@ -16,7 +16,10 @@ impl ProtocolState {
     pub fn adopt_boundary(&mut self, proof: &EpochProof) {
         let (certificate, height) = (&proof.certificate, proof.boundary.height);
         let highest = self.get_highest_finality().map(|known| known.vote);
-        if highest.is_some_and(|vote| vote.height > height && vote.get_epoch() <= proof.boundary.epoch) {
+        let head = self.tree.get_final_header();
+        if highest.is_some_and(|vote| vote.height > height && vote.get_epoch() <= proof.boundary.epoch)
+            || (head.height > height && head.epoch <= proof.boundary.epoch)
+        {
             self.tree.record_fork(height);
         }
         self.tree.insert_certificate(certificate);
@@ -45,8 +48,14 @@ impl Core {
         if proofs.is_empty() {
             return;
         }
+        let mut records = Vec::new();
+        for proof in &proofs {
+            // If only this disk survives, a recovery needs the blocks up to each boundary that it proves.
+            self.protocol.tree.persist_chain(get_view_block(&proof.certificate.vote).block, &mut records);
+            records.push(Record::Epoch(proof.clone()));
+        }
         // Every signature waits for the syncs before it, so none of the new epoch precedes its proof.
-        self.context.outbox.sync_records(proofs.iter().cloned().map(Record::Epoch).collect());
+        self.context.outbox.sync_records(records);
         let last_leader = previous.get_view_sequencer(self.protocol.rules.get_view());
         proofs.iter().for_each(|proof| self.protocol.adopt_boundary(proof));
         if self.protocol.rules.get_fence().is_none() {

@@ -62,7 +62,7 @@ impl Driver {
     ) -> Result<(), H::Error> {
         let reply = match message {
             // The peer may hold more proofs than fit into one message.
-            Message::EpochProofs(proofs) => (self.accept_proofs(host, proofs)?)
+            Message::EpochProofs(proofs) => (self.accept_peer_proofs(host, Some(peer), proofs)?)
                 .then(|| Message::EpochProofsRequest { from_epoch: self.membership.committee.epoch }),
             _ => self.exchange.handle_message(&self.membership.epochs, peer, message, now_us),
         };
@@ -78,6 +78,16 @@ impl Driver {
         host: &mut H,
         proofs: &[Arc<EpochProof>],
     ) -> Result<bool, H::Error> {
+        self.accept_peer_proofs(host, None, proofs)
+    }
+
+    /// `peer` is the sender of `proofs`, if it is authenticated.
+    fn accept_peer_proofs<H: Host>(
+        &mut self,
+        host: &mut H,
+        peer: Option<NodeIndex>,
+        proofs: &[Arc<EpochProof>],
+    ) -> Result<bool, H::Error> {
         let mut epochs = self.membership.epochs.clone();
         // Retired keys can sign another boundary at any time, so stopping here would let them stop the log.
         if let Err(error @ VerifyError::ConflictingBoundaries { .. }) =
@@ -85,7 +95,24 @@ impl Driver {
         {
             tracing::error!(%error, "ignoring a peer's epoch proof; a quorum of that epoch's keys is compromised");
         }
-        let has_advanced = epochs.get_latest().epoch > self.membership.committee.epoch;
+        // Any copy of a replaced log's proof stays valid, so its validity does not show which log is the current one.
+        let (epoch, head) = (self.membership.committee.epoch, self.replica.chain.get_head());
+        if epochs.get_proof(epoch).is_some_and(|proof| proof.contradicts_header(&head))
+            && !self.exchange.record_conflict(&self.membership.committee, peer)
+        {
+            let now_us = host.read_clocks().monotonic_us;
+            if self.exchange.poll_conflict_request(now_us) {
+                tracing::error!(
+                    epoch,
+                    peer,
+                    "ignoring a peer's epoch proof that contradicts the final log; a restore has replaced one of the two"
+                );
+                let request = Message::EpochProofsRequest { from_epoch: epoch };
+                self.peers.send_message(host, now_us, Recipients::Verifiers, request);
+            }
+            return Ok(false);
+        }
+        let has_advanced = epochs.get_latest().epoch > epoch;
         if has_advanced {
             self.change_membership(host, epochs, None)?;
         }

@@ -20,6 +20,19 @@ pub struct EpochProof {
     pub next_config: Arc<EpochConfig>,
 }
 
+impl EpochProof {
+    /// Returns whether no log can hold both the boundary and the final `header`. Heights and timestamps rise together,
+    /// so this also detects a log that has resumed from a backup and is still below the boundary's height.
+    pub fn contradicts_header(&self, header: &Header) -> bool {
+        let is_before = |first: &Header, second: &Header| {
+            first.height < second.height
+                && first.timestamp_us < second.timestamp_us
+                && first.get_child_epoch() <= second.epoch
+        };
+        !(self.boundary == *header || is_before(&self.boundary, header) || is_before(header, &self.boundary))
+    }
+}
+
 /// What a signature asserts, as far as that decides whose keys may make it.
 #[derive(Clone, Copy)]
 pub enum SignedClaim<'a> {
@@ -187,6 +200,15 @@ impl EpochChain {
         proofs: impl IntoIterator<Item = impl Into<Arc<EpochProof>>>,
     ) -> Result<(), VerifyError> {
         proofs.into_iter().try_for_each(|proof| self.append_proof(proof).map(drop))
+    }
+
+    /// Removes the epochs above `last_epoch`.
+    pub fn truncate_epochs(&mut self, last_epoch: u64) {
+        if let Ok(checkpoint) = self.find_checkpoint(last_epoch) {
+            self.first_current_epoch = checkpoint.epoch;
+            Arc::make_mut(&mut self.committees).truncate(last_epoch as usize + 1);
+            Arc::make_mut(&mut self.proofs).truncate(last_epoch as usize);
+        }
     }
 
     /// Checks what the ledger's state cannot show about the next epoch's `config`. Every member does so before it

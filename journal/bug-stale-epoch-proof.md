@@ -1,0 +1,13 @@
+# One node's old epoch proof stopped a restored cluster for good
+
+**Found by** the independent test of the operator's tools at cf09303.
+
+**Symptom.** An observer returned with the `epochs.bin` of the replaced log. Every node stored its proof, and no block became final again.
+
+**Cause.** A valid proof was stored before it was compared with the final log.
+
+**Fix.** A node ignores a proof that contradicts its final header, unless verifiers with a third of the stake send it. Heights alone miss a boundary that the resumed log has not reached, so timestamps are compared too. The test of that variant showed that the gateway adopted the proof as well; it now applies the same comparison.
+
+**Limit.** A gateway still adopts such a proof if it changes the verifiers, and then stops. It sees the same messages as when retired keys have forged its head, where ignoring the proof would give wrong answers.
+
+**Tests.** `tests/cases/operator/stale_epoch_proof_stops_restored_cluster.py`, `tests/test_restore_epochs.py`.
