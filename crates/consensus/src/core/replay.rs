@@ -18,6 +18,8 @@ const SCAN_INTERVAL_US: u64 = 5_000;
 /// How long a peer gets no request after it lacked a range, and after it timed out or lied.
 const LACKING_PEER_DELAY_US: u64 = 50_000;
 const FAULTY_PEER_DELAY_US: u64 = 5_000_000;
+/// Verifiers that lack a certified block for this long are not still executing it.
+const MIN_LOST_GAP_US: u64 = 5_000_000;
 
 /// The missing blocks cannot be replayed, or a download of a state of at least `min_height` costs less.
 pub(super) struct StateSyncNeeded {
@@ -32,13 +34,26 @@ struct RangeRequest {
 }
 
 /// The lowest missing height, which execution waits for.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct FirstGap {
     height: u64,
     since_us: u64,
     failed_peers: BTreeSet<NodeIndex>,
     /// The peers that claimed to be past `height` without holding it.
     pruned_peers: BTreeSet<NodeIndex>,
+    /// The peers that answered their latest request with a denial, whether they are past `height` or not.
+    lacking_peers: BTreeSet<NodeIndex>,
+}
+
+impl FirstGap {
+    /// After a recovery, only nodes without stake may be past the gap, so no blocking set can claim to have pruned it.
+    /// Otherwise a blocking set of honest verifiers finalizes each certified block, and no quorum keeps denying it.
+    fn is_lost_by_verifiers(&self, context: &Context) -> bool {
+        let stake = context.sum_stake(self.lacking_peers.iter().copied().chain([context.node]));
+        !self.pruned_peers.is_empty()
+            && context.committee.is_quorum(stake)
+            && context.clock.get_now_us() >= self.since_us + MIN_LOST_GAP_US
+    }
 }
 
 #[derive(Debug)]
@@ -94,6 +109,7 @@ impl Replay {
             self.fail_request(peer, now_us + LACKING_PEER_DELAY_US);
             if let Some(gap) = self.first_gap.as_mut().filter(|gap| gap.height == from_height) {
                 gap.pruned_peers.extend((final_height >= from_height).then_some(peer));
+                gap.lacking_peers.insert(peer);
             }
         }
     }
@@ -117,6 +133,7 @@ impl Replay {
         self.scan_us = 0;
         if let Some(gap) = self.first_gap.as_mut().filter(|gap| request.heights.contains(&gap.height)) {
             gap.failed_peers.insert(peer);
+            gap.lacking_peers.remove(&peer);
         }
     }
 
@@ -233,8 +250,7 @@ impl Replay {
         let delay_us = if is_urgent { 0 } else { urgency.get_transit_delay_us(context, protocol, height) };
         self.first_gap.take_if(|gap| gap.height != height);
         let since_us = context.clock.get_now_us();
-        let new_gap =
-            FirstGap { height, since_us, failed_peers: BTreeSet::new(), pruned_peers: BTreeSet::new() };
+        let new_gap = FirstGap { height, since_us, ..FirstGap::default() };
         context.clock.poll_deadline(self.first_gap.get_or_insert(new_gap).since_us + delay_us)
     }
 
@@ -292,7 +308,7 @@ impl Replay {
         if peer.is_some() || !self.requests.is_empty() {
             return Ok(peer);
         }
-        if is_pruning_proven(context, &gap.pruned_peers) {
+        if is_pruning_proven(context, &gap.pruned_peers) || gap.is_lost_by_verifiers(context) {
             return Err(StateSyncNeeded { min_height: gap.height });
         }
         // Links between verifiers are dialled on demand, so an unconnected peer may be reachable.
@@ -407,6 +423,9 @@ pub(super) fn handle_final_blocks_request(
 }
 
 impl Core {
+    /// No node executes a block that is more than this many heights above its highest finality certificate.
+    pub const MAX_UNCERTIFIED_DEPTH: u64 = RETAINED_DEPTH;
+
     /// A reply that arrives after its deadline is still used, so that a slow link makes progress.
     pub(super) fn handle_final_blocks(
         &mut self,
