@@ -11,12 +11,15 @@ use crate::setup::CLIENT_TOKEN_NAME;
 
 const RELEASED_SCOPES: [Scope; 4] = [Scope::Read, Scope::Relay, Scope::Submit, Scope::Monitor];
 
-/// Acts only while the directory's own token has exactly the scopes of that release, so it runs once, and
-/// permissions that an operator narrows later stay narrow. Other tokens keep their scopes.
+/// Acts only while the directory's own token has exactly the format and the scopes of that release, so it runs
+/// once, and permissions that an operator narrows later stay narrow. Other tokens keep their scopes.
 pub fn upgrade_scopes(directory: &ClusterDirectory) -> Result<()> {
     let path = directory.get_token_file_path();
     let TokenFile { tokens, .. } = files::read_optional_toml(&path)?;
-    if tokens.get(CLIENT_TOKEN_NAME).is_none_or(|record| record.scopes != BTreeSet::from(RELEASED_SCOPES)) {
+    if tokens
+        .get(CLIENT_TOKEN_NAME)
+        .is_none_or(|record| record.public_key.is_some() || record.scopes != BTreeSet::from(RELEASED_SCOPES))
+    {
         return Ok(());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

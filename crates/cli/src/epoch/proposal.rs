@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_types::epoch::{EpochChain, EpochProof, EpochProposal, EpochState};
 use attestlog_types::wire::encode_frame;
@@ -51,6 +51,15 @@ pub fn check_proposal(
 ) -> Result<()> {
     state.check_proposal(epochs.get_genesis(), proposal)?;
     epochs.check_successor(&proposal.config)?;
+    // An id is never used again, so skipping ids could make it impossible to add a node.
+    let added_count =
+        proposal.config.nodes.iter().filter(|it| state.current.find_member(it.id).is_none()).count();
+    let (next_id, expected_id) =
+        (usize::from(proposal.config.next_node_id), usize::from(state.current.next_node_id) + added_count);
+    ensure!(
+        next_id == expected_id,
+        "next_node_id is {next_id}, expected {expected_id} after adding {added_count} nodes"
+    );
     let addresses = directory.load_addresses()?;
     Ok(proposal.config.check_distinct_addresses(|node| {
         let configured =
