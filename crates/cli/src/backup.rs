@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_consensus::Core;
+use attestlog_node::update_epoch_file;
 use attestlog_storage::{
     BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, read_recovered_state,
+    read_stored_epochs,
 };
 use attestlog_tools::LocalLogs;
 use clap::Args;
@@ -51,9 +53,9 @@ struct NodeSelection {
 impl NodeSelection {
     /// `advice` says what to do about an incomplete `source`.
     fn copy_log(&self, source: &Path, destination: &Path, advice: &str) -> Result<BackupSummary> {
-        let genesis = ClusterDirectory::open(&self.dir)?.load_genesis()?;
+        let (epochs, _) = ClusterDirectory::open(&self.dir)?.load_valid_epochs()?;
         let completeness = if self.allow_gaps { Completeness::AllowGaps } else { Completeness::Whole };
-        match copy_log(Arc::new(RealFileSystem), source, destination, genesis, completeness) {
+        match copy_log(Arc::new(RealFileSystem), source, destination, &epochs, completeness) {
             Err(error @ StorageError::Incomplete { .. }) => {
                 bail!("{error}. Nothing was copied. {advice}; if no whole log exists, pass --allow-gaps")
             }
@@ -115,8 +117,22 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
 }
 
 pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Result<()> {
-    node.print_summary(
-        "restored",
-        node.copy_log(input, &node.get_data_directory()?, "Restore another backup")?,
-    )
+    let directory = ClusterDirectory::open(&node.dir)?;
+    let (mut epochs, _) = directory.load_valid_epochs()?;
+    let result =
+        epochs.append_proofs(read_stored_epochs(input, epochs.get_genesis().clone()).get_proofs(0).to_vec());
+    result.with_context(|| {
+        format!(
+            "the epochs of {} contradict epochs.bin or checkpoint, so one of them is of a log that a restore has replaced",
+            input.display()
+        )
+    })?;
+    // A mistyped name must not create a data directory. A node that joined after the backup is known by its key.
+    if !directory.get_node_key_path(&node.name).exists() {
+        directory.find_member(&epochs, &node.name)?;
+    }
+    let summary = node.copy_log(input, &node.get_data_directory()?, "Restore another backup")?;
+    // The gateway and the tools need the proofs to find the nodes that joined after the genesis.
+    update_epoch_file(&directory, &node.name)?;
+    node.print_summary("restored", summary)
 }

@@ -8,7 +8,7 @@ use attestlog_types::Role;
 use clap::Args;
 
 use crate::runtime::{OBSERVER_PURGE_DELAY, set_purge_delay};
-use crate::setup::check_node_is_initialized;
+use crate::setup::{check_node_is_initialized, is_node_initialized};
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -22,7 +22,8 @@ pub struct NodeArguments {
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&arguments.dir)?;
-    let node = directory.find_member(&directory.load_epoch_chain()?, &arguments.name)?;
+    let has_joined = is_node_initialized(&directory, &arguments.name);
+    let node = attestlog_node::wait_for_member(&directory, &arguments.name, has_joined)?;
     check_node_is_initialized(&directory, &node)?;
     if node.role == Role::Observer {
         set_purge_delay(OBSERVER_PURGE_DELAY);

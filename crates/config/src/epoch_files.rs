@@ -23,6 +23,12 @@ const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
 /// Returns the chain that the genesis at `genesis_path` starts, with the proofs and the checkpoint beside it.
 pub fn load_epoch_chain(genesis_path: &Path) -> Result<EpochChain> {
+    let (chain, damage) = load_valid_epochs(genesis_path)?;
+    damage.map_or(Ok(chain), Err)
+}
+
+/// Returns the chain up to the first invalid proof, and the error of that proof.
+fn load_valid_epochs(genesis_path: &Path) -> Result<(EpochChain, Option<anyhow::Error>)> {
     let (mut chain, directory) =
         (EpochChain::new(load_genesis_file(genesis_path)?), files::get_parent(genesis_path));
     let path = directory.join(CHECKPOINT_FILE_NAME);
@@ -32,11 +38,13 @@ pub fn load_epoch_chain(genesis_path: &Path) -> Result<EpochChain> {
         require_checkpoint().with_context(|| format!("{} is invalid", path.display()))?;
     }
     let path = find_longest_proof_file(directory);
-    let result = chain.append_proofs(read_proofs(&path)?);
-    result.with_context(|| {
-        format!("{} is invalid; without it, the proofs are fetched again", path.display())
-    })?;
-    Ok(chain)
+    let append_proofs = |bytes: Vec<u8>| -> Result<()> {
+        Ok(chain.append_proofs(borsh::from_slice::<Vec<EpochProof>>(&bytes)?)?)
+    };
+    let result = read_optional_file(&path)?.map_or(Ok(()), append_proofs);
+    let describe_error =
+        || format!("{} is invalid; without it, the proofs are fetched again", path.display());
+    Ok((chain, result.with_context(describe_error).err()))
 }
 
 /// A service that cannot write to the cluster `directory` keeps its proofs in its own subdirectory.
@@ -59,6 +67,12 @@ fn read_proofs(path: &Path) -> Result<Vec<EpochProof>> {
     Ok(proofs.with_context(describe_error)?.unwrap_or_default())
 }
 
+fn write_proof_file(path: &Path, chain: &EpochChain) -> Result<()> {
+    let mut file = AtomicFile::create(path)?;
+    file.append(&encode_frame(&chain.get_proofs(0)))?;
+    file.commit()
+}
+
 fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -70,6 +84,27 @@ impl ClusterDirectory {
     /// Returns the epochs that the processes of this directory have verified so far.
     pub fn load_epoch_chain(&self) -> Result<EpochChain> {
         load_epoch_chain(&self.get_genesis_path())
+    }
+
+    /// Like [`Self::load_epoch_chain`], but returns an invalid `epochs.bin` as an error beside the epochs before the
+    /// damage. It is for callers that have a log's proofs too. A client may have no other defense against retired keys.
+    pub fn load_valid_epochs(&self) -> Result<(EpochChain, Option<anyhow::Error>)> {
+        load_valid_epochs(&self.get_genesis_path())
+    }
+
+    /// Replaces the `epochs.bin` that [`Self::load_epoch_chain`] reads with the proofs of `chain`, if it is invalid.
+    pub fn repair_epoch_files(&self, chain: &EpochChain) -> Result<()> {
+        let _lock = self.lock_epoch_files()?;
+        while let (_, Some(damage)) = self.load_valid_epochs()? {
+            tracing::error!("replacing a file: {damage:#}");
+            write_proof_file(&find_longest_proof_file(self.get_path()), chain).context(damage)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::save_epoch_chain`], but uses `service_directory` if the cluster directory is not writable.
+    pub fn save_service_epochs(&self, service_directory: &Path, chain: &EpochChain) -> Result<()> {
+        self.save_epoch_chain(chain).or_else(|_| self.write_proofs(service_directory, chain))
     }
 
     /// Stores the proofs of `chain`, unless the directory holds at least as many.
@@ -96,7 +131,7 @@ impl ClusterDirectory {
     }
 
     fn try_store_chain(&self, service_directory: &Path, chain: &EpochChain) -> bool {
-        let result = self.save_epoch_chain(chain).or_else(|_| self.write_proofs(service_directory, chain));
+        let result = self.save_service_epochs(service_directory, chain);
         // The cause, without the context that names a temporary file, is the same at each attempt.
         let problem = result.as_ref().err().map(|error| {
             let (path, cause) = (service_directory.display(), error.root_cause());
@@ -111,16 +146,17 @@ impl ClusterDirectory {
     }
 
     fn write_proofs(&self, directory: &Path, chain: &EpochChain) -> Result<()> {
-        let (path, proofs) = (directory.join(PROOFS_FILE_NAME), chain.get_proofs(0));
-        // The directory's own lock may be held by the command that started this process.
-        let lock = fs::File::open(self.get_genesis_path()).and_then(|file| file.lock().map(|()| file));
-        let _lock = lock.context("cannot lock genesis.json")?;
-        if read_proofs(&path)?.len() >= proofs.len() {
+        let (path, _lock) = (directory.join(PROOFS_FILE_NAME), self.lock_epoch_files()?);
+        if read_proofs(&path)?.len() >= chain.get_proofs(0).len() {
             return Ok(());
         }
-        let mut file = AtomicFile::create(&path)?;
-        file.append(&encode_frame(&proofs))?;
-        file.commit()
+        write_proof_file(&path, chain)
+    }
+
+    /// The directory's own lock may be held by the command that started this process.
+    fn lock_epoch_files(&self) -> Result<fs::File> {
+        let lock = fs::File::open(self.get_genesis_path()).and_then(|file| file.lock().map(|()| file));
+        lock.context("cannot lock genesis.json")
     }
 
     fn get_next_epoch_path(&self) -> PathBuf {
@@ -177,10 +213,17 @@ impl ClusterDirectory {
         self.get_node_directory(name).join("next.key")
     }
 
-    /// Returns `next.key` or `node.key` of the node `name`, whichever has `public_key`.
+    /// Lies beside the target of `node.key`, which may be a symbolic link into a volume for secrets.
+    fn get_retired_key_path(&self, name: &str, public_key: &PublicKey) -> Result<PathBuf> {
+        let path = files::follow_symlinks(&self.get_node_key_path(name))?;
+        Ok(path.with_file_name(format!("retired-{public_key}.key")))
+    }
+
+    /// Returns `next.key`, `node.key` or a retired key of the node `name`, whichever has `public_key`.
     pub fn find_node_key(&self, name: &str, public_key: &PublicKey) -> Result<Option<SigningKey>> {
+        let retired_path = self.get_retired_key_path(name, public_key)?;
         // In this order, a concurrent `promote_next_key` cannot hide the key.
-        for path in [self.get_next_node_key_path(name), self.get_node_key_path(name)] {
+        for path in [self.get_next_node_key_path(name), self.get_node_key_path(name), retired_path] {
             match files::read_key(&path) {
                 Ok(key) if key.get_public_key() == *public_key => return Ok(Some(key)),
                 Err(error) if path.exists() => return Err(error),
@@ -190,16 +233,38 @@ impl ClusterDirectory {
         Ok(None)
     }
 
-    /// Erases the retired key of `member` if the current one is still in `next.key`.
+    /// Moves the current key of `member` to `node.key`, if it is still in `next.key`. The retired key is kept, because
+    /// only the keys of a backup's epoch can resume the log from that backup.
     pub fn promote_next_key(&self, member: &Member) -> Result<()> {
         let (next_path, path) =
             (self.get_next_node_key_path(&member.name), self.get_node_key_path(&member.name));
-        if !files::read_key(&next_path).is_ok_and(|key| key.get_public_key() == member.public_key) {
+        let _lock = self.lock_epoch_files()?;
+        let Some(key) =
+            files::read_key(&next_path).ok().filter(|key| key.get_public_key() == member.public_key)
+        else {
             return Ok(());
+        };
+        if let Some(retired_key) =
+            files::read_key(&path).ok().filter(|it| it.get_public_key() != member.public_key)
+        {
+            let retired_path = self.get_retired_key_path(&member.name, &retired_key.get_public_key())?;
+            // A hard link keeps the owner and the access rights, but not every user may create one.
+            if !retired_path.exists() && fs::hard_link(files::follow_symlinks(&path)?, &retired_path).is_err()
+            {
+                files::write_seed(&retired_path, &retired_key.get_seed())?;
+            }
+            files::sync_parent(&retired_path)?;
         }
-        match fs::rename(&next_path, &path).and_then(|()| files::sync_parent(&path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot replace {}", path.display())),
-        }
+        let result = if path.is_symlink() {
+            let mut file = AtomicFile::create_private(&path)?;
+            file.append(format!("{}\n", hex::encode(key.get_seed())).as_bytes())?;
+            file.commit()?;
+            fs::remove_file(&next_path)
+        } else {
+            fs::rename(&next_path, &path)
+        };
+        result
+            .and_then(|()| files::sync_parent(&path))
+            .with_context(|| format!("cannot replace {}", path.display()))
     }
 }

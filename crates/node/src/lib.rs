@@ -48,5 +48,8 @@ mod trace;
 mod work_queue;
 
 pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock};
-pub use epochs::{ProofFetch, load_membership};
-pub use startup::run_node;
+pub use epochs::loading::{
+    fetch_all_proofs, fetch_node_epochs, find_own_member, remove_contradicted_epochs, update_epoch_file,
+    wait_for_member,
+};
+pub use startup::{create_storage_config, run_node};

@@ -28,7 +28,8 @@ use crate::catch_up_probe::should_load_state;
 use crate::catch_up_server::{CatchUpServer, start_catch_up_server};
 use crate::clients::serve_clients;
 use crate::clock::{SharedClock, start_clock};
-use crate::epochs::{ProofFetch, load_membership, start_epoch_threads};
+use crate::epochs::loading::load_membership;
+use crate::epochs::start_epoch_threads;
 use crate::event_loop::run_event_loop;
 use crate::execution::start_executor;
 use crate::fresh_reads::CommitHeightExchange;
@@ -72,8 +73,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
-    let membership =
-        load_membership(directory, name, (&store.reader, &mut store.writer), ProofFetch::IfNeeded)?;
+    let membership = load_membership(directory, name, (&store.reader, &mut store.writer))?;
     let settings = NodeSettings::new(&config.tuning, &membership.epochs);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();
@@ -200,7 +200,7 @@ fn run_while_polling_runtime(runtime: &Runtime, work: impl FnOnce() + Send) {
     });
 }
 
-fn create_storage_config(config: &NodeConfig) -> StorageConfig {
+pub fn create_storage_config(config: &NodeConfig) -> StorageConfig {
     let archive_directory = config.archive_directory.clone();
     let retention = config.retention.map(|max_age| RetentionConfig { max_age, archive_directory });
     StorageConfig { retention, ..StorageConfig::default() }

@@ -8,21 +8,29 @@ use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
+use attestlog_types::epoch::EpochChain;
 
 use crate::archive::open_archive_on;
 use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments, list_uncovered_heights};
 use crate::config::StorageConfig;
+use crate::container::ContainerWriter;
 use crate::epochs::{EPOCH_DIRECTORY, write_proof};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, FileSystem};
+use crate::journal::{JOURNAL_DIRECTORY, ScanMode, replay_journal};
+use crate::log::{Log, LogState, list_stable_segments};
 use crate::manifest::{Condition, MANIFEST_NAME, Manifest};
 use crate::reader::LogReader;
 use crate::segment::SegmentWriter;
 use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
-use crate::store::lock_empty_directory;
+use crate::store::{
+    INCOMPLETE_MANIFEST_NAME, check_directory_is_empty, is_incomplete_copy, read_or_rebuild_manifest,
+};
 
 /// Retention can remove a segment between the opening of the source and its copy.
 const MAX_ATTEMPTS: usize = 3;
+/// A copy reads one frame at a time.
+const CACHE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupSummary {
@@ -38,8 +46,15 @@ pub struct BackupSummary {
 pub enum Completeness {
     /// Every final block that retention has not pruned, and a state from which a node can start.
     Whole,
-    /// For a log whose missing blocks no node holds any more.
+    /// For a log whose missing or damaged blocks no node holds any more.
     AllowGaps,
+}
+
+impl Completeness {
+    /// Returns whether the copy continues without the data that `error` affects.
+    fn skips_error(self, error: &StorageError) -> bool {
+        self == Self::AllowGaps && error.is_damage()
+    }
 }
 
 /// Makes a whole copy with [`copy_log`].
@@ -49,28 +64,39 @@ pub fn create_backup(
     backup_directory: &Path,
     genesis: Arc<Genesis>,
 ) -> Result<BackupSummary> {
-    copy_log(file_system, data_directory, backup_directory, genesis, Completeness::Whole)
+    copy_log(file_system, data_directory, backup_directory, &EpochChain::new(genesis), Completeness::Whole)
 }
 
 /// Copies the log in `source_directory`, whose node may be running, to the empty `destination_directory`: a data
 /// directory to a backup, or the reverse. A node starts from the copy with `DiskCondition::Restored`.
 ///
-/// Every byte is verified on the way. A failure removes the copied files. The manifest comes last, so an
-/// interrupted copy cannot be opened.
+/// Every byte is verified on the way. A failure removes the copied files. An interrupted copy cannot be opened, and
+/// the next copy replaces it. `known_epochs` supplies the epoch proofs that the source has lost.
 pub fn copy_log(
     file_system: Arc<dyn FileSystem>,
     source_directory: &Path,
     destination_directory: &Path,
-    genesis: Arc<Genesis>,
+    known_epochs: &EpochChain,
     completeness: Completeness,
 ) -> Result<BackupSummary> {
-    let open_source = || open_archive_on(file_system.clone(), source_directory, genesis.clone());
+    let genesis = known_epochs.get_genesis();
+    let open_source = || match open_archive_on(file_system.clone(), source_directory, genesis.clone()) {
+        Err(error) if completeness.skips_error(&error) => {
+            open_damaged_log(Directory::new(file_system.clone(), source_directory), genesis)
+        }
+        result => result,
+    };
     let mut source = open_source()?;
     let destination = Directory::new(file_system.clone(), destination_directory);
-    let _lock = lock_empty_directory(&destination)?;
+    destination.create()?;
+    let _lock = destination.lock()?;
+    if is_incomplete_copy(&destination)? {
+        remove_copied_files(&destination)?;
+    }
+    check_directory_is_empty(&destination)?;
     let mut attempt_count = 1;
     loop {
-        let error = match copy_files(&source, &destination, completeness) {
+        let error = match copy_files(&source, &destination, known_epochs, completeness) {
             Ok(summary) => return Ok(summary),
             Err(error) => error,
         };
@@ -89,13 +115,24 @@ pub fn copy_log(
     }
 }
 
+/// Opens what a node would recover from a log whose manifest or journal is damaged.
+fn open_damaged_log(directory: Directory, genesis: &Arc<Genesis>) -> Result<LogReader> {
+    let (manifest, _) = read_or_rebuild_manifest(&directory, genesis)?;
+    let replay = replay_journal(&directory.join(JOURNAL_DIRECTORY), genesis, &manifest, ScanMode::Shared)?;
+    let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
+    let state = LogState::new(replay.chain, &segments, &manifest);
+    Ok(LogReader { log: Arc::new(Log::new(genesis.clone(), directory, None, state, CACHE_BYTES)) })
+}
+
 fn copy_files(
     source: &LogReader,
     destination: &Directory,
+    known_epochs: &EpochChain,
     completeness: Completeness,
 ) -> Result<BackupSummary> {
     let (first_height, final_height) = (source.get_pruned_height() + 1, source.get_final_height());
-    let snapshot = SnapshotStore::new(source.log.clone(), usize::MAX).open_latest(final_height)?;
+    let source_snapshots = SnapshotStore::new(source.log.clone(), usize::MAX);
+    let mut snapshot = source_snapshots.open_latest(final_height)?;
     let snapshot_height = snapshot.as_ref().map(|snapshot| snapshot.get_header().height);
     let check_summary = |missing_ranges| {
         let summary = BackupSummary { first_height, final_height, snapshot_height, missing_ranges };
@@ -105,21 +142,65 @@ fn copy_files(
         }
     };
     check_summary(source.list_missing_ranges())?;
+    let epochs = source.select_final_epochs(known_epochs)?;
 
+    // A node would take log files without any manifest for a damaged disk, and start from them.
+    ContainerWriter::create(destination, MANIFEST_NAME, source.log.genesis.get_cluster_id())?
+        .commit(INCOMPLETE_MANIFEST_NAME, &create_manifest(source))?;
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
-    source.verify_segments(1..=final_height, Some(&segments))?;
+    copy_segments(source, &segments, completeness)?;
     seal_journal_blocks(source, segments.clone())?;
     // The source's node may have pruned or repaired a segment meanwhile, so only the copy tells what it holds.
     let copied_ranges = list_segments(&segments)?.current;
-    let summary = check_summary(list_uncovered_heights(first_height..=final_height, &copied_ranges))?;
-    if let Some(snapshot) = snapshot {
-        snapshot.copy_to(&snapshots)?;
+    let mut summary = check_summary(list_uncovered_heights(first_height..=final_height, &copied_ranges))?;
+    while let Some(candidate) = snapshot.take() {
+        let height = candidate.get_header().height;
+        match candidate.copy_to(&snapshots) {
+            Err(error) if completeness.skips_error(&error) && height > 0 => {
+                tracing::error!("skipping a snapshot: {error}");
+                snapshot = source_snapshots.open_latest(height - 1)?;
+                summary.snapshot_height = snapshot.as_ref().map(|older| older.get_header().height);
+            }
+            result => result?,
+        }
     }
-    source.get_epochs().get_proofs(0).iter().try_for_each(|proof| write_proof(destination, proof))?;
-    create_manifest(source).write(destination, source.log.genesis.get_cluster_id())?;
+    epochs.get_proofs(0).iter().try_for_each(|proof| write_proof(destination, proof))?;
+    destination.rename_file(INCOMPLETE_MANIFEST_NAME, MANIFEST_NAME)?;
+    destination.sync()?;
     Ok(summary)
+}
+
+fn copy_segments(source: &LogReader, directory: &Directory, completeness: Completeness) -> Result<()> {
+    let mut next_height = 1;
+    while let Err(error) = source.verify_segments(next_height..=source.get_final_height(), Some(directory)) {
+        let segment = match error {
+            StorageError::Damaged { height, .. } if completeness.skips_error(&error) => {
+                source.log.state.read().catalog.find_segment(height)
+            }
+            _ => None,
+        };
+        let Some(segment) = segment else { return Err(error) };
+        tracing::error!("copying only the intact blocks of a segment: {error}");
+        copy_intact_blocks(source, segment.range.get_heights(), directory)?;
+        next_height = segment.range.last_height + 1;
+    }
+    Ok(())
+}
+
+fn copy_intact_blocks(source: &LogReader, heights: RangeInclusive<u64>, directory: &Directory) -> Result<()> {
+    let mut writer = SegmentWriter::new(directory.clone(), "repair", Arc::new(StorageConfig::default()));
+    let mut height = *heights.start();
+    while height <= *heights.end() {
+        match source.read_block(height) {
+            Ok(block) => writer.add_block(block.as_ref().into(), source.read_certificate(height)?)?,
+            Err(StorageError::Damaged { last_height, .. }) => height = height.max(last_height),
+            Err(error) => return Err(error),
+        }
+        height += 1;
+    }
+    writer.finish_segment()
 }
 
 impl BackupSummary {
@@ -140,14 +221,21 @@ impl BackupSummary {
 
 /// `destination` held no log files before the copy.
 fn remove_copied_files(destination: &Directory) -> Result<()> {
-    destination.remove_file(MANIFEST_NAME)?;
+    match destination.rename_file(MANIFEST_NAME, INCOMPLETE_MANIFEST_NAME) {
+        Err(error) if error.is_file_missing() => {}
+        result => result?,
+    }
     destination.sync()?;
     for directory in
         [SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY, EPOCH_DIRECTORY].map(|name| destination.join(name))
     {
-        directory.list_files()?.iter().try_for_each(|name| directory.remove_file(name))?;
+        let names = directory.list_files()?;
+        names.iter().try_for_each(|name| directory.remove_file(name))?;
+        if !names.is_empty() {
+            directory.sync()?;
+        }
     }
-    Ok(())
+    destination.remove_file(INCOMPLETE_MANIFEST_NAME)
 }
 
 /// Seals the final blocks of the source's journal that no copied segment holds.

@@ -32,6 +32,7 @@ pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
 pub use cache::Cache;
 pub use catalog::HeldRange;
 pub use config::{RetentionConfig, StorageConfig};
+pub use epochs::read_stored_epochs;
 pub use error::{Result, StorageError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};
@@ -40,4 +41,4 @@ pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
-pub use store::{Store, initialize_store, open_store};
+pub use store::{Store, initialize_store, open_store, remove_unused_store};

@@ -12,7 +12,7 @@ use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, list_segments};
 use crate::config::StorageConfig;
 use crate::epochs::EPOCH_DIRECTORY;
 use crate::error::{Result, StorageError};
-use crate::file_system::{Directory, DirectoryLock, FileSystem, OpenMode};
+use crate::file_system::{Directory, FileSystem, OpenMode};
 use crate::journal::{JOURNAL_DIRECTORY, JournalFiles, JournalWriter, ScanMode, replay_journal};
 use crate::log::{Log, LogState};
 use crate::maintenance::Maintenance;
@@ -22,6 +22,9 @@ use crate::segment::SegmentFile;
 use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
 
 const SUBDIRECTORIES: [&str; 4] = [JOURNAL_DIRECTORY, SEGMENT_DIRECTORY, SNAPSHOT_DIRECTORY, EPOCH_DIRECTORY];
+
+/// The name of a copy's manifest until the copy is complete.
+pub(crate) const INCOMPLETE_MANIFEST_NAME: &str = "manifest.incomplete";
 
 /// The parts of an open data directory. It stays locked until all of them are dropped.
 pub struct Store {
@@ -36,8 +39,20 @@ pub struct Store {
 /// a cluster may call this: on a node that has voted before, it would allow a conflicting vote.
 pub fn initialize_store(file_system: Arc<dyn FileSystem>, path: &Path, genesis: &Genesis) -> Result<()> {
     let directory = Directory::new(file_system, path);
-    let _lock = lock_empty_directory(&directory)?;
+    directory.create()?;
+    let _lock = directory.lock()?;
+    check_directory_is_empty(&directory)?;
     Manifest::new(Condition::Intact).write(&directory, genesis.get_cluster_id())
+}
+
+/// Undoes [`initialize_store`] if the store at `path` was never opened. Returns whether it did.
+pub fn remove_unused_store(file_system: Arc<dyn FileSystem>, path: &Path) -> Result<bool> {
+    let directory = Directory::new(file_system, path);
+    let is_unused = holds_log_files(&directory)? && !holds_data_files(&directory)?;
+    if is_unused {
+        directory.remove_file(MANIFEST_NAME)?;
+    }
+    Ok(is_unused)
 }
 
 /// Locks and recovers the data directory at `path`, and creates it if it does not exist.
@@ -91,31 +106,54 @@ pub fn open_store(
 }
 
 fn holds_log_files(directory: &Directory) -> Result<bool> {
+    Ok(holds_data_files(directory)? || directory.list_files()?.iter().any(|name| name == MANIFEST_NAME))
+}
+
+fn holds_data_files(directory: &Directory) -> Result<bool> {
     for name in SUBDIRECTORIES {
         if !directory.join(name).list_files()?.is_empty() {
             return Ok(true);
         }
     }
-    Ok(directory.list_files()?.iter().any(|name| name == MANIFEST_NAME))
+    Ok(false)
 }
 
-pub(crate) fn lock_empty_directory(directory: &Directory) -> Result<DirectoryLock> {
-    directory.create()?;
-    let lock = directory.lock()?;
+/// Returns whether a backup or a restore into `directory` has begun and not ended.
+pub(crate) fn is_incomplete_copy(directory: &Directory) -> Result<bool> {
+    let names = directory.list_files()?;
+    let has_file = |expected| names.iter().any(|name| name == expected);
+    Ok(has_file(INCOMPLETE_MANIFEST_NAME) && !has_file(MANIFEST_NAME))
+}
+
+pub(crate) fn check_directory_is_empty(directory: &Directory) -> Result<()> {
     if holds_log_files(directory)? {
         return Err(StorageError::NotEmpty { path: directory.path.clone() });
     }
-    Ok(lock)
+    Ok(())
+}
+
+/// Like `read_or_rebuild_manifest`, and writes the manifest of an empty directory.
+fn load_manifest(directory: &Directory, genesis: &Genesis) -> Result<(Manifest, bool)> {
+    if is_incomplete_copy(directory)? {
+        let reason = "the restore that wrote it was interrupted; repeat `attestlog restore`".into();
+        return Err(StorageError::Incomplete { path: directory.path.clone(), reason });
+    }
+    match read_or_rebuild_manifest(directory, genesis) {
+        Err(StorageError::NoLog { .. }) => {
+            let manifest = Manifest::new(Condition::Empty);
+            manifest.write(directory, genesis.get_cluster_id())?;
+            Ok((manifest, false))
+        }
+        result => result,
+    }
 }
 
 /// Returns the manifest, and whether it was lost and had to be rebuilt.
-fn load_manifest(directory: &Directory, genesis: &Genesis) -> Result<(Manifest, bool)> {
+pub(crate) fn read_or_rebuild_manifest(directory: &Directory, genesis: &Genesis) -> Result<(Manifest, bool)> {
     match Manifest::read(directory, genesis.get_cluster_id()) {
         Ok(Some(manifest)) => return Ok((manifest, false)),
         Ok(None) if !holds_log_files(directory)? => {
-            let manifest = Manifest::new(Condition::Empty);
-            manifest.write(directory, genesis.get_cluster_id())?;
-            return Ok((manifest, false));
+            return Err(StorageError::NoLog { path: directory.path.clone() });
         }
         Ok(None) => tracing::error!("{} has log files but no manifest", directory.path.display()),
         Err(error) if error.is_damage() => tracing::error!("{error}"),

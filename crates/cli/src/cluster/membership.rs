@@ -45,7 +45,7 @@ pub enum MembershipCommand {
         #[command(flatten)]
         options: ChangeOptions,
     },
-    /// Give nodes new keys, and erase their old ones.
+    /// Give nodes new keys. The old ones stay as retired-*.key, for earlier backups.
     Rekey {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,

@@ -1,6 +1,7 @@
 //! `attestlog recover`: lets a verifier that lost its vote record vote again without a handshake quorum.
 
 mod peers;
+mod sources;
 mod survey;
 
 use std::path::PathBuf;
@@ -9,14 +10,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::create_recovery_records;
-use attestlog_node::{ProofFetch, load_membership};
-use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
+use attestlog_node::{create_storage_config, remove_contradicted_epochs};
+use attestlog_storage::{RealFileSystem, open_store};
 use attestlog_types::record::Record;
 use attestlog_types::{Role, get_view_epoch};
 use clap::Args;
 use serde_json::json;
 
 use crate::output::{print_json, print_line};
+use sources::{Sources, collect_epochs};
 use survey::Survey;
 
 /// Covers views that the verifier entered and no reachable node has heard of.
@@ -33,6 +35,10 @@ pub struct RecoverArguments {
     /// each [default: the highest view that a node proves, plus 10]
     #[arg(long, value_name = "VIEW")]
     last_view: Option<u64>,
+    /// Do not consult these nodes or their archives, and give up the blocks that only they hold. Every node that
+    /// neither answers nor has a readable data directory on this machine must be named.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    without: Vec<String>,
     /// Accept that a confirmed block can be replaced if none of the nodes that answer holds it. Without this,
     /// the command only says what it would do.
     #[arg(long)]
@@ -44,18 +50,21 @@ pub struct RecoverArguments {
 
 pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
-    let genesis = directory.load_genesis()?;
+    let mut epochs = collect_epochs(&directory, name, &arguments.without)?;
     ensure!(
-        directory.find_member(&directory.load_epoch_chain()?, name).is_ok_and(|it| it.role == Role::Verifier),
+        directory.find_member(&epochs, name).is_ok_and(|it| it.role == Role::Verifier),
         "the cluster has no verifier named {name:?}; other roles need no recovery"
     );
-    let path = directory.get_data_directory(name)?;
-    let mut store = open_store(Arc::new(RealFileSystem), &path, genesis.clone(), StorageConfig::default())
+    // The first opening after a restore decides by the node's retention which blocks to backfill.
+    let (path, config) =
+        (directory.get_data_directory(name)?, create_storage_config(&directory.load_node_config(name)?));
+    let mut store = open_store(Arc::new(RealFileSystem), &path, epochs.get_genesis().clone(), config)
         .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
 
-    let membership =
-        load_membership(&directory, name, (&store.reader, &mut store.writer), ProofFetch::Always)?;
-    let mut survey = Survey::collect(&directory, &membership, &store.recovered)?;
+    remove_contradicted_epochs(&mut epochs, &store.reader);
+    let sources = Sources::new(&directory, epochs, &store.recovered.final_header, name, &arguments.without)?;
+    let membership = &sources.membership;
+    let mut survey = Survey::collect(&directory, &sources, &store.recovered)?;
     ensure!(
         survey.has_running_node() || arguments.last_view.is_some(),
         "no node is reachable; start the nodes that still have their disks, or pass --last-view"
@@ -76,10 +85,12 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
         "--last-view is {last_view}, which leaves no view of epoch {epoch}"
     );
 
+    survey.check_all_consulted()?;
     let lock = survey.select_lock()?;
     let (height, holder) =
         lock.as_ref().map_or((0, name), |lock| (lock.certificate.vote.height, &lock.holder));
-    let unreachable_nodes = survey.list_unreachable_nodes();
+    survey.check_no_block_above(height)?;
+    let unreachable_nodes = &sources.excluded_names;
     let plan = format!("after view {last_view} ({basis}), from height {height} (held by {holder})");
     let unreachable = match &unreachable_nodes[..] {
         [] => "Every node was consulted".to_owned(),
@@ -88,12 +99,14 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     ensure!(
         arguments.accept_risk,
         "{name} would vote again {plan}. Any confirmed block above that height would be replaced. {unreachable}. \
-         Start every node that still has its disk, then repeat this command with --accept-risk"
+         Repeat this command with --accept-risk"
     );
+    let proofs = membership.epochs.get_proofs(store.reader.get_epochs().get_latest().epoch);
     let blocks = lock.iter().flat_map(|lock| &lock.blocks).cloned().map(Record::Block);
     let certificate = lock.as_ref().map(|lock| &lock.certificate);
     let safety_records = create_recovery_records(&store.recovered.safety, last_view, certificate);
-    store.writer.append(&blocks.chain(safety_records).collect::<Vec<_>>())?;
+    let records = blocks.chain(proofs.iter().cloned().map(Record::Epoch)).chain(safety_records);
+    store.writer.append(&records.collect::<Vec<_>>())?;
     store.writer.sync()?;
     if arguments.json {
         return print_json(&json!({
@@ -104,5 +117,5 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
             "unreachable_nodes": unreachable_nodes,
         }));
     }
-    print_line(format!("{name} will vote {plan}. {unreachable}. Start it now"))
+    print_line(format!("{name} will vote {plan}. {unreachable}. Start {name} now"))
 }

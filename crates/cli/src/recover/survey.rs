@@ -5,19 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::ClusterDirectory;
-use attestlog_consensus::{Certificates, Message, read_stored_certificates};
-use attestlog_storage::read_recovered_state;
+use attestlog_consensus::{Certificates, Core, Message, read_stored_certificates};
+use attestlog_storage::{StorageError, open_archive, read_recovered_state};
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{Block, Certificate, Hash, Membership, NodeIndex, Phase, Vote};
 
 use super::peers::PeerClient;
+use super::sources::Sources;
 
 /// A node answers only once it has loaded its state.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that lacks a block does not say so.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy holds every final block, and no certificate or epoch proof above them.
+const DISCARD_ADVICE: &str = "If none exists, stop all nodes and gateways, and discard the certificate on each of its holders \
+    without losing a final block: run `attestlog backup --allow-gaps`, move the data directory aside, delete every \
+    epochs.bin and checkpoint, and run `attestlog restore`. To give up a holder's blocks instead, stop it and name it in --without";
 
 /// The certificate to continue from.
 pub struct AdoptedLock {
@@ -28,100 +33,197 @@ pub struct AdoptedLock {
     pub blocks: Vec<Arc<Block>>,
 }
 
-pub struct Survey<'a> {
-    membership: &'a Membership,
-    peers: PeerClient,
-    running_nodes: BTreeSet<NodeIndex>,
-    /// For each node that answered or whose disk was read, the highest view that it proved.
-    views: BTreeMap<NodeIndex, u64>,
-    /// The verified certificates, with the nodes that hold each.
-    certificates: BTreeMap<Vote, (Certificate, BTreeSet<NodeIndex>)>,
-    /// Blocks above a final one.
-    blocks: BTreeMap<Hash, Arc<Block>>,
-    /// The highest final height of any node. Catch-up fetches the blocks up to it.
+/// What one node has proven.
+struct NodeReport {
+    view: u64,
+    certificates: Vec<Certificate>,
     final_height: u64,
 }
 
+pub struct Survey<'a> {
+    sources: &'a Sources,
+    peers: PeerClient,
+    running_nodes: BTreeSet<NodeIndex>,
+    /// By name, each node that answered or whose disk was read.
+    reports: BTreeMap<String, NodeReport>,
+    /// By name, why a node's answer, disk or archive is unusable.
+    errors: BTreeMap<String, anyhow::Error>,
+    /// By the name of its node, the final height of each archive on this machine.
+    archive_heights: BTreeMap<String, u64>,
+    /// Blocks above a final one.
+    blocks: BTreeMap<Hash, Arc<Block>>,
+}
+
+/// Most nodes have no directory on this machine.
+fn ignore_absent_log<T>(result: Result<T, StorageError>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::NoLog { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+fn find_certified_height<'a>(certificates: impl IntoIterator<Item = &'a Certificate>) -> u64 {
+    let votes = certificates.into_iter().map(|certificate| certificate.vote);
+    votes.filter(|vote| vote.phase == Phase::Commit).map(|vote| vote.height).max().unwrap_or(0)
+}
+
 impl<'a> Survey<'a> {
-    /// `recovered` is the disk of the node of `membership`, which is stopped.
+    /// `recovered` is the disk of the recovering verifier, which is stopped.
     pub fn collect(
         directory: &ClusterDirectory,
-        membership: &'a Membership,
+        sources: &'a Sources,
         recovered: &RecoveredState,
     ) -> Result<Self> {
         let mut survey = Self {
-            membership,
-            peers: PeerClient::start(directory, membership)?,
+            sources,
+            peers: PeerClient::start(directory, &sources.membership)?,
             running_nodes: BTreeSet::new(),
-            views: BTreeMap::new(),
-            certificates: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            errors: BTreeMap::new(),
+            archive_heights: BTreeMap::new(),
             blocks: BTreeMap::new(),
-            final_height: 0,
         };
-        survey.add_disk(membership.own.id, recovered);
-        survey.ask_started_nodes();
-        for node in survey.iter_unreachable_nodes().collect::<Vec<_>>() {
-            // Most nodes have no data directory on this machine.
-            if let Ok(path) = directory.get_data_directory(&survey.get_name(node))
-                && let Ok(recovered) = read_recovered_state(&path, membership.epochs.get_genesis().clone())
-            {
-                survey.add_disk(node, &recovered);
+        let own_name = &sources.membership.own.name;
+        survey
+            .add_disk(own_name, recovered)
+            .with_context(|| format!("cannot use the data directory of {own_name}"))?;
+        survey.ask_started_nodes(&sources.required_names);
+        for name in &sources.names {
+            if let Err(error) = survey.read_local_logs(directory, name) {
+                survey.errors.insert(name.clone(), error);
             }
         }
+        // A retired node does not answer, so the previous epoch's nodes are asked only if they are still needed.
+        let other_names = sources.names.difference(&sources.required_names);
+        let leaving_names =
+            other_names.filter(|it| survey.is_block_supplier(it) && !survey.reports.contains_key(*it));
+        survey.ask_started_nodes(&leaving_names.cloned().collect());
         Ok(survey)
     }
 
-    fn ask_started_nodes(&mut self) {
-        let nodes = self.peers.filter_started_nodes(self.iter_unreachable_nodes());
+    fn ask_started_nodes(&mut self, names: &BTreeSet<String>) {
+        let Membership { committee, own, .. } = &self.sources.membership;
+        let nodes = names.iter().filter_map(|name| committee.find_node(name)).filter(|node| *node != own.id);
+        let nodes = self.peers.filter_started_nodes(nodes);
         let parse_certificates = |message| match message {
             Message::Certificates(certificates) => Some(*certificates),
             _ => None,
         };
         let request = Message::CertificatesRequest;
-        for (node, certificates) in
-            self.peers.collect_replies(&nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_certificates)
+        let certificates =
+            self.peers.collect_replies(&nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_certificates);
+        // Height 0 has no block, so every node replies with its final height.
+        let request = Message::FinalBlocksRequest { from_height: 0, max_blocks: 1 };
+        let parse_height = |message| match message {
+            Message::BlocksUnavailable { final_height, .. } => Some(final_height),
+            _ => None,
+        };
+        let nodes = certificates.keys().copied().collect();
+        for (node, height) in
+            self.peers.collect_replies(&nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_height)
         {
             self.running_nodes.insert(node);
-            self.add_certificates(node, certificates);
-        }
-    }
-
-    fn add_disk(&mut self, node: NodeIndex, recovered: &RecoveredState) {
-        let finality = recovered.final_certificate.clone();
-        self.add_certificates(node, Certificates { finality, ..read_stored_certificates(&recovered.safety) });
-        self.blocks
-            .extend(recovered.unfinalized_blocks.iter().map(|block| (block.get_hash(), block.clone())));
-        self.final_height = self.final_height.max(recovered.final_header.height);
-    }
-
-    fn add_certificates(&mut self, node: NodeIndex, certificates: Certificates) {
-        let Membership { epochs, committee, .. } = self.membership;
-        let handover = certificates.handover.filter(|handover| handover.has_valid_timeouts(committee));
-        let mut view =
-            handover.as_ref().map_or(committee.get_base_view(), |handover| handover.get_next_view());
-        let candidates =
-            [certificates.lock, certificates.finality, handover.and_then(|handover| handover.lock)];
-        for certificate in candidates.into_iter().flatten() {
-            if self.certificates.contains_key(&certificate.vote)
-                || epochs.verify_certificate(&certificate).is_ok()
-            {
-                view = view.max(certificate.vote.view);
-                self.certificates
-                    .entry(certificate.vote)
-                    .or_insert((certificate, BTreeSet::new()))
-                    .1
-                    .insert(node);
+            let name = &committee.get_node(node).name;
+            if let Err(error) = self.add_report(name, certificates[&node].clone(), height) {
+                self.errors.insert(name.clone(), error);
             }
         }
-        self.views.insert(node, view);
     }
 
-    fn iter_unreachable_nodes(&self) -> impl Iterator<Item = NodeIndex> {
-        self.membership.committee.get_nodes().filter(|node| !self.views.contains_key(node))
+    fn read_local_logs(&mut self, directory: &ClusterDirectory, name: &String) -> Result<()> {
+        let genesis = self.sources.membership.epochs.get_genesis();
+        if !self.reports.contains_key(name)
+            && let Some(recovered) = ignore_absent_log(read_recovered_state(
+                &directory.get_data_directory(name)?,
+                genesis.clone(),
+            ))?
+        {
+            self.add_disk(name, &recovered)?;
+        }
+        if let Some(path) = directory.parse_node_config(name)?.archive_directory
+            && let Some(archive) =
+                ignore_absent_log(open_archive(&directory.get_path().join(path), genesis.clone()))?
+        {
+            self.archive_heights.insert(name.clone(), archive.get_final_height());
+        }
+        Ok(())
     }
 
-    pub fn list_unreachable_nodes(&self) -> Vec<String> {
-        self.iter_unreachable_nodes().map(|node| self.get_name(node)).collect()
+    fn add_disk(&mut self, name: &str, recovered: &RecoveredState) -> Result<()> {
+        self.blocks
+            .extend(recovered.unfinalized_blocks.iter().map(|block| (block.get_hash(), block.clone())));
+        let finality = recovered.final_certificate.clone();
+        let certificates = Certificates { finality, ..read_stored_certificates(&recovered.safety) };
+        self.add_report(name, certificates, recovered.final_header.height)
+    }
+
+    fn add_report(&mut self, name: &str, certificates: Certificates, final_height: u64) -> Result<()> {
+        let Membership { epochs, committee, .. } = &self.sources.membership;
+        let handover = certificates.handover.filter(|handover| handover.has_valid_timeouts(committee));
+        let view = handover.as_ref().map_or(committee.get_base_view(), |handover| handover.get_next_view());
+        let candidates =
+            [certificates.lock, certificates.finality, handover.and_then(|handover| handover.lock)];
+        let certificates: Vec<_> = candidates.into_iter().flatten().collect();
+        for certificate in &certificates {
+            let result = epochs.verify_certificate(certificate);
+            result.with_context(|| {
+                format!("cannot verify its certificate of height {}", certificate.vote.height)
+            })?;
+        }
+        let view = certificates.iter().map(|certificate| certificate.vote.view).fold(view, u64::max);
+        // A claim above the node's own finality certificate is false, or newer than every candidate.
+        let final_height = final_height.min(find_certified_height(&certificates));
+        self.reports.insert(name.to_owned(), NodeReport { view, certificates, final_height });
+        Ok(())
+    }
+
+    /// Returns whether the resumed cluster fetches blocks from the node `name`. The previous epoch's nodes count until
+    /// a member has finalized the boundary.
+    fn is_block_supplier(&self, name: &str) -> bool {
+        let epochs = &self.sources.membership.epochs;
+        let latest = epochs.get_latest();
+        let has_final_boundary = self.reports.iter().any(|(name, report)| {
+            latest.find_node(name).is_some() && report.final_height >= latest.get_base_header().height
+        });
+        let mut committees =
+            epochs.get_committees().iter().rev().take(if has_final_boundary { 1 } else { 2 });
+        name == self.sources.membership.own.name
+            || committees.any(|committee| committee.find_node(name).is_some())
+    }
+
+    fn is_required(&self, name: &str) -> bool {
+        self.sources.required_names.contains(name) || self.is_block_supplier(name)
+    }
+
+    /// Fails while a node that may hold the newest blocks is neither consulted nor excluded.
+    pub fn check_all_consulted(&self) -> Result<()> {
+        let is_unconsulted = |name: &&str| {
+            self.errors.contains_key(*name) || (!self.reports.contains_key(*name) && self.is_required(name))
+        };
+        let names: Vec<_> = self.sources.names.iter().map(String::as_str).filter(is_unconsulted).collect();
+        let causes: String = self.errors.iter().map(|(name, error)| format!(" {name}: {error:#}.")).collect();
+        ensure!(
+            names.is_empty(),
+            "these nodes may hold confirmed blocks, and were not consulted: {}.{causes} Start each, with an empty data \
+             directory if its disk is lost. To give up the blocks that only they hold, add --without {}",
+            names.join(", "),
+            names.join(",")
+        );
+        Ok(())
+    }
+
+    /// Fails if continuing from `height` would replace a final block of any consulted node or archive.
+    pub fn check_no_block_above(&self, height: u64) -> Result<()> {
+        let nodes = self.reports.iter().map(|(name, report)| (report.final_height, "log", name));
+        let archives = self.archive_heights.iter().map(|(name, height)| (*height, "archive", name));
+        match nodes.chain(archives).max() {
+            Some((final_height, kind, name)) if final_height > height => bail!(
+                "the {kind} of {name} reaches height {final_height}, but the members would continue from height {height}. \
+                 Restore that {kind} on a sequencer or an observer with `attestlog restore --allow-gaps --input DIRECTORY`. \
+                 To give up its blocks instead, add --without {name}"
+            ),
+            _ => Ok(()),
+        }
     }
 
     pub fn has_running_node(&self) -> bool {
@@ -130,61 +232,59 @@ impl<'a> Survey<'a> {
 
     /// Returns the highest proven view, after the name of a node that proves it.
     pub fn get_highest_view(&self) -> (String, u64) {
-        let (node, view) = self.views.iter().max_by_key(|(_, view)| **view).expect("the own disk was read");
-        (self.get_name(*node), *view)
+        let (name, report) =
+            self.reports.iter().max_by_key(|(_, it)| it.view).expect("the own disk was read");
+        (name.clone(), report.view)
     }
 
     /// Returns the highest-ranking certificate whose blocks some node holds. A lock without its blocks would stop
     /// the log forever, and is passed over. A finality certificate without them is an error.
     pub fn select_lock(&mut self) -> Result<Option<AdoptedLock>> {
-        self.ask_final_heights();
-        let mut candidates: Vec<_> = self.certificates.values().cloned().collect();
+        let (mut candidates, mut final_height) = (BTreeMap::<Vote, (Certificate, Vec<String>)>::new(), 0);
+        let mut add_candidate = |certificate: &Certificate, holder: &str| {
+            let (_, holders) =
+                candidates.entry(certificate.vote).or_insert((certificate.clone(), Vec::new()));
+            holders.push(holder.to_owned());
+            holders.dedup();
+        };
+        for (name, report) in self.reports.iter().filter(|(name, _)| self.is_block_supplier(name)) {
+            report.certificates.iter().for_each(|certificate| add_candidate(certificate, name));
+            final_height = final_height.max(report.final_height);
+        }
+        if let Some(proof) = self.sources.membership.epochs.get_proofs(0).last() {
+            add_candidate(
+                &proof.certificate,
+                &format!("each node that knows epoch {}", proof.next_config.epoch),
+            );
+        }
+        let mut candidates: Vec<_> = candidates.into_values().collect();
+        let certified_height = find_certified_height(candidates.iter().map(|(certificate, _)| certificate));
         candidates.sort_by_key(|(Certificate { vote, .. }, _)| {
             Reverse((vote.view, vote.height, vote.phase == Phase::Commit))
         });
         for (certificate, holders) in candidates {
-            let mut holders: Vec<_> = holders.into_iter().map(|node| self.get_name(node)).collect();
-            if let Some(blocks) = self.fetch_unfinalized_blocks(&certificate.vote) {
-                return Ok(Some(AdoptedLock { certificate, holder: holders.swap_remove(0), blocks }));
+            let (Vote { height, phase, .. }, holder_list) = (certificate.vote, holders.join(", "));
+            if let Some(blocks) = self.fetch_unfinalized_blocks(&certificate.vote, final_height) {
+                ensure!(
+                    height <= certified_height + Core::MAX_UNCERTIFIED_DEPTH,
+                    "the lock of height {height} (held by {holder_list}) is too far above the highest finality certificate, \
+                     of height {certified_height}, for any node to execute it. Start a node that has a later one. {DISCARD_ADVICE}"
+                );
+                return Ok(Some(AdoptedLock { certificate, holder: holders[0].clone(), blocks }));
             }
             ensure!(
-                certificate.vote.phase == Phase::Attest,
-                "height {} is final, but no reachable node has the blocks above height {}. Start a node that has \
-                 them. If none exists, empty or restore the nodes that hold the certificate: {}",
-                certificate.vote.height,
-                self.final_height,
-                holders.join(", ")
+                phase == Phase::Attest,
+                "height {height} is final (its certificate is held by {holder_list}), but no reachable node supplies the \
+                 blocks above height {final_height}. Start a node that has them. {DISCARD_ADVICE}"
             );
         }
         Ok(None)
     }
 
-    fn ask_final_heights(&mut self) {
-        // Height 0 has no block, so every node replies with its final height.
-        let request = Message::FinalBlocksRequest { from_height: 0, max_blocks: 1 };
-        let parse_height = |message| match message {
-            Message::BlocksUnavailable { final_height, .. } => Some(final_height),
-            _ => None,
-        };
-        let heights = self.peers.collect_replies(
-            &self.running_nodes,
-            &request,
-            REPLY_TIMEOUT,
-            usize::MAX,
-            parse_height,
-        );
-        // A claim above the node's own finality certificate is false, or newer than every candidate.
-        for (node, height) in heights {
-            let held = self.certificates.iter().filter(|(_, (_, holders))| holders.contains(&node));
-            let proven_heights =
-                held.filter(|(vote, _)| vote.phase == Phase::Commit).map(|(vote, _)| vote.height);
-            self.final_height = self.final_height.max(height.min(proven_heights.max().unwrap_or(0)));
-        }
-    }
-
-    fn fetch_unfinalized_blocks(&mut self, vote: &Vote) -> Option<Vec<Arc<Block>>> {
+    /// Catch-up fetches the blocks up to `final_height`.
+    fn fetch_unfinalized_blocks(&mut self, vote: &Vote, final_height: u64) -> Option<Vec<Arc<Block>>> {
         let (mut blocks, mut block_hash) = (Vec::new(), vote.block_hash);
-        for height in (self.final_height + 1..=vote.height).rev() {
+        for height in (final_height + 1..=vote.height).rev() {
             let parse_block = |message| match message {
                 Message::Block(block) if block.get_hash() == block_hash => Some(block),
                 _ => None,
@@ -201,9 +301,5 @@ impl<'a> Survey<'a> {
             blocks.insert(0, block);
         }
         Some(blocks)
-    }
-
-    fn get_name(&self, node: NodeIndex) -> String {
-        self.membership.committee.get_node(node).name.clone()
     }
 }

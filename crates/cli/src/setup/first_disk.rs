@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{ClusterDirectory, files};
-use attestlog_storage::{RealFileSystem, initialize_store};
+use attestlog_storage::{RealFileSystem, initialize_store, remove_unused_store};
 use attestlog_types::epoch::Member;
 use attestlog_types::{Genesis, Role};
 
@@ -39,6 +39,18 @@ pub fn initialize_node(
         std::fs::remove_file(&marker_path)?;
     }
     result.with_context(|| format!("cannot initialize {}", data_directory.display()))
+}
+
+/// Undoes [`initialize_node`] for a cluster whose genesis was never written, if no node has opened the disk.
+pub fn remove_unused_first_disk(directory: &ClusterDirectory, name: &str) -> Result<()> {
+    let marker_path = get_marker_path(directory, name);
+    if marker_path.try_exists()?
+        && remove_unused_store(Arc::new(RealFileSystem), &directory.get_data_directory(name)?)?
+    {
+        std::fs::remove_file(&marker_path)
+            .with_context(|| format!("cannot remove {}", marker_path.display()))?;
+    }
+    Ok(())
 }
 
 pub fn is_node_initialized(directory: &ClusterDirectory, name: &str) -> bool {

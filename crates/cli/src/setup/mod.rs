@@ -11,8 +11,9 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use attestlog_config::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, WORKER_THREADS, check_range};
+use attestlog_node::fetch_node_epochs;
 use attestlog_types::PublicKey;
 use attestlog_types::epoch::{EpochChain, NODE_NAME_RULE, is_valid_node_name};
 use clap::Args;
@@ -181,13 +182,29 @@ pub fn create_next_key(directory: &ClusterDirectory, epochs: &EpochChain, name: 
 pub fn run_init_node(arguments: &InitNodeArguments) -> Result<()> {
     let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
     let _lock = directory.lock()?;
-    let epochs = directory.load_epoch_chain()?;
-    let (genesis, expected_key) = (epochs.get_genesis(), directory.find_member(&epochs, name)?.public_key);
-    let public_key = directory.load_node_key(name)?.get_public_key();
-    ensure!(
-        public_key == expected_key,
-        "{name} has the public key {public_key}, but the cluster lists {expected_key}"
-    );
+    // A first disk is only for a key that has never voted, and a later epoch's key may have.
+    let (epochs, advice) = match arguments.replacement {
+        true => (
+            fetch_node_epochs(&directory, name)?,
+            "a running node in addresses.toml or a copy of epochs.bin must supply that epoch",
+        ),
+        false => (directory.load_epoch_chain()?, "pass --replacement"),
+    };
+    let check_key = || {
+        let (expected_key, public_key) = (
+            directory.find_member(&epochs, name)?.public_key,
+            directory.load_node_key(name)?.get_public_key(),
+        );
+        ensure!(
+            directory.find_node_key(name, &expected_key)?.is_some(),
+            "{name} has the public key {public_key}, but the cluster lists {expected_key}"
+        );
+        Ok(())
+    };
+    let (genesis, epoch) = (epochs.get_genesis(), epochs.get_latest().epoch);
+    check_key().map_err(|error| {
+        anyhow!("{error:#}. If {name} has run with this key after epoch {epoch}, {advice}")
+    })?;
     initialize_node(&directory, genesis, name, arguments.replacement)?;
     print_line(format!("Initialized {name} in cluster {}", genesis.get_cluster_id()))
 }

@@ -12,7 +12,7 @@ use attestlog_config::{
 };
 use attestlog_types::{Genesis, GenesisNode, Permissions, PublicKey, Role, Signer};
 
-use super::first_disk::initialize_node;
+use super::first_disk::{initialize_node, remove_unused_first_disk};
 use super::genesis::GenesisArguments;
 use super::secrets::SecretSource;
 
@@ -114,6 +114,7 @@ pub fn write_cluster(
     plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, "")?;
     for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
         plan.write_node_settings(directory, node, genesis.get_document().block_interval_ms)?;
+        remove_unused_first_disk(directory, &node.name)?;
         initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
     }
     files::write_file(&directory.get_genesis_path(), &genesis.to_json())?;

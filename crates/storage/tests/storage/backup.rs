@@ -8,6 +8,7 @@ use attestlog_storage::{
     BackupSummary, Completeness, CrashMode, DirectoryLock, Fault, File, FileSystem, MemoryFileSystem,
     OpenMode, Result, StorageError, copy_log,
 };
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::DiskCondition;
 
 use crate::fixture::*;
@@ -86,8 +87,13 @@ fn backup_of_a_wiped_node_fails_until_it_has_backfilled() {
     assert_incomplete(disk.copy_log(DATA_DIRECTORY, "/backup"), "heights 1 to 149");
 
     let (file_system, source) = (Arc::new(disk.file_system.clone()), Path::new(DATA_DIRECTORY));
-    let summary =
-        copy_log(file_system, source, Path::new("/partial"), get_genesis(), Completeness::AllowGaps);
+    let summary = copy_log(
+        file_system,
+        source,
+        Path::new("/partial"),
+        &EpochChain::new(get_genesis()),
+        Completeness::AllowGaps,
+    );
     assert_eq!(summary.unwrap().missing_ranges, [1..=149]);
     assert_incomplete(disk.copy_log("/partial", "/restored"), "heights 1 to 149");
 
@@ -178,11 +184,63 @@ fn backup_is_whole_when_the_node_prunes_and_merges_at_any_point_of_it() {
         });
         let file_system = Arc::new(ObservedFileSystem { inner: disk.file_system.clone(), before_open });
         let (source, destination) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
-        let summary = copy_log(file_system, source, destination, get_genesis(), Completeness::Whole).unwrap();
+        let summary =
+            copy_log(file_system, source, destination, &EpochChain::new(get_genesis()), Completeness::Whole)
+                .unwrap();
         let backup = disk.open_archive("/backup").unwrap();
         assert_eq!(backup.list_missing_ranges(), [], "open_index {open_index}");
         assert_holds_blocks(&backup, summary.first_height..=summary.final_height);
         first_heights.push(summary.first_height);
     }
     assert!(first_heights.iter().any(|height| *height > 1), "the node pruned during no backup");
+}
+
+#[test]
+fn node_never_starts_from_a_part_of_an_interrupted_restore_and_a_second_restore_completes_it() {
+    let original = Disk::new_sealed(60);
+    original.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    let files = original.file_system.list_all_files();
+    for success_count in 0.. {
+        let disk = Disk::new_empty(success_count);
+        for (path, _) in files.iter().filter(|(path, _)| path.starts_with("/backup")) {
+            disk.file_system.replace_file(path, original.read_file(path));
+        }
+        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
+        let result = disk.copy_log("/backup", DATA_DIRECTORY);
+        disk.file_system.crash(CrashMode::TearUnsynced);
+        let final_height = disk.copy().open_store().map_or(0, |store| store.reader.get_final_height());
+        if final_height == 0 && result.is_err() {
+            disk.copy_log("/backup", DATA_DIRECTORY).unwrap();
+        }
+        assert_holds_blocks(&disk.open_store().unwrap().reader, 1..=60);
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn restore_with_gaps_copies_every_readable_block_whichever_file_is_damaged() {
+    let original = Disk::new_sealed(100);
+    write_snapshot(&original.open_store().unwrap(), 90).unwrap();
+    original.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    let (files, epochs) = (original.file_system.list_all_files(), EpochChain::new(get_genesis()));
+    for (path, length) in files.iter().filter(|(path, _)| path.starts_with("/backup")) {
+        for bit_index in [0, 4 * length, 8 * length - 1] {
+            let disk = original.copy();
+            disk.file_system.flip_bit(path, bit_index).unwrap();
+            let (file_system, source) = (Arc::new(disk.file_system.clone()), Path::new("/backup"));
+            let summary =
+                copy_log(file_system, source, Path::new("/restored"), &epochs, Completeness::AllowGaps);
+            let (missing_ranges, restored) =
+                (summary.unwrap().missing_ranges, disk.open_archive("/restored").unwrap());
+            restored.verify_checksums().unwrap();
+            let backup = disk.open_archive("/backup").ok();
+            for height in 1..=100 {
+                let is_readable = backup.as_ref().is_none_or(|backup| backup.read_block(height).is_ok());
+                assert_eq!(restored.read_block(height).is_ok(), is_readable, "{path:?}, height {height}");
+                assert_ne!(missing_ranges.iter().any(|range| range.contains(&height)), is_readable);
+            }
+        }
+    }
 }

@@ -1,0 +1,93 @@
+//! `recover` on generated data directories. No node is started.
+
+#[allow(dead_code, reason = "the module is shared with other test binaries")]
+mod common;
+
+use std::sync::Arc;
+
+use attestlog_consensus::{Core, create_recovery_records};
+use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
+use attestlog_types::record::Record;
+use attestlog_types::testing::build_unexecuted_block;
+use attestlog_types::{Certificate, Phase, Vote};
+use common::Workspace;
+
+const RECOVER: &str = "recover verifier-0 --dir cluster --last-view 5 --accept-risk";
+
+/// Returns a cluster in which only `verifier-1` holds blocks, up to `height`, with a certificate of `phase`.
+fn create_cluster(height: u64, phase: Phase) -> Workspace {
+    let workspace = Workspace::new();
+    // Only `recover` listens, on the first port.
+    let base_port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    workspace.write_private_file(
+        "hosts.csv",
+        "name,host\nverifier-0,127.0.0.1\nverifier-1,127.0.0.2\nsequencer-0,127.0.0.3\n",
+    );
+    workspace.expect_success(&format!(
+        "init --dir cluster --hosts hosts.csv --accounts 10 --base-port {base_port}"
+    ));
+    let directory = workspace.open_directory("cluster");
+    let (genesis, path) =
+        (directory.load_genesis().unwrap(), directory.get_data_directory("verifier-1").unwrap());
+    let mut store =
+        open_store(Arc::new(RealFileSystem), &path, genesis.clone(), StorageConfig::default()).unwrap();
+    let mut header = *genesis.get_header();
+    for _ in 0..height {
+        let block = build_unexecuted_block(&header, header.timestamp_us + 1, &[]);
+        header = *block.get_header();
+        store.writer.append(&[Record::Block(block.into())]).unwrap();
+    }
+    let (committee, vote) =
+        (genesis.get_first_committee(), Vote { phase, view: 1, height, block_hash: header.compute_hash() });
+    let sign_vote = |node| {
+        (node, vote.sign(committee, &directory.load_node_key(&committee.get_node(node).name).unwrap()))
+    };
+    let certificate = Certificate::new(vote, committee.get_verifiers().map(sign_vote));
+    let records = match phase {
+        Phase::Attest => create_recovery_records(&store.recovered.safety, 1, Some(&certificate)),
+        Phase::Commit => vec![Record::Finality(certificate)],
+    };
+    store.writer.append(&records).unwrap();
+    store.writer.sync().unwrap();
+    workspace
+}
+
+#[test]
+fn lock_that_no_node_would_execute_is_refused() {
+    let depth = Core::MAX_UNCERTIFIED_DEPTH;
+    assert!(
+        create_cluster(depth, Phase::Attest)
+            .expect_success(RECOVER)
+            .contains(&format!("from height {depth} "))
+    );
+    let workspace = create_cluster(depth + 1, Phase::Attest);
+    workspace.expect_error(RECOVER, "(held by verifier-1) is too far above");
+    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 0 "));
+}
+
+#[test]
+fn each_unconsulted_node_must_be_named() {
+    let workspace = create_cluster(3, Phase::Commit);
+    std::fs::remove_dir_all(workspace.get_path("cluster/data/sequencer-0")).unwrap();
+    workspace.write_private_file("cluster/data/verifier-1/manifest", "damaged");
+    workspace.expect_error(RECOVER, "add --without sequencer-0,verifier-1");
+    workspace.expect_error(&format!("{RECOVER} --without sequencer-0"), "not consulted: verifier-1.");
+    workspace.expect_error(&format!("{RECOVER} --without verifier-7"), "no such node");
+    workspace.expect_success(&format!("{RECOVER} --without sequencer-0,verifier-1"));
+}
+
+#[test]
+fn archive_above_every_member_must_be_restored() {
+    let workspace = create_cluster(3, Phase::Commit);
+    workspace.expect_success("backup verifier-1 --dir cluster --allow-gaps --output cluster/archive");
+    workspace.write_private_file(
+        "cluster/nodes/sequencer-0/node.toml",
+        "retention = \"1day\"\narchive_directory = \"archive\"\n",
+    );
+    let command = format!("{RECOVER} --without verifier-1");
+    workspace.expect_error(&command, "the archive of sequencer-0 reaches height 3");
+    std::fs::remove_dir_all(workspace.get_path("cluster/data/sequencer-0")).unwrap();
+    workspace.expect_error("restore sequencer-9 --dir cluster --input cluster/archive", "no node named");
+    workspace.expect_success("restore sequencer-0 --dir cluster --input cluster/archive");
+    assert!(workspace.expect_success(&command).contains("from height 3 "));
+}
