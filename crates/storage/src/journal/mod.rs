@@ -7,6 +7,7 @@ mod record;
 mod replay;
 mod scan;
 mod sector;
+mod watermark;
 mod writer;
 
 pub(crate) use files::{JOURNAL_DIRECTORY, JournalFiles};

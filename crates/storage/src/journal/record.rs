@@ -34,7 +34,7 @@ impl CarriedState {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FileEnd {
     pub sequence: u32,
     pub batch_count: u32,

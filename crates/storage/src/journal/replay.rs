@@ -1,7 +1,7 @@
 //! Rebuilds the chain and the voting state from the journal files.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use attestlog_types::Genesis;
 
@@ -9,6 +9,7 @@ use super::diagnosis::find_changed_heights;
 use super::files::{JOURNAL_SUFFIX, JournalFile, LiveFile};
 use super::record::{CarriedState, FileEnd, StoredRecord};
 use super::scan::{FileScan, ScanMode, ScannedBatch, Scanner};
+use super::watermark::Watermark;
 use crate::chain::Chain;
 use crate::error::{Result, StorageError};
 use crate::file_system::{AlignedBuffer, Directory, OpenMode};
@@ -61,6 +62,7 @@ pub(crate) struct Replay {
     pub(super) last_file: Option<FileEnd>,
     /// Above every sequence number on the disk, also those of torn writes.
     pub(super) next_sequence: u32,
+    pub(super) watermark: Option<Watermark>,
     pub(super) live_files: BTreeMap<u32, LiveFile>,
     pub(super) spare_files: Vec<JournalFile>,
     /// Files without live records that must not be reused, because they have corrupt sectors.
@@ -92,6 +94,7 @@ pub(crate) fn replay_journal(
         unused_space_damage: None,
         last_file: None,
         next_sequence: last_sequence + 1,
+        watermark: None,
         live_files: BTreeMap::new(),
         spare_files: Vec::new(),
         corrupt_file_names: Vec::new(),
@@ -134,6 +137,27 @@ fn scan_files(
 }
 
 impl Replay {
+    /// Marks a journal that ends before the watermark at `path` as damaged. The writer then advances that file.
+    #[allow(dead_code)]
+    pub fn apply_watermark(&mut self, path: Option<&Path>, genesis: &Genesis) -> Result<()> {
+        let Some(path) = path else { return Ok(()) };
+        let watermark = self.watermark.insert(Watermark::new(path, genesis.get_cluster_id()));
+        let Some(end) = watermark.read_end()? else { return Ok(()) };
+        // The numbers continue across a wipe or restore, so that every earlier disk of the node stays behind.
+        self.next_sequence = self.next_sequence.max(end.sequence + 1);
+        if self.carried.condition == Condition::Intact && self.last_file < Some(end) {
+            tracing::error!(
+                "the data directory is an old copy or has lost synced data: it lacks batch {} of journal file \
+                 number {}, which {} records",
+                end.batch_count,
+                end.sequence,
+                path.display()
+            );
+            self.carried.condition = Condition::Damaged;
+        }
+        Ok(())
+    }
+
     fn add_file(&mut self, scan: FileScan, first_live_sequence: u32) {
         if let Some(sector) = scan.corrupt_sectors.first() {
             let damage =

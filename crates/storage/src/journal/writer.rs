@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::files::{JournalFile, JournalFiles, LiveFile};
 use super::record::{CarriedState, FileEnd, FileStart, Payload};
 use super::sector::{BatchId, encode_batch};
+use super::watermark::Watermark;
 use super::{Location, Replay};
 use crate::chain::BlockSource;
 use crate::container::STORAGE_VERSION;
@@ -30,6 +31,7 @@ pub struct JournalWriter {
     carried: CarriedState,
     pending: PendingBatch,
     buffer: AlignedBuffer,
+    watermark: Option<Watermark>,
     is_poisoned: bool,
     /// The highest format that the directory is known to admit. It spares each block the manifest's lock.
     version: u16,
@@ -76,14 +78,16 @@ pub(crate) struct JournalEnd {
     carried: CarriedState,
     last_file: Option<FileEnd>,
     next_sequence: u32,
+    watermark: Option<Watermark>,
 }
 
 impl Replay {
-    pub fn get_journal_end(&self) -> JournalEnd {
+    pub fn get_journal_end(&mut self) -> JournalEnd {
         JournalEnd {
             carried: self.carried.clone(),
             last_file: self.last_file,
             next_sequence: self.next_sequence,
+            watermark: self.watermark.take(),
         }
     }
 }
@@ -100,6 +104,7 @@ impl JournalWriter {
             carried: end.carried,
             pending: PendingBatch::default(),
             buffer: AlignedBuffer::default(),
+            watermark: end.watermark,
             is_poisoned: false,
             version: 0,
         };
@@ -258,6 +263,9 @@ impl JournalWriter {
 
         current.next_sector = batch.get_end_sector();
         current.end.batch_count += 1;
+        if let Some(watermark) = &mut self.watermark {
+            watermark.record_end(current.end);
+        }
         current.max_height = current.max_height.max(pending.max_height);
         pending.safety.into_iter().for_each(|(key, value)| self.carried.set_safety(key, value));
         let mut state = self.log.state.write();
