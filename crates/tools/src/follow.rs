@@ -60,6 +60,21 @@ fn is_permanent(error: &ReadError) -> bool {
     )
 }
 
+/// Returns the earliest header from which a node that answers holds the rest of the log. It tries each node's first
+/// height, because a node may lie or have pruned again.
+pub async fn read_oldest_header(reader: &Reader) -> Result<Header, ReadError> {
+    let holdings = read_all_holdings(reader).await;
+    let heights = holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start()));
+    let mut last_error = ReadError::NotFound("no node has listed its blocks".into());
+    for height in BTreeSet::from_iter(heights) {
+        match reader.read_finality(BlockSelector::Height(height.max(1))).await {
+            Ok(proof) => return Ok(proof.header),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
 /// The value of `--from`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Start {
@@ -146,18 +161,21 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Tries each node's first height, because a node may lie or have pruned again.
+    /// Fails with a transient error while a node that did not answer may hold an earlier block.
     async fn find_oldest_position(&self) -> Result<u64, ReadError> {
-        let holdings = read_all_holdings(&self.reader).await;
-        let heights = holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start()));
-        let mut last_error = ReadError::NotFound("no node has listed its blocks".into());
-        for height in BTreeSet::from_iter(heights) {
-            match self.reader.read_finality(BlockSelector::Height(height.max(1))).await {
-                Ok(proof) => return Ok(proof.header.first_position),
-                Err(error) => last_error = error,
+        let mut header = read_oldest_header(&self.reader).await?;
+        // A node may have answered this query although it listed no blocks.
+        while header.first_position > 0 {
+            match self.reader.read_finality(BlockSelector::Height(header.height - 1)).await {
+                Err(ReadError::Pruned { is_permanent: true, .. }) => break,
+                Err(error) => return Err(error),
+                Ok(parent) => {
+                    let listed = read_oldest_header(&self.reader).await?;
+                    header = std::cmp::min_by_key(parent.header, listed, |header| header.height);
+                }
             }
         }
-        Err(last_error)
+        Ok(header.first_position)
     }
 
     /// Continues at the first block that can hold `position`, and returns the block before it.

@@ -10,7 +10,6 @@ import shutil
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, run_json, start_upgraded_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["release-0.1.0"]
 
 

@@ -14,7 +14,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, run_json, start_cluster, start_command, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 FROZEN_ROW_COUNT = 100_000
 

@@ -12,7 +12,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import run_command, run_json, start_cluster, start_command
 
-IS_EXPECTED_TO_FAIL = True
 FILLER_ROW_COUNT = 100_000
 OPENING_BALANCE = 1_000_000
 SALARY = 5000

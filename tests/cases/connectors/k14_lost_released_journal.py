@@ -8,7 +8,6 @@ import os
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, run_json, start_upgraded_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["release-0.1.0"]
 
 

@@ -8,8 +8,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, run_json, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster():

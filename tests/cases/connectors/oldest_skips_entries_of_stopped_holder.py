@@ -15,7 +15,6 @@ from connectors_support import (
     wait_for_pruning,
 )
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 
 

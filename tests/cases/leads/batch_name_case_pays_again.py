@@ -7,8 +7,6 @@ A file is imported with `--pay-again` under the lower-case and then the upper-ca
 from case_support import IS_CONTROL, run_case
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

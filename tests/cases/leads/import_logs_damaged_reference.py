@@ -6,7 +6,6 @@
 from case_support import IS_CONTROL, run_case
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REFERENCE = "254712345678"
 
 

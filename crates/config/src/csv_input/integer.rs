@@ -4,6 +4,8 @@
 const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
 /// Each of these separates digit groups in some locales and is the decimal mark in others.
 const DECIMAL_MARKS: [char; 2] = [',', '.'];
+pub(super) const SCIENTIFIC_CAUSE: &str =
+    "is in scientific notation, which may have lost digits; format the column as text and write every digit";
 
 /// Parses a signed integer whose magnitude fits in a `u64`. The error completes the sentence
 /// "the value ...".
@@ -35,10 +37,7 @@ fn parse_magnitude(text: &str) -> Result<u64, &'static str> {
     let digits = match text.chars().find(|character| !character.is_ascii_digit()) {
         None => text.to_owned(),
         Some(separator) if has_digit_groups(text, separator) => text.replace(separator, ""),
-        Some(_) if is_scientific(text) => {
-            return Err("is in scientific notation, which may have lost digits; \
-                        format the column as text and write every digit");
-        }
+        Some(_) if is_scientific(text) => return Err(SCIENTIFIC_CAUSE),
         Some(separator) if DECIMAL_MARKS.contains(&separator) => {
             return Err("is ambiguous because it may have a decimal mark; \
                         write an integer without separators (amounts are in minor units)");
@@ -60,6 +59,12 @@ fn has_digit_groups(text: &str, separator: char) -> bool {
 
 fn is_scientific(text: &str) -> bool {
     text.split_once(['e', 'E']).is_some_and(|(_, exponent)| exponent.parse::<i32>().is_ok())
+}
+
+/// True for "2.547E+11", as a spreadsheet shortens a long number, but not for a code such as "12E3".
+pub(super) fn is_rounded_number(text: &str) -> bool {
+    text.split_once(['e', 'E']).is_some_and(|(_, exponent)| exponent.starts_with('+'))
+        && text.replace(',', ".").parse::<f64>().is_ok()
 }
 
 #[cfg(test)]

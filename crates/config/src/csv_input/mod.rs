@@ -262,6 +262,31 @@ impl<'a> Row<'a> {
         Err(self.make_error(*column, cause))
     }
 
+    /// Fails if the comma after `column` may be a thousands separator. The field count does not expose that in a
+    /// row that also omits an optional last column.
+    pub fn check_unsplit(&self, column: Column) -> Result<()> {
+        let CsvReader { records, required_indexes, .. } = self.reader;
+        let has_optional_end = !required_indexes.contains(&(records.field_count - 1));
+        let Some(index) = column.index.filter(|index| has_optional_end && records.is_split_number(*index))
+        else {
+            return Ok(());
+        };
+        let cause = format!(
+            "and the next value, {}, may be one number with a thousands separator; if so, remove the separator. \
+             Otherwise put either value in quotation marks",
+            quote_value(records.get_field(index + 1))
+        );
+        Err(self.make_error(column, cause))
+    }
+
+    /// Fails if the text in `column` is a long number that a spreadsheet has rounded.
+    pub fn check_unrounded(&self, column: Column) -> Result<()> {
+        if integer::is_rounded_number(self.get_text(column)?) {
+            return Err(self.make_error(column, integer::SCIENTIFIC_CAUSE));
+        }
+        Ok(())
+    }
+
     /// Builds the error `FILE: line N, column NAME: value "TEXT" CAUSE`.
     #[cold]
     pub fn make_error(&self, column: Column, cause: impl Display) -> Error {

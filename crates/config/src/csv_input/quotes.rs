@@ -17,6 +17,8 @@ enum State {
 pub(super) struct QuoteChecker {
     state: State,
     error: Option<&'static str>,
+    field_index: usize,
+    pub quoted_indexes: Vec<usize>,
 }
 
 impl QuoteChecker {
@@ -24,8 +26,15 @@ impl QuoteChecker {
         for &byte in bytes {
             self.state = match (self.state, byte) {
                 (State::Quoted, b'"') => State::AfterMark,
-                (State::Quoted, _) | (State::FieldStart | State::AfterMark, b'"') => State::Quoted,
-                _ if byte == separator || matches!(byte, b'\r' | b'\n') => State::FieldStart,
+                (State::Quoted, _) | (State::AfterMark, b'"') => State::Quoted,
+                (State::FieldStart, b'"') => {
+                    self.quoted_indexes.push(self.field_index);
+                    State::Quoted
+                }
+                _ if byte == separator || matches!(byte, b'\r' | b'\n') => {
+                    self.field_index += 1;
+                    State::FieldStart
+                }
                 (State::Unquoted, b'"') => self.record_error(
                     "a quotation mark is inside an unquoted value; \
                      a quoted value starts directly after the separator, and doubles the marks inside it",

@@ -90,6 +90,19 @@ impl<R: BufRead> RecordReader<R> {
         str::from_utf8(field).map_or(field, |text| text.trim().as_bytes())
     }
 
+    /// Returns whether the field at `index` and the next one read as one number, such as 2,750 or 2,750.00.
+    pub fn is_split_number(&self, index: usize) -> bool {
+        if self.separator != b',' || index + 1 >= self.field_count {
+            return false;
+        }
+        let (first, second) = (self.get_raw_field(index).trim_ascii_start(), self.get_raw_field(index + 1));
+        let first = first.strip_prefix(b"-").or(first.strip_prefix(b"+")).unwrap_or(first);
+        let second = second.trim_ascii_end().split(|byte| *byte == b'.').next().unwrap_or_default();
+        matches!((first, first.len(), second.len()), ([b'1'..=b'9', ..], 1..=3, 3))
+            && first.iter().chain(second).all(u8::is_ascii_digit)
+            && !self.quotes.quoted_indexes.iter().any(|quoted| (index..=index + 1).contains(quoted))
+    }
+
     fn get_raw_field(&self, index: usize) -> &[u8] {
         let start = index.checked_sub(1).map_or(0, |previous| self.field_ends[previous]);
         &self.bytes[start..self.field_ends[index]]

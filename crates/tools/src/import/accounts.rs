@@ -16,11 +16,11 @@ pub async fn open_accounts(
 ) -> Result<()> {
     let journal_ids = journal.ids.clone();
     progress.journal = Some(journal);
-    progress.resume_ids(reader, Some(submitter), &journal_ids).await?;
+    progress.resume_ids(reader, Some(submitter), &journal_ids, async |_| Ok(())).await?;
     for groups in progress.list_unresolved_groups().chunks(ENVELOPE_ROW_COUNT) {
         let mut groups: Vec<Group> = groups.to_vec();
         for _ in 0..MAX_EXPIRY_COUNT {
-            progress.submit_groups(submitter, &groups, |_, _| generate_id()).await?;
+            progress.submit_groups(submitter, &groups, |_, _| generate_id(), async |_| Ok(())).await?;
             groups.retain(|group| progress.states[group.start].outcome.is_none());
         }
         ensure!(groups.is_empty(), "{MAX_EXPIRY_COUNT} ids in a row expired; check this machine's clock");

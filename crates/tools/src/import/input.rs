@@ -12,6 +12,8 @@ use attestlog_types::{
     AccountKind, Currency, Domain, Hash, MAX_ENVELOPE_OPERATIONS, Operation, TransferId, parse_reference,
 };
 
+use super::totals::Expectations;
+
 /// Rows are held in memory with their results.
 const MAX_ROW_COUNT: usize = 10_000_000;
 /// An envelope ends at the first group boundary after this many rows.
@@ -35,11 +37,11 @@ impl InputRow {
     }
 }
 
-/// With `has_control_total`, the last amount needs no line break, since the total exposes a truncation.
+/// Accepts a value that may be truncated or split only if `expectations` would expose that.
 pub fn read_transfers(
     path: &Path,
     arguments: &ColumnArguments,
-    has_control_total: bool,
+    expectations: &Expectations,
 ) -> Result<Vec<InputRow>> {
     let mut reader = CsvReader::open(path, &TRANSFER_COLUMNS[..3])?;
     ensure!(
@@ -51,7 +53,7 @@ pub fn read_transfers(
     let columns = reader.find_columns(TRANSFER_COLUMNS, arguments).map_err(|error| {
         if reader.has_column("id") { anyhow!("{error}. An import assigns its own ids") } else { error }
     })?;
-    let rows = collect_rows(path, reader, |row| parse_transfer(row, columns, has_control_total))?;
+    let rows = collect_rows(path, reader, |row| parse_transfer(row, columns, expectations))?;
     for group in list_groups(&rows) {
         let (path, first_line, last) = (path.display(), rows[group.start].line, &rows[group.end - 1]);
         ensure!(!last.operation.linked, "{path}: line {}: the row is linked, but no row follows", last.line);
@@ -107,15 +109,20 @@ fn collect_rows(
     Ok(rows)
 }
 
-fn parse_transfer(row: &Row, columns: [Column; 7], has_control_total: bool) -> Result<InputRow> {
+fn parse_transfer(row: &Row, columns: [Column; 7], expectations: &Expectations) -> Result<InputRow> {
     let [debit, credit, amount, currency, linked, code, reference] = columns;
     row.check_terminated(&[debit, credit])?;
-    if !has_control_total {
+    if !expectations.detects_truncation() {
         // A truncated `linked` of 1 would pay part of a group.
         let checked_columns =
             if row.get_text(linked)?.is_empty() { &[amount, linked][..] } else { &[amount] };
-        row.check_terminated(checked_columns).map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
+        (row.check_terminated(checked_columns).and_then(|()| row.check_unsplit(amount)))
+            .map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
     }
+    if expectations.checksum.is_none() {
+        row.check_terminated(&[code, reference])?;
+    }
+    row.check_unrounded(reference)?;
     let (debit, credit, amount) = (row.parse_u64(debit)?, row.parse_u64(credit)?, row.parse_u64(amount)?);
     let code_value = row.parse_optional_u64(code)?.unwrap_or(0);
     let operation = Operation {

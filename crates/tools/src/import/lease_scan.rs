@@ -15,7 +15,7 @@ const USUAL_LEAD_US: u64 = 50_000;
 const USUAL_DELAY_US: u64 = 1_000_000;
 /// Most leases are open for a few blocks, so the requests begin small.
 const MIN_REQUEST_BYTES: u32 = 16 << 10;
-const MAX_REQUEST_BYTES: u32 = 4 << 20;
+pub const MAX_REQUEST_BYTES: u32 = 4 << 20;
 
 /// Passes `visit` every outcome of a transfer that has the lease's time and lies between the lease's record and its
 /// end. That includes all of its rows, and may include transfers of others. Waits for a lease that is still open.
@@ -33,6 +33,14 @@ pub async fn scan_lease(reader: &Reader, lease: Lease, mut visit: impl FnMut(Log
     is_found.then_some(()).with_context(|| format!("the log lacks the batch record {}", lease.index))
 }
 
+/// Returns the height of the first block whose timestamp is above `time_us`.
+pub async fn find_height_after(reader: &Reader, time_us: u64) -> Result<u64> {
+    if time_us < reader.get_genesis().timestamp_us {
+        return Ok(1);
+    }
+    Ok(reader.read_finality(BlockSelector::TimeUs(time_us)).await?.header.height + 1)
+}
+
 /// Returns false, having visited nothing, unless the lease's record is between `start_us` and `max_record_us`.
 async fn scan_range(
     reader: &Reader,
@@ -41,10 +49,7 @@ async fn scan_range(
     max_record_us: u64,
     visit: &mut impl FnMut(LoggedEntry),
 ) -> Result<bool> {
-    let mut height = 1;
-    if start_us >= reader.get_genesis().timestamp_us {
-        height += reader.read_finality(BlockSelector::TimeUs(start_us)).await?.header.height;
-    }
+    let mut height = find_height_after(reader, start_us).await?;
     let end_us = *lease.get_window_us(reader.get_genesis()).end();
     let (mut is_open, mut request_bytes, mut is_waiting) = (false, MIN_REQUEST_BYTES, false);
     loop {

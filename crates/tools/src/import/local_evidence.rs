@@ -8,11 +8,12 @@ use anyhow::{Context, Error, Result, anyhow, bail};
 use attestlog_types::{Domain, Hash, OperationKind, ResultCode, TransferId};
 
 use super::NEW_BATCH_ADVICE;
-use super::batch::{Batch, BatchName, get_payment_key};
+use super::batch::{Batch, BatchName, Lease, get_payment_key};
 use super::journal::{Heading, Journal, JournalContents, read_heading, read_journal};
 use super::overlap::Overlap;
 use super::queries::{IdState, LOOKUP_ID_COUNT, look_up_ids};
 use super::record::BatchStore;
+use super::released_scan::scan_released_blocks;
 use super::results::visit_released_results;
 
 const JOURNAL_DOMAIN: Domain = Domain::new("attestlog/1/import-journal");
@@ -69,10 +70,12 @@ impl LocalEvidence {
     }
 
     /// Adds what release 0.1.0 paid from `min_time_ms` on, and at any time in an import that this one would continue.
+    /// `copy_leases` record imports of the same rows by that release. They do not say which rows it paid, or when.
     pub async fn add_payments(
         &self,
         store: &BatchStore,
         min_time_ms: u64,
+        mut copy_leases: Vec<Lease>,
         overlap: &mut Overlap<'_>,
     ) -> Result<()> {
         // Release 0.1.0 let a file under another name repeat rows, so its journal answers only for its own file.
@@ -91,12 +94,31 @@ impl LocalEvidence {
                         sources.entry(result.id).or_insert(path);
                     }
                 });
-            } else {
-                let ids = self.list_journal_ids(store, path, min_time_ms, overlap);
+            } else if let Some((name, ids)) = self.list_journal_ids(store, path, min_time_ms, overlap) {
+                copy_leases.retain(|lease| !store.has_name(*lease, &name));
                 sources.extend(ids.into_iter().map(|id| (id, path)));
             }
         }
         self.released_ids.iter().flatten().flatten().for_each(|id| _ = sources.remove(id));
+        if self.released_ids.is_none() {
+            let result = scan_released_blocks(&store.reader, min_time_ms, |logged| {
+                if !sources.contains_key(&logged.entry.operation.id) {
+                    overlap.add_payment(get_payment_key(&logged.entry.operation), || {
+                        format!("release 0.1.0, from log position {} on,", logged.position)
+                    });
+                }
+            });
+            if let Err(error) = result.await {
+                overlap.add_failure("release 0.1.0", error);
+            }
+            if let Some(lease) = copy_leases.last() {
+                let source = format!("the import of release 0.1.0 that was recorded at {lease}");
+                overlap.add_failure(
+                    &source,
+                    anyhow!("it has the same rows, and its journal is not beside the file"),
+                );
+            }
+        }
         for sources in Vec::from_iter(sources).chunks(LOOKUP_ID_COUNT) {
             let states =
                 match look_up_ids(&store.reader, &Vec::from_iter(sources.iter().map(|(id, _)| *id))).await {
@@ -124,24 +146,24 @@ impl LocalEvidence {
         Ok(())
     }
 
-    /// Returns the ids to compare, if `path` is a journal that release 0.1.0 wrote for this cluster.
+    /// Returns the batch name and the ids to compare, if `path` is a journal that release 0.1.0 wrote for this cluster.
     fn list_journal_ids(
         &self,
         store: &BatchStore,
         path: &Path,
         min_time_ms: u64,
         overlap: &mut Overlap,
-    ) -> Vec<TransferId> {
+    ) -> Option<(BatchName, Vec<TransferId>)> {
         let is_own_path = path.canonicalize().ok() == self.paths.journal.canonicalize().ok();
         let Some(heading) = read_heading(path) else {
             if is_own_path {
                 overlap
                     .add_failure(&format!("the import with {}", path.display()), anyhow!(TRUNCATION_PROBLEM));
             }
-            return Vec::new();
+            return None;
         };
         if heading.has_batch_record.is_some() || heading.cluster_id != self.heading.cluster_id {
-            return Vec::new();
+            return None;
         }
         let has_same_rows = heading.rows_digest == self.heading.rows_digest;
         let contents =
@@ -150,17 +172,19 @@ impl LocalEvidence {
             Ok(contents) => contents,
             Err(error) if is_own_path || has_same_rows => {
                 overlap.add_failure(&describe_source(path), error);
-                return Vec::new();
+                return None;
             }
-            Err(_) => return Vec::new(),
+            Err(_) => return None,
         };
+        let name = name_journal(&ids);
         // Until the ledger has it as finished, this may be the very import that the user means to repeat.
-        let is_continued = (has_same_rows || is_own_path && ids.contains(&None))
-            && !store.is_batch_finished(&name_journal(&ids));
+        let is_continued =
+            (has_same_rows || is_own_path && ids.contains(&None)) && !store.is_batch_finished(&name);
         if is_continued && is_torn {
             overlap.add_failure(&describe_source(path), anyhow!(TRUNCATION_PROBLEM));
         }
-        ids.into_iter().flatten().filter(|id| is_continued || id.get_time_ms() >= min_time_ms).collect()
+        let ids = ids.into_iter().flatten().filter(|id| is_continued || id.get_time_ms() >= min_time_ms);
+        Some((name, ids.collect()))
     }
 }
 

@@ -13,6 +13,8 @@ mod preview;
 mod progress;
 mod queries;
 mod record;
+mod released_scan;
+mod repeats;
 mod results;
 mod totals;
 mod transfers;
@@ -37,8 +39,9 @@ use name::NameArgument;
 use progress::Progress;
 use queries::AccountTable;
 use record::BatchStore;
+use repeats::{Refusal, RepeatCheck};
 use totals::Expectations;
-use transfers::{Payment, Refusal};
+use transfers::Payment;
 
 const NEW_BATCH_ADVICE: &str = "To pay every row as a new batch, pass a new --batch NAME";
 /// The rejected lines that a dry run repeats in its error. The report has all.
@@ -127,15 +130,15 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
         report["rejections"] = rejections.iter().map(describe).collect();
     }
     report["sent_count"] = progress.sent_count.into();
+    // The report says what was paid, so it is printed also if the results cannot be written.
+    let mut write_result = Ok(());
     if has_states {
         report["resumed_count"] = progress.resumed_count.into();
         report["attempt"] = progress.attempt.into();
         report["statuses"] = json!(progress.count_statuses());
         if !arguments.dry_run {
-            report["results"] = results::write_results(&results_path, &progress, result.is_ok())?
-                .display()
-                .to_string()
-                .into();
+            write_result = results::write_results(&results_path, &progress, result.is_ok())
+                .map(|path| report["results"] = path.display().to_string().into());
         }
     }
     report["notice"] = result.as_ref().map_or(Value::Null, |notice| json!(notice));
@@ -143,6 +146,8 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     if let Some(notice) = result?.filter(|_| !arguments.dry_run) {
         tracing::warn!("{notice}");
     }
+    write_result
+        .context("the import is finished, but its results are not written; run the same command again")?;
     if !rejections.is_empty() {
         let describe = |(line, reason): &(u64, ResultCode)| format!("line {line} ({})", reason.get_name());
         bail!(
@@ -191,7 +196,7 @@ impl ImportArguments {
 
     fn read_rows(&self) -> Result<Vec<InputRow>> {
         if self.kind == ImportKind::Transfers {
-            return read_transfers(&self.file, &self.columns, self.expectations.detects_truncation());
+            return read_transfers(&self.file, &self.columns, &self.expectations);
         }
         ensure!(
             self.batch.is_none() && !self.retry_rejected && self.expectations.totals.is_empty(),
@@ -222,7 +227,7 @@ impl ImportArguments {
                     .await?;
             } else if paths.journal.try_exists()? {
                 let ids = read_journal(&std::fs::File::open(&paths.journal)?, heading)?.ids;
-                progress.resume_ids(reader, None, &ids).await?;
+                progress.resume_ids(reader, None, &ids, async |_| Ok(())).await?;
             }
             return Ok(dry_run_notice);
         }
@@ -232,8 +237,10 @@ impl ImportArguments {
             Some(name) => Batch { name: store.resolve_name(name).await?, content_hash, journal_hash: None },
             None => evidence.identify_batch(content_hash),
         };
-        let (submitter, allows_repeats) = (submitter.as_ref(), self.pay_again);
-        let mut payment = Payment { store, submitter, batch, allows_repeats, evidence, progress };
+        let (store, batch, evidence) = (&store, &batch, &evidence);
+        let repeats = RepeatCheck::new(store, batch, evidence, self.pay_again, self.dry_run);
+        let mut payment =
+            Payment { store, submitter: submitter.as_ref(), batch, evidence, repeats, progress };
         let first_lease = payment.pay_batch(self.retry_rejected).await?;
         if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {
             return Ok(dry_run_notice);

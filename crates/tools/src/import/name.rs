@@ -12,6 +12,11 @@ const SUBSTITUTES: [(char, &str); 2] =
 /// The byte order mark, and what else a name picks up when it is copied.
 const INVISIBLE_CHARACTERS: &str = "\u{feff}\u{ad}\u{200b}\u{200e}\u{200f}\u{2060}";
 
+/// The lower case of the Turkish capital I with a dot.
+const DOTTED_I: &str = "i\u{307}";
+/// Bounds the spellings that `list_dotted_variants` returns.
+const MAX_DOTTED_LETTERS: usize = 12;
+
 /// The value of `--batch`.
 #[derive(Clone, Debug)]
 pub struct NameArgument {
@@ -42,17 +47,32 @@ impl NameArgument {
             visible.nfc().collect(),
             visible.nfd().collect(),
         ];
-        let mut spellings = vec![typed];
+        let mut spellings = vec![typed, fold_name(&self.text)];
         spellings.extend(forms.iter().cloned());
         for form in &forms {
             spellings.extend(list_variants(form));
         }
+        spellings.extend(list_dotted_variants(&self.normalized));
         spellings
     }
 }
 
-/// Applies NFKC and case folding, drops invisible characters, and unifies dashes and runs of white space.
 fn normalize_name(text: &str) -> String {
+    fold_name(text).replace(DOTTED_I, "i").nfkc().collect()
+}
+
+/// Returns `name` with each subset of its letters i as `DOTTED_I`, which release 0.2.0 kept in its records.
+fn list_dotted_variants(name: &str) -> Vec<String> {
+    let mut variants = vec![name.to_owned()];
+    for (index, _) in name.rmatch_indices('i').take(MAX_DOTTED_LETTERS) {
+        let add_dot = |variant: &String| format!("{}{DOTTED_I}{}", &variant[..index], &variant[index + 1..]);
+        variants.extend(Vec::from_iter(variants.iter().map(add_dot)));
+    }
+    variants
+}
+
+/// Applies NFKC and case folding, drops invisible characters, and unifies dashes and runs of white space.
+fn fold_name(text: &str) -> String {
     let is_dash = |character: char| {
         character.general_category() == GeneralCategory::DashPunctuation || character == '\u{2212}'
     };
@@ -112,6 +132,17 @@ mod tests {
             for stored in SPELLINGS {
                 assert!(spellings.contains(&stored.trim().to_lowercase()), "{text:?} and {stored:?}");
             }
+        }
+    }
+
+    #[test]
+    fn turkish_spellings_are_equal_and_find_the_records_of_release_0_2_0() {
+        let texts =
+            ["nisan ikramiyesi maa\u{15f}\u{131}", "N\u{130}SAN \u{130}KRAM\u{130}YES\u{130} MAA\u{15e}I"];
+        for text in texts {
+            let name = NameArgument::parse(text).unwrap();
+            assert_eq!(name.normalized, "nisan ikramiyesi maa\u{15f}i");
+            assert!(texts.iter().all(|stored| name.list_spellings().contains(&fold_name(stored))));
         }
     }
 

@@ -140,11 +140,10 @@ pub fn compute_min_time_ms(batch: &Batch, now_ms: u64) -> u64 {
 
 /// Returns the leases of other batches with which the rows of a batch have to be compared.
 pub fn select_leases(history: &BatchHistory, min_time_ms: u64) -> Vec<Lease> {
-    let first_index = history.superseded_leases.iter().chain(&history.leases).map(|lease| lease.index).min();
     // Once these rows have a lease, they have passed the comparison with all before it.
     let are_rows_new = history.leases.is_empty();
     let is_selected = |lease: &&Lease| {
-        first_index.is_some_and(|index| lease.index > index)
+        history.concurrent_leases.binary_search_by_key(&lease.index, |other| other.index).is_ok()
             || are_rows_new
                 && (lease.time_ms >= min_time_ms || history.unfinished_copy_leases.contains(lease))
     };

@@ -91,14 +91,13 @@ impl Progress {
         reader: &Reader,
         submitter: Option<&Submitter>,
         ids: &[Option<TransferId>],
+        check_envelope: impl AsyncFnMut(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let open_groups =
             self.look_up_groups(reader, &list_groups(&self.rows), |index, _| ids[index]).await?;
         let Some(submitter) = submitter else { return Ok(()) };
-        self.submit_groups(submitter, &open_groups, |index, _| {
-            ids[index].expect("a journal line holds whole groups")
-        })
-        .await
+        let get_id = |index: usize, _: &InputRow| ids[index].expect("a journal line holds whole groups");
+        self.submit_groups(submitter, &open_groups, get_id, check_envelope).await
     }
 
     /// Makes the rejected rows unresolved.
@@ -137,15 +136,17 @@ impl Progress {
     }
 
     /// Returns once each id from `get_id` has an outcome or is proven expired. It keeps one envelope in flight,
-    /// because a row may spend what an earlier row paid in.
+    /// because a row may spend what an earlier row paid in. `check_envelope` runs before each.
     pub async fn submit_groups(
         &mut self,
         submitter: &Submitter,
         groups: &[Group],
         get_id: impl Fn(usize, &InputRow) -> TransferId,
+        mut check_envelope: impl AsyncFnMut(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let progress_bar = create_progress_bar(groups.iter().map(|group| group.len() as u64).sum(), "rows");
         for indexes in split_groups(groups, ENVELOPE_ROW_COUNT) {
+            check_envelope(self).await?;
             let ids: Vec<_> =
                 indexes.into_iter().map(|index| (index, get_id(index, &self.rows[index]))).collect();
             if let Some(journal) = &mut self.journal {

@@ -29,7 +29,11 @@ pub struct BatchHistory {
     pub other_leases: Vec<Lease>,
     /// The latest of `other_leases` with the same rows.
     pub same_content_lease: Option<Lease>,
-    /// The leases of the batch of `same_content_lease`, unless it is finished.
+    /// Those of `other_leases` that were open at any time since the batch's first lease.
+    pub concurrent_leases: Vec<Lease>,
+    /// Those of `other_leases` with the same rows that continue a journal of release 0.1.0.
+    pub released_copy_leases: Vec<Lease>,
+    /// All leases of the batch of `same_content_lease`, also those of its other files, unless it is finished.
     pub unfinished_copy_leases: Vec<Lease>,
     /// The number of records of all batches.
     pub record_count: u64,
@@ -74,18 +78,40 @@ impl BatchStore {
                 }
                 (_, has_same_content, _) => {
                     history.other_leases.push(lease);
+                    if has_same_content && record.name[NAME_BYTES..].iter().any(|byte| *byte != 0) {
+                        history.released_copy_leases.push(lease);
+                    }
                     history.same_content_lease =
                         has_same_content.then_some(lease).or(history.same_content_lease);
                 }
             }
         }
-        if let Some(last) = history.same_content_lease.filter(|lease| !self.is_finished(*lease)) {
-            let copy_name = records[last.index as usize].name;
+        if let Some(copy_lease) = history.same_content_lease {
+            let copy_name = records[copy_lease.index as usize].name;
+            let is_named = copy_name != encode_name(&BatchName::Unnamed, None);
             let leases = iter_leases(&records)
-                .filter(|(_, record)| (record.name, record.content) == (copy_name, content));
-            history.unfinished_copy_leases = leases.map(|(lease, _)| lease).collect();
+                .filter(|(_, record)| record.name == copy_name && (is_named || record.content == content));
+            let leases: Vec<_> = leases.map(|(lease, _)| lease).collect();
+            if leases.last().is_some_and(|lease| !self.is_finished(*lease)) {
+                history.unfinished_copy_leases = leases;
+            }
+        }
+        if let Some(first) = history.superseded_leases.first().or(history.leases.first()) {
+            let has_ended = |lease: &Lease| {
+                let is_closing = |record: &BatchRecord| closes_lease(record.code, record.content, *lease);
+                lease.index < first.index
+                    && (*lease.get_window_us(self.reader.get_genesis()).end() < first.time_ms * 1000
+                        || records[lease.index as usize..first.index as usize].iter().any(is_closing))
+            };
+            history.concurrent_leases =
+                history.other_leases.iter().filter(|lease| !has_ended(lease)).copied().collect();
         }
         Ok(history)
+    }
+
+    pub fn has_name(&self, lease: Lease, name: &BatchName) -> bool {
+        self.records.borrow()[lease.index as usize].name[..NAME_BYTES]
+            == encode_name(name, None)[..NAME_BYTES]
     }
 
     /// Returns `None` if another import took `index` first, or the request expired.

@@ -35,7 +35,7 @@ struct CurrencyTotals {
 }
 
 impl Expectations {
-    /// Returns whether a truncated last amount or a lost last row would fail the check.
+    /// Returns whether a truncated or split amount, or a lost last row, would fail the check.
     pub fn detects_truncation(&self) -> bool {
         !self.totals.is_empty() || self.checksum.is_some()
     }

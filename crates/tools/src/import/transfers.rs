@@ -8,36 +8,31 @@ use super::NEW_BATCH_ADVICE;
 use super::batch::{Batch, BatchName, Lease};
 use super::correction::apply_correction;
 use super::local_evidence::LocalEvidence;
-use super::overlap::{Overlap, RepeatedRows, compute_min_time_ms, select_leases};
-use super::progress::{Progress, RowState};
+use super::progress::{Group, Progress, RowState};
 use super::record::{BatchHistory, BatchStore};
+use super::repeats::RepeatCheck;
 
 /// Fresh ids expire again only if this machine's clock is far behind, or the cluster stalls repeatedly.
 pub const MAX_EXPIRY_COUNT: usize = 3;
 
-/// A refusal to repeat payments. The states of the batch's own rows are known.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Refusal(String);
-
 pub struct Payment<'a> {
-    pub store: BatchStore,
+    pub store: &'a BatchStore,
     /// `None` in a dry run.
     pub submitter: Option<&'a Submitter>,
-    pub batch: Batch,
-    /// `--pay-again`.
-    pub allows_repeats: bool,
-    pub evidence: LocalEvidence,
+    pub batch: &'a Batch,
+    pub evidence: &'a LocalEvidence,
+    pub repeats: RepeatCheck<'a>,
     pub progress: &'a mut Progress,
 }
 
 impl Payment<'_> {
     /// Returns the lease that began the batch, if an earlier process began it.
     pub async fn pay_batch(&mut self, retries_rejected: bool) -> Result<Option<Lease>> {
-        let mut history = self.store.load_history(&self.batch).await?;
+        let mut history = self.store.load_history(self.batch).await?;
         let first_lease = history.superseded_leases.first().or(history.leases.first()).copied();
         if let Some(ids) = &self.evidence.released_ids {
-            self.progress.resume_ids(&self.store.reader, self.submitter, ids).await?;
+            let check = async |progress: &mut Progress| self.repeats.check_unresolved_rows(progress).await;
+            self.progress.resume_ids(&self.store.reader, self.submitter, ids, check).await?;
         } else if !history.superseded_leases.is_empty() {
             self.check_correction(&history, retries_rejected)?;
             apply_correction(&self.store.reader, &history.superseded_leases, self.progress).await?;
@@ -54,7 +49,7 @@ impl Payment<'_> {
             && self.progress.list_unresolved_groups().is_empty()
             && self.progress.states.iter().any(RowState::is_rejected);
         let last_attempt = self.progress.attempt + u32::from(is_retry_due);
-        let (mut checked_count, mut expiry_count) = (0, 0);
+        let mut expiry_count = 0;
         loop {
             let is_retry = self.progress.attempt < last_attempt;
             let is_due = |state: &RowState| state.outcome.is_none() || is_retry && state.is_rejected();
@@ -71,13 +66,16 @@ impl Payment<'_> {
             if is_retry && self.submitter.is_none() {
                 self.progress.start_attempt();
             }
-            self.check_repeats(&history, checked_count, &due_indexes).await?;
-            checked_count = history.record_count;
+            if history.leases.is_empty() {
+                self.check_new_batch(&history)?;
+            }
+            self.repeats.check_rows(&history, self.progress, &due_indexes).await?;
+            let checked_count = history.record_count;
             let Some(submitter) = self.submitter else { return Ok(first_lease) };
             let (sent_count, known_count) = (self.progress.sent_count, history.leases.len());
             let attempt = self.progress.attempt + u32::from(is_retry);
             let lease =
-                self.store.acquire_lease(submitter, &self.batch, history.record_count, attempt).await?;
+                self.store.acquire_lease(submitter, self.batch, history.record_count, attempt).await?;
             let has_advanced = if let Some(lease) = lease {
                 self.send_lease(submitter, lease).await?;
                 history.leases.push(lease);
@@ -85,7 +83,7 @@ impl Payment<'_> {
                 self.progress.sent_count > sent_count
             } else {
                 let superseded_count = history.superseded_leases.len();
-                history = self.store.load_history(&self.batch).await?;
+                history = self.store.load_history(self.batch).await?;
                 ensure!(
                     history.superseded_leases.len() == superseded_count,
                     "nothing more was sent: the rows changed, because a concurrent import gave this batch other rows"
@@ -96,7 +94,7 @@ impl Payment<'_> {
             expiry_count = if has_advanced { 0 } else { expiry_count + 1 };
         }
         if let (Some(submitter), Some(lease)) = (self.submitter, history.leases.last())
-            && let Err(error) = self.store.finish_lease(submitter, &self.batch, *lease).await
+            && let Err(error) = self.store.finish_lease(submitter, self.batch, *lease).await
         {
             tracing::warn!("the ledger lacks the end of this batch; run the same command again: {error:#}");
         }
@@ -121,71 +119,27 @@ impl Payment<'_> {
         Ok(())
     }
 
-    /// Fails unless no other import has paid the rows at `due_indexes` or ever can, or the user allows it. The leases
-    /// below `checked_count` have been compared.
-    async fn check_repeats(
-        &mut self,
-        history: &BatchHistory,
-        checked_count: u64,
-        due_indexes: &[usize],
-    ) -> Result<()> {
-        let is_first_check = history.leases.is_empty() && checked_count == 0;
-        if history.leases.is_empty() {
-            if let (BatchName::Unnamed, Some(lease)) = (&self.batch.name, history.same_content_lease) {
-                bail!(
-                    "nothing was sent: the same rows were imported at {lease}, with --batch or by release 0.1.0. \
-                     To continue that import, pass its --batch name or its --journal. {NEW_BATCH_ADVICE}"
-                );
-            }
-            self.evidence.check_journal()?;
+    fn check_new_batch(&self, history: &BatchHistory) -> Result<()> {
+        if let (BatchName::Unnamed, Some(lease)) = (&self.batch.name, history.same_content_lease) {
+            bail!(
+                "nothing was sent: the same rows were imported at {lease}, with --batch or by release 0.1.0. \
+                 To continue that import, pass its --batch name or its --journal. {NEW_BATCH_ADVICE}"
+            );
         }
-        if due_indexes.is_empty() {
-            return Ok(());
-        }
-        if self.allows_repeats && self.submitter.is_some() {
-            self.progress.repeated_lines = None;
-            return Ok(());
-        }
-        let reader = &self.store.reader;
-        let now_ms = reader.read_latest_finality().await?.header.timestamp_us / 1000;
-        let min_time_ms = compute_min_time_ms(&self.batch, now_ms);
-        let due_rows: Vec<_> = due_indexes.iter().map(|index| &self.progress.rows[*index]).collect();
-        let (mut overlap, mut leases) = (Overlap::new(&due_rows), select_leases(history, min_time_ms));
-        leases.retain(|lease| lease.index >= checked_count);
-        overlap.add_leases(reader, &leases).await;
-        if is_first_check {
-            self.evidence.add_payments(&self.store, min_time_ms, &mut overlap).await?;
-        }
-        overlap.check_unpaid().or_else(|repeats| self.report_repeats(repeats))
-    }
-
-    fn report_repeats(&mut self, repeats: RepeatedRows) -> Result<()> {
-        self.progress.repeated_lines =
-            (repeats.is_complete() || !repeats.lines.is_empty()).then(|| repeats.lines.clone());
-        if self.allows_repeats {
-            tracing::warn!("{repeats}; --pay-again pays them again");
-            return Ok(());
-        }
-        let advice = match self.batch.name {
-            BatchName::Named(_) => {
-                "To correct rejected rows, use their batch's name and --retry-rejected. To pay every row all the \
-                 same, pass --pay-again"
-            }
-            _ => NEW_BATCH_ADVICE,
-        };
-        let message = format!(
-            "nothing more was sent: {repeats}. Remove the paid rows, which --dry-run lists. {advice}"
-        );
-        Err(Refusal(message).into())
+        self.evidence.check_journal()
     }
 
     async fn send_lease(&mut self, submitter: &Submitter, lease: Lease) -> Result<()> {
         if lease.attempt > self.progress.attempt {
             self.progress.start_attempt();
         }
+        self.send_groups(submitter, lease, &self.progress.list_unresolved_groups()).await
+    }
+
+    async fn send_groups(&mut self, submitter: &Submitter, lease: Lease, groups: &[Group]) -> Result<()> {
         self.open_journal()?;
-        let groups = self.progress.list_unresolved_groups();
-        self.progress.submit_groups(submitter, &groups, |_, row| lease.derive_id(row)).await
+        let check = async |progress: &mut Progress| self.repeats.check_unresolved_rows(progress).await;
+        self.progress.submit_groups(submitter, groups, |_, row| lease.derive_id(row), check).await
     }
 
     /// Finds the outcomes under leases of other processes, and sends the ids that are still open.
@@ -200,8 +154,7 @@ impl Payment<'_> {
                 .look_up_groups(&self.store.reader, &groups, |_, row| Some(lease.derive_id(row)))
                 .await?;
             if let Some(submitter) = self.submitter.filter(|_| !open_groups.is_empty()) {
-                self.open_journal()?;
-                self.progress.submit_groups(submitter, &open_groups, |_, row| lease.derive_id(row)).await?;
+                self.send_groups(submitter, *lease, &open_groups).await?;
             }
         }
         Ok(())
