@@ -177,8 +177,9 @@ class Cluster:
         for name in names:
             shutil.rmtree(self.get_data_directory(name))
             summary = self.run_json_command("restore", name, f"--input={backup}", *options)
+        exclusions = [f"--without={name}" for name in self.nodes if not self.get_data_directory(name).exists()]
         for name in self.verifiers:
-            self.run_command("recover", name, "--accept-risk", f"--last-view={last_view}")
+            self.run_command("recover", name, "--accept-risk", f"--last-view={last_view}", *exclusions)
         return summary
 
     def change_epoch(self, *changes, timeout="30s", check=True):

@@ -7,7 +7,6 @@ has no `checkpoint` file.
 from case_support import IS_CONTROL, poll_until, run_case
 from core_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 
 

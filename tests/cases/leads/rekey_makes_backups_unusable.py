@@ -9,8 +9,6 @@ import re
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

@@ -9,7 +9,6 @@ from case_support import IS_CONTROL, run_case, wait_until
 from leads_support import create_cluster
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS, flip_bit
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-0"
 
 

@@ -8,8 +8,6 @@ import json
 from case_support import IS_CONTROL, run_case
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster() as cluster:

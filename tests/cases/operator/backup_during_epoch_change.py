@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 MAX_CHANGE_COUNT = 3 if IS_CONTROL else 60
 
 

@@ -8,8 +8,6 @@ import tempfile
 from case_support import IS_CONTROL, find_binary, run_case
 from operator_support import Cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with tempfile.TemporaryDirectory() as root:

@@ -6,7 +6,6 @@ Trigger: `recover` runs between `restore` and the node's first start. `--control
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-3"
 
 

@@ -8,7 +8,6 @@ import subprocess
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["strace"]
 
 
@@ -33,7 +32,9 @@ def find_faults():
             return []
         cluster.start_nodes(cluster.list_nodes("sequencer"))
         for name in cluster.list_nodes("verifier"):
-            report = cluster.run_json_command("recover", name, "--accept-risk")
+            report = cluster.run_json_command(
+                "recover", name, "--accept-risk", "--without", ",".join(cluster.list_nodes("verifier"))
+            )
         cluster.start_nodes([*cluster.list_nodes("verifier"), "gateway"])
         wait_until(lambda: cluster.can_commit(1), 40, "the log does not resume")
         status = cluster.send_request("gateway", f"/v1/transfers/{payment['id']}")[1].get("status")

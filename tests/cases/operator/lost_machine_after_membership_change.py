@@ -9,8 +9,6 @@ import subprocess
 from case_support import IS_CONTROL, poll_until, run_case
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     faults = []

@@ -6,8 +6,6 @@ Trigger: every verifier loses its disk, and the other nodes have pruned block 1.
 from case_support import IS_CONTROL, poll_until, run_case
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster("--id-window-after=4s", "--id-window-before=1s") as cluster:
@@ -29,7 +27,7 @@ def find_faults():
         cluster.stop_nodes(verifiers)
         cluster.wipe_nodes(verifiers)
         for name in verifiers:
-            cluster.run_command("recover", name, "--accept-risk")
+            cluster.run_command("recover", name, "--accept-risk", "--without", ",".join(verifiers))
         cluster.start_nodes(verifiers)
         if cluster.can_commit(45):
             return []

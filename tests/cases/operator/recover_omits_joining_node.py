@@ -9,7 +9,6 @@ import json
 from case_support import BASE_PORT, IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEW_NODE = "observer-9"
 
 

@@ -11,7 +11,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ATTEMPT_COUNT = 2 if IS_CONTROL else 6
 
 
@@ -33,7 +32,9 @@ def run_attempt():
         cluster.wipe_nodes(verifiers)
         cluster.start_nodes(survivors)
         for name in verifiers:
-            result = cluster.run_command("recover", name, "--accept-risk", check=False)
+            result = cluster.run_command(
+                "recover", name, "--accept-risk", "--without", ",".join(verifiers), check=False
+            )
             if result.returncode != 0:
                 return [result.stderr.strip().splitlines()[-1]]
         cluster.start_nodes([*verifiers, "gateway"])

@@ -8,7 +8,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from storage_support import create_cluster, flip_bit
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-0"
 START_COUNT = 3
 
