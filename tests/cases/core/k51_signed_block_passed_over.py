@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, find_binary, run_case
 from core_support import create_cluster, create_transfer
 
-IS_EXPECTED_TO_FAIL = True
 FAULTY_VERIFIER, PAUSED_VERIFIER, SEQUENCER = "verifier-3", "verifier-2", "sequencer-0"
 TRANSFER_CODE = 77
 PAUSE_SECONDS = 6

@@ -14,8 +14,6 @@ use crate::block_tree::{BlockId, MAX_ATTESTED_DEPTH, TreeNode, Verdict, get_bloc
 use crate::rules::Rank;
 use crate::{Evidence, MAX_REPORTED_TIPS, Proposal, TipReport};
 
-/// A faulty verifier can claim that a block failed its execution, so this many views must have failed too.
-const MAX_FAILED_VIEWS: u32 = 2;
 /// After a verifier has not served a tip that it reported, its other tips are not awaited for this long.
 const MISSING_TIP_PENALTY_US: u64 = 600_000_000;
 
@@ -173,25 +171,29 @@ impl CarryOver {
         self.tips.retain(|key, _| Some(*key) != least_key);
     }
 
-    /// Takes the usable tip of the highest view, and extends it with the longest reported descendant.
+    /// Keeps the blocks that a blocking set has signed, because a faulty sequencer and one faulty verifier suffice
+    /// for a rival tip of a later view. Above them, any reported block counts.
     fn choose_target(
         &self,
         context: &Context,
         protocol: &ProtocolState,
         timeouts: &TimeoutCollector,
     ) -> BlockId {
-        let usable_tips: Vec<BlockId> = (self.tips.values())
+        let is_usable = |node: &&TreeNode| self.can_carry_over(context, protocol, timeouts, node);
+        let paths: Vec<Vec<BlockId>> = (self.tips.values())
             .filter_map(|tip| protocol.tree.get_path(self.base, tip.proposal.get_block()))
-            .filter_map(|path| {
-                path.into_iter()
-                    .take_while(|node| self.can_carry_over(context, protocol, timeouts, node))
-                    .last()
-            })
-            .map(|node| get_block_id(&node.block))
+            .map(|path| path.into_iter().take_while(is_usable).map(|it| get_block_id(&it.block)).collect())
             .collect();
-        let Some(&first_tip) = usable_tips.first() else { return self.base };
-        let descendants = usable_tips.into_iter().filter(|tip| protocol.tree.is_descendant(*tip, first_tip));
-        descendants.min_by_key(|tip| Reverse(tip.height)).unwrap_or(first_tip)
+        let has_blocking_signers =
+            |id: &BlockId| context.committee.is_blocking(self.sum_signing_stake(context, protocol, *id));
+        let prefixes = paths.iter().map(|path| &path[..path.partition_point(has_blocking_signers)]);
+        let path = extend_path(extend_path(&[], prefixes), paths.iter().map(Vec::as_slice));
+        path.last().copied().unwrap_or(self.base)
+    }
+
+    fn sum_signing_stake(&self, context: &Context, protocol: &ProtocolState, id: BlockId) -> u64 {
+        let tips = self.tips.values().filter(|tip| protocol.tree.is_descendant(tip.proposal.get_block(), id));
+        sum_reporter_stake(context, tips)
     }
 
     fn can_carry_over(
@@ -217,19 +219,24 @@ impl CarryOver {
         node: &TreeNode,
     ) -> bool {
         let id = get_block_id(&node.block);
-        let sum_signing_stake = || {
-            let tips =
-                self.tips.values().filter(|tip| protocol.tree.is_descendant(tip.proposal.get_block(), id));
-            sum_reporter_stake(context, tips)
-        };
-        let failures = protocol.failed_blocks.get_failures(id);
-        failures.has_blocking_dissent
-            || (node.verdict == Verdict::Failed && !context.committee.is_blocking(sum_signing_stake()))
-            // A minority that fails can deny the quorum while other verifiers are down.
-            || (failures.failed_view_count >= MAX_FAILED_VIEWS
-                && sum_stake_of_reports(context, protocol, timeouts, |report| report.failed_hashes.contains(&id.hash)) > 0
-                && !context.committee.is_quorum(sum_signing_stake()))
+        let reports_failure = |report: &TipReport| report.failed_hashes.contains(&id.hash);
+        protocol.failed_blocks.contains(id)
+            || context.committee.is_blocking(sum_stake_of_reports(
+                context,
+                protocol,
+                timeouts,
+                reports_failure,
+            ))
+            || (node.verdict == Verdict::Failed
+                && !context.committee.is_blocking(self.sum_signing_stake(context, protocol, id)))
     }
+}
+
+/// Takes the first of `paths`, which descend in rank, that continues `prefix`, and returns its longest continuation.
+fn extend_path<'a>(prefix: &'a [BlockId], paths: impl Iterator<Item = &'a [BlockId]>) -> &'a [BlockId] {
+    let mut paths = paths.filter(|path| path.len() > prefix.len() && path.starts_with(prefix)).peekable();
+    let first = paths.peek().copied().unwrap_or(prefix);
+    paths.filter(|path| path.starts_with(first)).min_by_key(|path| Reverse(path.len())).unwrap_or(prefix)
 }
 
 /// Whether the last sequencer before `view` ended its term on schedule, with a lock on each of its blocks. If so,
@@ -272,20 +279,6 @@ fn sum_stake_of_reports(
 ) -> u64 {
     let reports = timeouts.iter_reports(protocol.rules.get_view());
     context.sum_stake(reports.filter(|(_, report)| is_counted(report)).map(|(verifier, _)| verifier))
-}
-
-/// Counts a failure against each block of `ended_view`, if that view's sequencer is up and got no lock.
-pub(super) fn count_failed_proposals(context: &Context, protocol: &mut ProtocolState, ended_view: u64) {
-    if protocol.rules.get_lock().view >= ended_view
-        || !context.is_sequencer_live(context.committee.get_view_sequencer(ended_view))
-    {
-        return;
-    }
-    for proposal in protocol.proposals.iter_view(ended_view, 0) {
-        protocol
-            .failed_blocks
-            .record_failure(proposal.get_block(), |failures| failures.failed_view_count += 1);
-    }
 }
 
 impl SequencerState {

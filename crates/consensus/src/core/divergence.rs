@@ -231,7 +231,7 @@ impl DivergenceState {
         }
         let is_blocking = context.committee.is_blocking(self.sum_dissenting_stake(context, id));
         if is_blocking {
-            protocol.failed_blocks.record_failure(id, |failures| failures.has_blocking_dissent = true);
+            protocol.failed_blocks.insert(id);
         }
         let now_us = context.clock.get_now_us();
         let can_start = self.investigation.as_ref().is_none_or(|current| {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{Certificate, Hash, NodeIndex, Role};
 
-use super::carry_over::count_failed_proposals;
 use super::{Context, Core, ProtocolState};
 use crate::handover::get_lock_rank;
 use crate::rules::{Rank, SigningRules};
@@ -147,7 +146,6 @@ impl Core {
         self.monitor.start_view(&self.context, &self.protocol);
         if self.context.role == Role::Sequencer {
             self.timeouts.reset_view();
-            count_failed_proposals(&self.context, &mut self.protocol, previous_view);
             self.replace_term();
         }
     }

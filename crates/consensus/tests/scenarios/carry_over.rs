@@ -1,10 +1,12 @@
 //! A sequencer dies while a block is partly signed.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use attestlog_consensus::{Input, MAX_REPORTED_TIPS, Message, TipReport};
-use attestlog_types::{Hash, NodeIndex, Phase};
+use attestlog_types::{BlockBody, Hash, NodeIndex, Phase};
 
 use crate::block_time::advance_clocks;
 use crate::cluster::{Cluster, MS, SECOND};
@@ -95,7 +97,7 @@ fn withheld_block_is_passed_over() {
 #[track_caller]
 fn require_carry_over(cluster: &mut Cluster, (height, block_hash): (usize, Hash), timeout_us: u64) {
     cluster.wait_until(timeout_us, |cluster| cluster.get_height() > height as u64);
-    assert_eq!(cluster.final_headers[height].compute_hash(), block_hash);
+    assert_eq!(cluster.final_headers[height].compute_hash(), block_hash, "the signed block was replaced");
 }
 
 #[test]
@@ -195,19 +197,63 @@ fn tips_that_do_not_exist_displace_no_signed_block() {
     require_carry_over(&mut cluster, block, SECOND);
 }
 
-/// The dissent of one verifier is not blocking, but two others are down.
+/// The dissent of one verifier is not blocking, but two others are down, so no quorum attests the block meanwhile.
 #[test]
-fn block_that_no_quorum_can_reproduce_is_passed_over() {
+fn minority_that_reports_a_failed_execution_displaces_no_signed_block() {
     let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
     cluster.load_interval_us = None;
     cluster.run_for(310 * MS);
     (0..2).for_each(|verifier| cluster.kill_node(verifier));
-    let (amount, height) = (cluster.get_next_amount(), cluster.get_height());
+    let (amount, height, view) = (cluster.get_next_amount(), cluster.get_height(), cluster.get_view());
     cluster.get_process(2).executor.fault =
         Some(ExecutionFault { amount, salt: 1, affects_plain_path: true });
     cluster.submit_transfer();
+    cluster.wait_until(20 * SECOND, |cluster| cluster.get_view() > view + 6);
+    assert_eq!(cluster.get_height(), height);
+    cluster.start_node(0);
     cluster.wait_until(3 * SECOND, |cluster| cluster.get_height() > height + 2);
-    assert!(!cluster.latencies_us.contains_key(&amount));
+    assert!(cluster.latencies_us.contains_key(&amount));
+}
+
+/// The leader of the next view signs a rival, and one faulty verifier reports it as the tip of the highest view.
+#[test]
+fn rival_of_a_minority_displaces_no_block_that_a_blocking_set_signed() {
+    let (mut cluster, block) = propose_rival_in_next_view(VERIFIER_COUNT - 1..VERIFIER_COUNT);
+    require_carry_over(&mut cluster, block, 3 * SECOND);
+}
+
+/// Known issue: verifiers do not check that a leader has carried over the reported blocks.
+#[test]
+#[should_panic(expected = "the signed block was replaced")]
+fn faulty_successor_displaces_no_block_that_a_blocking_set_signed() {
+    let (mut cluster, block) = propose_rival_in_next_view(0..VERIFIER_COUNT);
+    require_carry_over(&mut cluster, block, 3 * SECOND);
+}
+
+/// Three verifiers sign the returned block. The next leader sends `recipients` a rival, and dies too.
+fn propose_rival_in_next_view(recipients: Range<NodeIndex>) -> (Cluster, (usize, Hash)) {
+    let mut cluster = Cluster::start_default(VERIFIER_COUNT.into());
+    let (liar, view) = (cluster.get_sequencer(1), cluster.get_view() + 1);
+    let block = kill_during_block(&mut cluster, LastMessage::Proposal, 3);
+    cluster.filter = Box::new(move |from, to, message| match message {
+        Message::Proposal { .. } => from != liar,
+        Message::Vote { .. } | Message::Block(_) => to != liar,
+        _ => true,
+    });
+    cluster
+        .wait_until(SECOND, |cluster| (0..VERIFIER_COUNT).all(|node| cluster.get_status(node).view == view));
+    let parent = cluster.final_headers[block.0 - 1];
+    let body = BlockBody::from_envelopes(&[]).unwrap();
+    let executor = &mut cluster.get_process(VERIFIER_COUNT - 1).executor;
+    let rival = Arc::new(executor.compute_block(&parent, parent.timestamp_us + 1, body, true).0);
+    let proposal = sign_proposal(&cluster, view, rival.get_height(), rival.get_hash());
+    for verifier in recipients {
+        let message = Message::Proposal { proposal, block: Some(rival.clone()) };
+        cluster.apply_input(verifier, Input::Message { from: liar, message });
+    }
+    cluster.run_for(10 * MS);
+    cluster.kill_node(liar);
+    (cluster, block)
 }
 
 #[test]
