@@ -34,6 +34,7 @@ from harness.cluster import wait_until
 
 # In the cluster directory. It has the time of the kill, and each request and its result by idempotency key.
 RECORD_NAME = "record.json"
+BACKUP_NAME = "backup"
 ISSUER, PAYER, PAYEE = "1", "254700000001", "254700000002"
 LAST_EPOCH = 3
 HOLD_AMOUNT, CAPTURED_AMOUNT = 100, 40
@@ -93,11 +94,12 @@ def write_archive(cluster, name):
             restart_nodes(cluster, snapshot_interval_entries=10**6)
         cluster.run_command("cluster", "set-stake", f"verifier-{epoch % 2}", epoch + 2)
     write_holds(cluster, record, LAST_EPOCH)
+    cluster.run_command("backup", "verifier-0", "--output", cluster.directory / BACKUP_NAME)
     kill_under_load(cluster, record)
     (cluster.directory / RECORD_NAME).write_text(json.dumps(record))
     with tarfile.open(RELEASE_DIRECTORY / f"{name}-killed.tar.xz", "x:xz") as archive:
         for path in sorted(
-            path for pattern in [*STORED_PATTERNS, RECORD_NAME] for path in cluster.directory.glob(pattern)
+            path for pattern in [*STORED_PATTERNS, RECORD_NAME, BACKUP_NAME] for path in cluster.directory.glob(pattern)
         ):
             archive.add(path, path.relative_to(cluster.directory))
 

@@ -1,13 +1,15 @@
-"""The upgrade of a cluster of commit 4fc387a that was killed under load. stored_epochs.py wrote it."""
+"""The upgrade of clusters of earlier releases that were killed under load. stored_epochs.py wrote them."""
 
 import json
 import math
+import shutil
 import time
 
+import pytest
 from environment import require_library
 from local_cluster import LocalCluster
 from operation_requests import read_account, submit_for_codes, submit_operations
-from stored_epochs import CAPTURED_AMOUNT, HOLD_AMOUNT, LAST_EPOCH, PAYEE, PAYER, RECORD_NAME
+from stored_epochs import BACKUP_NAME, CAPTURED_AMOUNT, HOLD_AMOUNT, LAST_EPOCH, PAYEE, PAYER, RECORD_NAME
 from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 
 PAYER_BALANCE = 5000
@@ -48,9 +50,10 @@ def check_new_payment(cluster):
     assert read_account(cluster, PAYER, "balance") == ("0",)
 
 
-def test_holds_keys_and_epochs_survive_a_kill_and_an_upgrade(tmp_path, monkeypatch):
+@pytest.mark.parametrize("commit", ["4fc387a", "cf09303"])
+def test_holds_keys_and_epochs_survive_a_kill_and_an_upgrade(tmp_path, monkeypatch, commit):
     with LocalCluster(tmp_path) as cluster:
-        unpack_release(cluster, RELEASE_DIRECTORY / "4fc387a-killed.tar.xz")
+        unpack_release(cluster, RELEASE_DIRECTORY / f"{commit}-killed.tar.xz")
         record = json.loads((cluster.directory / RECORD_NAME).read_text())
         # The clock continues from the kill, because the holds and keys have expired by the real one.
         monkeypatch.setenv("LD_PRELOAD", require_library("faketime/libfaketime.so.1", "libfaketime"))
@@ -76,3 +79,15 @@ def test_holds_keys_and_epochs_survive_a_kill_and_an_upgrade(tmp_path, monkeypat
         for name in NODE_NAMES:
             output = cluster.read_output(name)
             assert "disk=Intact" in output and "ERROR" not in output and "cannot recover" not in output, output
+
+
+def test_backup_with_epochs_restores_a_node(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        unpack_release(cluster, RELEASE_DIRECTORY / "cf09303-killed.tar.xz")
+        backup = cluster.run_json("audit", "--replay", "--min-height=0", "--archive", cluster.directory / BACKUP_NAME)
+        assert backup["valid"] and backup["replayed"]
+        shutil.rmtree(cluster.get_data_directory("observer-0"))
+        cluster.run_command("restore", "observer-0", "--input", cluster.directory / BACKUP_NAME)
+        assert audit_disks(cluster)[NODE_NAMES.index("observer-0")] == backup["end_position"] > 0
+        cluster.start_nodes()
+        cluster.run_command("compare")
