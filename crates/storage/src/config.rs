@@ -1,6 +1,6 @@
 //! Settings of a store. None of them changes the format, so each may differ between starts.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct StorageConfig {
     pub snapshot_count: usize,
     /// `None` keeps the whole log.
     pub retention: Option<RetentionConfig>,
+    /// A file outside the data directory that records the journal's end, and so exposes an older copy of the directory.
+    pub watermark_path: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -50,11 +52,17 @@ impl Default for StorageConfig {
             scrub_interval: Duration::from_secs(60),
             snapshot_count: 2,
             retention: None,
+            watermark_path: None,
         }
     }
 }
 
 impl StorageConfig {
+    /// Every writer of a node's journal must use the same `node_directory`.
+    pub fn with_watermark_in(self, node_directory: &Path) -> Self {
+        Self { watermark_path: Some(node_directory.join("journal.watermark")), ..self }
+    }
+
     /// Returns deterministic settings under which a few dozen small blocks roll, seal and merge files.
     #[cfg(feature = "fault-injection")]
     pub fn new_small(seed: u64) -> Self {
