@@ -1,8 +1,9 @@
 //! Finds a certified block below a height that no peer provides, from which the backfill can continue.
 //!
 //! A backfill checks each block against the hash in its child. Below a lost block only a certificate can do that.
-//! Retired keys can certify anything, so a block of an ended epoch must be its boundary, or be served by a blocking
-//! set of the latest committee.
+//! A replaced log has certificates too, and retired keys can certify anything. So the block must be a known boundary,
+//! or be served by a blocking set of the latest committee. Below an accepted loss, a certificate of the latest epoch
+//! suffices.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -23,16 +24,20 @@ struct Anchor {
 }
 
 impl Anchor {
-    fn is_trusted(&self, epochs: &EpochChain) -> bool {
+    fn is_trusted(&self, epochs: &EpochChain, is_loss_accepted: bool) -> bool {
         let committee = epochs.get_latest();
         let stake = self.confirming_peers.iter().flatten().map(|peer| committee.get_stake(*peer)).sum();
-        epochs.check_anchor(&self.header).is_ok() || committee.is_blocking(stake)
+        let is_epoch_ended = epochs.get_proof(self.header.epoch).is_some();
+        committee.is_blocking(stake)
+            || ((is_epoch_ended || is_loss_accepted) && epochs.check_anchor(&self.header).is_ok())
     }
 }
 
 pub(crate) struct AnchorSearch {
     heights: RangeInclusive<u64>,
     holders: Vec<NodeIndex>,
+    /// Whether the operator has accepted the loss of the block above `heights`.
+    is_loss_accepted: bool,
     awaited_peers: BTreeSet<NodeIndex>,
     deadline_us: u64,
     /// By height and hash: the known boundaries, and at most one from each peer. All are kept, because a faulty
@@ -45,12 +50,14 @@ impl AnchorSearch {
         epochs: &EpochChain,
         heights: RangeInclusive<u64>,
         holders: Vec<NodeIndex>,
+        is_loss_accepted: bool,
         requests: &mut Requests,
     ) -> Self {
         let request = SyncRequest::Anchor { max_height: *heights.end() };
         let mut search = Self {
             heights,
             holders,
+            is_loss_accepted,
             awaited_peers: BTreeSet::new(),
             deadline_us: 0,
             anchors: BTreeMap::new(),
@@ -105,13 +112,14 @@ impl AnchorSearch {
         }
     }
 
-    /// Returns whether the highest anchor is trusted, or none is left. An anchor that depends on retired keys gets
+    /// Returns whether the highest anchor is trusted, or none is left. An untrusted anchor gets
     /// one round of requests for its block, and is discarded unless that confirms it.
     pub fn poll_completion(&mut self, epochs: &EpochChain, requests: &mut Requests) -> bool {
         if !self.awaited_peers.is_empty() && requests.get_now_us() < self.deadline_us {
             return false;
         }
-        while let Some(mut entry) = self.anchors.last_entry().filter(|entry| !entry.get().is_trusted(epochs))
+        while let Some(mut entry) =
+            self.anchors.last_entry().filter(|entry| !entry.get().is_trusted(epochs, self.is_loss_accepted))
         {
             if entry.get_mut().confirming_peers.replace(BTreeSet::new()).is_none() {
                 let height = entry.key().0;

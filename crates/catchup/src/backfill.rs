@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use attestlog_types::Budget;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::holdings::{has_overlap, subtract_ranges};
 use attestlog_types::wire::CatchUpProgress;
 use attestlog_types::{Certificate, Committee, NodeIndex};
 
@@ -128,7 +129,9 @@ impl Backfill {
         requests: &mut Requests,
     ) -> Result<(), CatchUpError> {
         let (reader, now_us) = (resources.replica.chain.get_reader(), requests.get_now_us());
-        let gaps = reader.list_missing_ranges();
+        // The unconfirmed blocks are stored, and need only the link that the block above them provides.
+        let unconfirmed_heights = reader.get_unconfirmed_block().map(|(height, _)| 1..=height);
+        let gaps = subtract_ranges(reader.list_missing_ranges(), unconfirmed_heights);
         self.failures.retain(|height, failure| {
             let gap = gaps.iter().find(|gap| gap.end() == height);
             gap.inspect(|gap| failure.first_height = *gap.start()).is_some()
@@ -287,7 +290,10 @@ impl Backfill {
         let holders = guard.list_holders(&lower_heights);
         if matches!(error, CatchUpError::BlockUnavailable { .. }) && !holders.is_empty() {
             let epochs = &resources.replica.get_membership().epochs;
-            self.anchor_search = Some(AnchorSearch::start(epochs, lower_heights, holders, requests));
+            let accepted_losses = resources.replica.chain.get_reader().read_holdings().accepted_losses;
+            let is_loss_accepted = has_overlap(&accepted_losses, &(last_height..=last_height));
+            self.anchor_search =
+                Some(AnchorSearch::start(epochs, lower_heights, holders, is_loss_accepted, requests));
         }
     }
 }

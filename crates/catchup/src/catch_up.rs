@@ -1,5 +1,7 @@
 //! The downloading side of one node: a state sync when the core asks for one, and otherwise backfill.
 
+mod confirmation;
+
 use std::sync::Arc;
 
 use attestlog_consensus::{Input, StateSyncReason};
@@ -10,6 +12,7 @@ use attestlog_types::NodeIndex;
 use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
 
+pub(crate) use self::confirmation::BlockConfirmer;
 use crate::backfill::Backfill;
 use crate::coverage::RangeAtRisk;
 use crate::history_guard::HistoryGuard;
@@ -60,6 +63,8 @@ pub enum Output {
     Checkpoint(Record),
     /// The driver passes `Input::HistoryChecked` to the core.
     HistoryChecked,
+    /// The driver passes `Input::ForkDetected` to the core. No download follows.
+    ForkDetected { height: u64 },
 }
 
 /// Why an attempt failed. Each is followed by another attempt.
@@ -92,6 +97,8 @@ pub struct CatchUp {
     backfill: Backfill,
     next_backfill_delay_us: u64,
     guard: HistoryGuard,
+    confirmer: BlockConfirmer,
+    is_fork_reported: bool,
 }
 
 impl CatchUp {
@@ -111,6 +118,8 @@ impl CatchUp {
             repair_delay_us: 0,
             backfill: Backfill::new(config.backfill_bytes_per_second),
             next_backfill_delay_us: 0,
+            confirmer: BlockConfirmer::default(),
+            is_fork_reported: false,
         }
     }
 
@@ -157,6 +166,9 @@ impl CatchUp {
             }
             return;
         }
+        if let SyncRequest::BlockHash { height } = request {
+            return self.confirmer.handle_reply(from, height, reply);
+        }
         if !self.requests.accept_reply(from, request, &reply) {
             return;
         }
@@ -178,12 +190,25 @@ impl CatchUp {
     pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
         self.requests.set_time(now_us);
         self.requests.set_committee(self.resources.replica.get_committee());
+        self.confirmer.run_step(&self.resources, self.state_sync.is_some(), &self.requests, outputs);
+        if let Some(height) = self.resources.replica.chain.get_reader().get_fork_height() {
+            if !std::mem::replace(&mut self.is_fork_reported, true) {
+                self.backfill.pause_until(u64::MAX);
+                self.requests.cancel_requests();
+                self.guard.reset_assessment();
+                outputs.push(Output::ForkDetected { height });
+            }
+            self.state_sync = None;
+            return now_us + IDLE_STEP_INTERVAL_US;
+        }
         self.requests.expire_requests();
         let is_needed = |request| self.state_sync.as_ref().is_none_or(|it| it.is_request_needed(request));
         self.requests.resend_overdue_request(is_needed);
         let next_round_us = self.guard.request_statements(self.requests.get_peers(), now_us, outputs);
         let is_runnable = match &mut self.state_sync {
-            Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),
+            Some(state_sync) => {
+                state_sync.run_step(&self.resources, &self.confirmer, &mut self.requests, outputs)
+            }
             None => {
                 let is_unavailable = |height| self.backfill.is_unavailable(height);
                 self.guard.assess_history(&self.resources.replica, is_unavailable, now_us, outputs);
@@ -191,7 +216,7 @@ impl CatchUp {
             }
         };
         outputs.extend(self.requests.take_outputs());
-        if is_runnable {
+        if is_runnable || self.resources.replica.chain.get_reader().get_fork_height().is_some() {
             now_us
         } else if self.state_sync.is_some() || self.backfill.is_active() {
             now_us + ACTIVE_STEP_INTERVAL_US

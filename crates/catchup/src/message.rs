@@ -1,7 +1,7 @@
-//! The messages of state sync and backfill. No data in a reply is used without a certificate or a hash.
+//! The messages of state sync and backfill. No data in a reply is used without a certificate, a hash or a blocking set.
 
 use attestlog_types::state::StateManifest;
-use attestlog_types::{Certificate, DecodeError, Header};
+use attestlog_types::{Certificate, DecodeError, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -38,13 +38,19 @@ pub enum SyncRequest {
     Holdings {
         nonce: [u8; 32],
     },
+    /// The hash of the peer's final block at `height`. Earlier releases drop this request.
+    BlockHash {
+        height: u64,
+    },
 }
 
 impl SyncRequest {
     pub fn get_priority(&self) -> Priority {
         match self {
             // A state can be pinned for only about a second after it is final.
-            Self::Head | Self::Manifest { .. } | Self::Holdings { .. } => Priority::Urgent,
+            Self::Head | Self::Manifest { .. } | Self::Holdings { .. } | Self::BlockHash { .. } => {
+                Priority::Urgent
+            }
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
             Self::Chunk { .. } | Self::Blocks { .. } | Self::Anchor { .. } => Priority::Normal,
         }
@@ -68,6 +74,7 @@ pub enum SyncReply {
     Holdings(Box<HoldingStatement>),
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
+    BlockHash(Hash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

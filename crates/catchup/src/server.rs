@@ -15,6 +15,11 @@ const CERTIFICATE_INTERVAL_BLOCKS: u64 = 64;
 
 /// `now_us` is monotonic.
 pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest, now_us: u64) -> SyncReply {
+    // The blocks of a node that has seen a fork may be those of a replaced log, whose heights say nothing.
+    let is_forked = replica.chain.get_reader().get_fork_height().is_some();
+    if is_forked && !matches!(request, SyncRequest::Holdings { .. }) {
+        return SyncReply::Unavailable;
+    }
     let query = match *request {
         SyncRequest::Head => Query::Finality(BlockSelector::Latest),
         SyncRequest::Manifest { height } => Query::StateManifest { height: Some(height) },
@@ -24,6 +29,11 @@ pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest,
         }
         SyncRequest::Anchor { max_height } => {
             return find_anchor(replica, max_height).unwrap_or(SyncReply::Unavailable);
+        }
+        SyncRequest::BlockHash { height } => {
+            let header = replica.chain.get_reader().read_header(height).ok();
+            let header = header.filter(|_| height <= replica.chain.get_head().height);
+            return header.map_or(SyncReply::Unavailable, |it| SyncReply::BlockHash(it.compute_hash()));
         }
         SyncRequest::Holdings { nonce } => {
             let holdings = replica.chain.get_reader().read_holdings();

@@ -12,7 +12,7 @@ use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
 
 use crate::assembly::{StateAssembly, StateMemory};
-use crate::catch_up::{CatchUpError, Resources};
+use crate::catch_up::{BlockConfirmer, CatchUpError, Resources};
 use crate::progress::ProgressMeter;
 use crate::requests::Requests;
 use crate::target::{SearchStatus, TargetSearch};
@@ -144,12 +144,19 @@ impl StateSync {
     pub fn run_step(
         &mut self,
         resources: &Resources,
+        confirmer: &BlockConfirmer,
         requests: &mut Requests,
         outputs: &mut Vec<Output>,
     ) -> bool {
         let status = match self.poll_phase(resources, requests) {
+            Ok(StepStatus::Complete)
+                if matches!(&self.phase, Phase::Window(window) if window.leaves_gap(resources))
+                    && confirmer.is_pending(resources) =>
+            {
+                Ok(StepStatus::Waiting)
+            }
             Ok(StepStatus::Complete) => {
-                self.begin_next_phase(resources, requests, outputs).map(|()| StepStatus::Runnable)
+                self.begin_next_phase(resources, confirmer, requests, outputs).map(|()| StepStatus::Runnable)
             }
             status => status,
         };
@@ -208,6 +215,7 @@ impl StateSync {
     fn begin_next_phase(
         &mut self,
         resources: &Resources,
+        confirmer: &BlockConfirmer,
         requests: &mut Requests,
         outputs: &mut Vec<Output>,
     ) -> Result<(), CatchUpError> {
@@ -215,11 +223,15 @@ impl StateSync {
         self.phase = match std::mem::replace(&mut self.phase, Phase::INITIAL) {
             Phase::State { assembly, .. } => {
                 let (target, ledger) = assembly.finish_state(&resources.ledger_config)?;
+                resources.maintenance.check_sync_target(&target.header)?;
                 tracing::info!(height = target.header.height, "stored the state; downloading the id window");
                 Phase::Window(WindowDownload::new(target, ledger, requests.get_now_us()))
             }
             Phase::Window(window) => {
                 let (header, certificate) = (window.target.header, window.target.certificate.clone());
+                resources
+                    .maintenance
+                    .hide_unlinked_blocks(&header, confirmer.get_confirmed_hash(resources))?;
                 outputs
                     .push(Output::Checkpoint(Record::Checkpoint { header: Box::new(header), certificate }));
                 Phase::Checkpoint(window)

@@ -1,6 +1,7 @@
 //! What the readers and submitters of one process share.
 
 mod epochs;
+mod replaced_epoch;
 
 use std::cmp;
 use std::collections::{BTreeMap, HashMap};
@@ -46,6 +47,8 @@ pub(crate) struct Cluster {
     latest_finality: watch::Sender<Option<Arc<FinalityProof>>>,
     /// Set for good once two valid proofs conflict.
     log_change: OnceLock<LogChange>,
+    /// Held by the task of `start_epoch_check`.
+    epoch_check_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Cluster {
@@ -70,6 +73,7 @@ impl Cluster {
             floor_height: AtomicU64::new(0),
             latest_finality: watch::Sender::new(None),
             log_change: OnceLock::new(),
+            epoch_check_lock: Arc::default(),
         }
     }
 
@@ -116,7 +120,10 @@ impl Cluster {
                     self.search_epochs(vec![address.clone()]).await;
                     match self.find_node_address(node) {
                         Ok((_, new_key)) if new_key != key => NodeError::Unreachable(error.to_string()),
-                        _ => NodeError::from_connect_error(&address, &error),
+                        _ => {
+                            self.start_epoch_check();
+                            NodeError::from_connect_error(&address, &error)
+                        }
                     }
                 }
                 Err(error) => NodeError::from_connect_error(&address, &error),
@@ -129,10 +136,18 @@ impl Cluster {
         Err(error)
     }
 
-    /// Verifies `proof` without trusting retired keys, and has no other effect than to cache the verdict.
-    pub fn check_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
+    /// Verifies `proof` without trusting retired keys, and does not raise the floor height.
+    pub fn check_finality(self: &Arc<Self>, proof: &mut FinalityProof) -> Result<(), VerifyError> {
         let epochs = self.get_epochs();
-        self.verifier.verify_proof(&epochs, proof, |header| epochs.check_certifying_keys(header))
+        let result =
+            self.verifier.verify_proof(&epochs, proof, |header| epochs.check_certifying_keys(header));
+        // A proof from before the boundary fails whenever it needs a link, and says nothing about a restore.
+        let is_recent =
+            proof.get_certified_header().timestamp_us > epochs.get_latest().get_base_header().timestamp_us;
+        if result.is_err() && is_recent {
+            self.start_epoch_check();
+        }
+        result
     }
 
     /// Like `check_finality`, for a certified header that a blocking set of the latest committee has confirmed.
@@ -142,7 +157,7 @@ impl Cluster {
 
     /// Verifies `proof` and raises the floor height to its certified header. Afterwards `proof` holds a valid
     /// certificate, which may be another than it arrived with.
-    pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), NodeError> {
+    pub fn verify_finality(self: &Arc<Self>, proof: &mut FinalityProof) -> Result<(), NodeError> {
         self.check_finality(proof)?;
         let header = *proof.get_certified_header();
         self.latest_finality.send_if_modified(|latest| {
@@ -167,8 +182,13 @@ impl Cluster {
             cmp::Ordering::Equal => other == known,
             order => other.timestamp_us.cmp(&known.timestamp_us) == order,
         };
-        let change = LogChange::Replaced { height: known.height };
-        if !is_consistent && self.log_change.set(change).is_ok() {
+        if !is_consistent {
+            self.record_log_change(LogChange::Replaced { height: known.height });
+        }
+    }
+
+    fn record_log_change(&self, change: LogChange) {
+        if self.log_change.set(change).is_ok() {
             tracing::error!("{change}; this process refuses reads and submissions until it is restarted");
         }
     }
@@ -176,7 +196,7 @@ impl Cluster {
     /// Checks a node's `reply` to `create_header_query(known)`. A restore closes every connection, so each new
     /// one is checked once, before its proofs can replace `known` as the latest header.
     pub fn check_header_reply(
-        &self,
+        self: &Arc<Self>,
         known: &Header,
         reply: Result<QueryReply, NodeError>,
     ) -> Result<(), NodeError> {

@@ -45,6 +45,10 @@ pub enum Input {
     MembershipChanged(Arc<Membership>),
     /// Answers `Action::CheckHistory`.
     HistoryChecked,
+    /// Catch-up found that the certified log has another block at `height` than this node's final one.
+    ForkDetected {
+        height: u64,
+    },
     /// A scrub or a read found that the state contradicts its Merkle tree.
     StateDamaged,
     /// Clean shutdown: end the current term and decline later ones. `CoreStatus::leading` turns false
@@ -216,7 +220,9 @@ impl fmt::Display for StallReason {
             ),
             Self::Fork { height } => write!(
                 formatter,
-                "finality certificates conflict at height {height}, so a third or more of the stake is faulty"
+                "finality certificates conflict at height {height}, so a third or more of the stake is faulty, or a \
+                 restore has replaced blocks; move the data directory of a node with replaced blocks aside, since it \
+                 may hold their only copy"
             ),
             Self::Retired { epoch } => {
                 write!(formatter, "epoch {epoch} has removed this node, so it can be stopped")

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use crate::FinalLog;
 use crate::error::Result;
 use crate::page::Posting;
-use crate::run::{PendingRun, Run};
+use crate::run::{PendingRun, Run, RunOrigin};
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryConfig {
@@ -45,11 +45,13 @@ impl Default for HistoryConfig {
 pub(crate) struct Buffer {
     pub heights: Range<u64>,
     pub postings: Vec<Posting>,
+    /// The hash of the highest block. `None` while `heights` is empty.
+    last_hash: Option<Hash>,
 }
 
 impl Buffer {
     fn new(height: u64) -> Self {
-        Self { heights: height..height, postings: Vec::new() }
+        Self { heights: height..height, postings: Vec::new(), last_hash: None }
     }
 
     fn is_full(&self, config: &HistoryConfig) -> bool {
@@ -81,7 +83,8 @@ pub struct HistoryIndex {
 }
 
 impl HistoryIndex {
-    /// Creates `directory` if necessary, and removes the files that an interrupted write or merge left there.
+    /// Creates `directory` if necessary. Removes the files that an interrupted write or merge left there, and the
+    /// runs whose last block is not in `log`.
     pub fn open(
         log: Arc<dyn FinalLog>,
         directory: &Path,
@@ -92,7 +95,11 @@ impl HistoryIndex {
         let mut candidates = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            match Run::open(&path, cluster_id)? {
+            let is_in_log = |run: &Run| {
+                log.read_header(run.heights.end - 1)
+                    .is_ok_and(|header| header.compute_hash() == run.origin.last_hash)
+            };
+            match Run::open(&path, cluster_id, log.get_generation())?.filter(is_in_log) {
                 Some(run) => candidates.push(run),
                 None if path.is_file() => fs::remove_file(path)?,
                 None => {}
@@ -118,13 +125,16 @@ impl HistoryIndex {
     pub fn index_blocks(&self) -> Result<bool> {
         self.extend_tail()?;
         let Some(heights) = self.find_newest_gap() else { return Ok(false) };
-        let mut buffer = Buffer::new(heights.end);
+        let (mut buffer, generation) = (Buffer::new(heights.end), self.log.get_generation());
         while buffer.heights.start > heights.start && !buffer.is_full(&self.config) {
             buffer.heights.start -= 1;
-            buffer.postings.extend(self.read_postings(buffer.heights.start)?);
+            let (hash, postings) = self.read_postings(buffer.heights.start)?;
+            buffer.last_hash.get_or_insert(hash);
+            buffer.postings.extend(postings);
         }
-        let run = self.write_run(buffer)?;
-        self.state.write().insert_run(run);
+        if let Some(run) = self.write_run(buffer, generation)? {
+            self.state.write().insert_run(run);
+        }
         Ok(true)
     }
 
@@ -146,13 +156,15 @@ impl HistoryIndex {
             return self.restart_tail(end_height);
         }
         for height in first_height..end_height {
-            let Ok(postings) = self.read_postings(height) else { return self.restart_tail(end_height) };
+            let Ok((hash, postings)) = self.read_postings(height) else {
+                return self.restart_tail(end_height);
+            };
             if self.state.read().tail.is_full(&self.config) {
                 self.restart_tail(height)?;
             }
             let tail = &mut self.state.write().tail;
             tail.postings.extend(postings);
-            tail.heights.end = height + 1;
+            (tail.heights.end, tail.last_hash) = (height + 1, Some(hash));
         }
         Ok(())
     }
@@ -160,7 +172,7 @@ impl HistoryIndex {
     /// Turns the tail into a run, and begins an empty tail at `height`.
     fn restart_tail(&self, height: u64) -> Result<()> {
         let tail = self.state.read().tail.clone();
-        let run = (!tail.heights.is_empty()).then(|| self.write_run(tail)).transpose()?;
+        let run = self.write_run(tail, self.log.get_generation())?;
         let mut state = self.state.write();
         state.tail = Buffer::new(height);
         if let Some(run) = run {
@@ -181,18 +193,29 @@ impl HistoryIndex {
             .find_map(|gap| held_ranges.iter().rev().find_map(|held| intersect_ranges(held, &gap)))
     }
 
-    fn read_postings(&self, height: u64) -> Result<Vec<Posting>> {
+    /// Also returns the block's hash.
+    fn read_postings(&self, height: u64) -> Result<(Hash, Vec<Posting>)> {
         let block = self.log.read_block(height)?;
         let mut accounts: Vec<u64> = block.iter_entries().flat_map(|entry| entry.iter_accounts()).collect();
         accounts.sort_unstable();
         accounts.dedup();
-        Ok(accounts.into_iter().map(|account| Posting { account, height }).collect())
+        Ok((block.get_hash(), accounts.into_iter().map(|account| Posting { account, height }).collect()))
     }
 
-    fn write_run(&self, mut buffer: Buffer) -> Result<Run> {
+    /// Returns `None` if `buffer` has no heights.
+    fn write_run(&self, mut buffer: Buffer, generation: u64) -> Result<Option<Run>> {
+        let Some(last_hash) = buffer.last_hash else { return Ok(None) };
+        let origin = RunOrigin { last_hash, generation };
         buffer.postings.sort_unstable();
-        PendingRun::write(&self.directory, self.cluster_id, buffer.heights, buffer.postings.into_iter())?
-            .commit()
+        PendingRun::write(
+            &self.directory,
+            self.cluster_id,
+            buffer.heights,
+            origin,
+            buffer.postings.into_iter(),
+        )?
+        .commit()
+        .map(Some)
     }
 }
 

@@ -33,6 +33,15 @@ pub trait FinalLog: Send + Sync {
 
     fn read_block(&self, height: u64) -> Result<Arc<Block>>;
 
+    fn read_header(&self, height: u64) -> Result<Header> {
+        Ok(*self.read_block(height)?.get_header())
+    }
+
+    /// Rises whenever the log replaces blocks that `read_block` could read.
+    fn get_generation(&self) -> u64 {
+        0
+    }
+
     /// Returns the first height whose timestamp is at least `time_us`, which is at most the head's.
     /// Fails if a gap in the log hides the answer.
     fn find_height_by_time(&self, time_us: u64) -> Result<u64>;

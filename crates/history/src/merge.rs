@@ -1,4 +1,4 @@
-//! Keeps the number of runs logarithmic, and removes those that are pruned or damaged.
+//! Keeps the number of runs logarithmic, and removes those that are pruned, damaged or of replaced blocks.
 
 use std::fs;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::error::Result;
 use crate::index::HistoryIndex;
 use crate::page::PAGE_BYTES;
-use crate::run::{PendingRun, Run};
+use crate::run::{PendingRun, Run, RunOrigin};
 
 const MERGE_WIDTH: usize = 8;
 /// A merge's output is at least this many times its largest input, which bounds how often a posting is rewritten.
@@ -19,13 +19,15 @@ impl HistoryIndex {
     pub fn maintain_runs(&self) -> Result<bool> {
         let pruned_height = self.log.get_pruned_height();
         let runs = self.state.read().runs.clone();
-        for run in runs.iter().filter(|run| run.is_damaged() || run.heights.end <= pruned_height + 1) {
+        let generation = self.log.get_generation();
+        let is_invalid = |run: &Run| run.is_damaged() || run.origin.generation != generation;
+        for run in runs.iter().filter(|run| is_invalid(run) || run.heights.end <= pruned_height + 1) {
             // The file goes first, because a rebuilt run may get the same name.
             remove_run_file(run)?;
             self.state.write().runs.retain(|other| !Arc::ptr_eq(other, run));
         }
         // A run that retention has reached is not merged, or it would never expire.
-        let is_mergeable = |run: &Run| run.heights.start > pruned_height && !run.is_damaged();
+        let is_mergeable = |run: &Run| run.heights.start > pruned_height && !is_invalid(run);
         let candidates =
             runs.windows(MERGE_WIDTH).filter(|inputs| inputs.iter().all(|run| is_mergeable(run)));
         let selected = candidates.filter_map(|inputs| Some((self.estimate_merge_pages(inputs)?, inputs)));
@@ -45,13 +47,14 @@ impl HistoryIndex {
 
     fn merge_runs(&self, inputs: &[Arc<Run>]) -> Result<()> {
         let heights = inputs[0].heights.start..inputs[inputs.len() - 1].heights.end;
+        let origin = RunOrigin { last_hash: inputs[inputs.len() - 1].origin.last_hash, ..inputs[0].origin };
         // An error sorts first, so it ends the merge at once.
         let postings = inputs
             .iter()
             .map(|run| run.iter_postings(0))
             .kmerge_by(|first, second| first.as_ref().ok() < second.as_ref().ok());
         let output = postings.process_results(|postings| {
-            PendingRun::write(&self.directory, self.cluster_id, heights.clone(), postings)
+            PendingRun::write(&self.directory, self.cluster_id, heights.clone(), origin, postings)
         })??;
         let output = output.commit()?;
 

@@ -104,11 +104,11 @@ impl HistoryIndex {
 
     /// Divides all of `heights` among the sources, in ascending order.
     fn list_sources(&self, account: u64, heights: Range<u64>) -> Vec<(Range<u64>, Source)> {
-        let state = self.state.read();
-        let runs = state
-            .runs
-            .iter()
-            .filter_map(|run| Some((intersect_ranges(&run.heights, &heights)?, Source::Run(run.clone()))));
+        let (generation, state) = (self.log.get_generation(), self.state.read());
+        let runs =
+            state.runs.iter().filter(|run| run.origin.generation == generation).filter_map(|run| {
+                Some((intersect_ranges(&run.heights, &heights)?, Source::Run(run.clone())))
+            });
         let tail = intersect_ranges(&state.tail.heights, &heights).map(|range| {
             let postings = state.tail.postings.iter().filter(|posting| posting.account == account);
             let heights =

@@ -1,4 +1,4 @@
-//! An immutable file with the sorted postings of a range of heights, named `FIRST-END-PAGES.run`.
+//! An immutable file with the sorted postings of a range of heights, named `FIRST-END-PAGES-HASH.run`.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -20,8 +20,17 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A merge syncs this often, so that one large writeback does not delay the journal's syncs.
 const SYNC_INTERVAL_PAGES: u64 = 1024;
 
+/// Identifies the blocks that a run indexes. Heights do not, because a restore can replace blocks.
+#[derive(Clone, Copy)]
+pub struct RunOrigin {
+    pub last_hash: Hash,
+    /// `FinalLog::get_generation` before the blocks were read.
+    pub generation: u64,
+}
+
 pub struct Run {
     pub heights: Range<u64>,
+    pub origin: RunOrigin,
     pub page_count: u64,
     pub path: PathBuf,
     cluster_id: Hash,
@@ -50,6 +59,7 @@ impl PendingRun {
         directory: &Path,
         cluster_id: Hash,
         heights: Range<u64>,
+        origin: RunOrigin,
         mut postings: impl Iterator<Item = Posting>,
     ) -> Result<Self> {
         let file = NamedTempFile::new_in(directory)?;
@@ -66,8 +76,10 @@ impl PendingRun {
         }
         let run_file = writer.into_inner().map_err(|error| error.into_error())?;
         run_file.sync_data()?;
-        let path = directory.join(format!("{:012}-{:012}-{page_count}.run", heights.start, heights.end));
-        let run = Run { heights, page_count, path, cluster_id, file: run_file, is_damaged: false.into() };
+        let path = directory
+            .join(format!("{:012}-{:012}-{page_count}-{}.run", heights.start, heights.end, origin.last_hash));
+        let run =
+            Run { heights, origin, page_count, path, cluster_id, file: run_file, is_damaged: false.into() };
         Ok(Self { run, file })
     }
 
@@ -80,16 +92,25 @@ impl PendingRun {
 
 impl Run {
     /// Returns `None` if `path` is not a complete run.
-    pub fn open(path: &Path, cluster_id: Hash) -> Result<Option<Self>> {
+    pub fn open(path: &Path, cluster_id: Hash, generation: u64) -> Result<Option<Self>> {
         let parse_name = || {
             let fields = path.file_name()?.to_str()?.strip_suffix(".run")?.split('-');
-            let (first, end, page_count) = fields.map(|field| field.parse::<u64>().ok()).collect_tuple()?;
-            Some((first?..end?, page_count?))
+            let (first, end, page_count, hash) = fields.collect_tuple()?;
+            let [first, end, page_count] = [first, end, page_count].map(|field| field.parse::<u64>().ok());
+            Some((first?..end?, page_count?, RunOrigin { last_hash: hash.parse().ok()?, generation }))
         };
-        let Some((heights, page_count)) = parse_name() else { return Ok(None) };
+        let Some((heights, page_count, origin)) = parse_name() else { return Ok(None) };
         let file = File::open(path)?;
         let is_complete = Some(file.metadata()?.len()) == page_count.checked_mul(PAGE_BYTES as u64);
-        let run = Self { heights, page_count, path: path.into(), cluster_id, file, is_damaged: false.into() };
+        let run = Self {
+            heights,
+            origin,
+            page_count,
+            path: path.into(),
+            cluster_id,
+            file,
+            is_damaged: false.into(),
+        };
         Ok((is_complete && !run.heights.is_empty()).then_some(run))
     }
 

@@ -43,8 +43,8 @@ struct MemoryLog {
 }
 
 impl MemoryLog {
-    fn generate() -> Self {
-        let (cluster, mut random) = (TestCluster::new(&[1], 1, 1), SmallRng::seed_from_u64(1));
+    fn generate(seed: u64) -> Self {
+        let (cluster, mut random) = (TestCluster::new(&[1], 1, 1), SmallRng::seed_from_u64(seed));
         let mut blocks: Vec<Arc<Block>> = Vec::new();
         for height in 1..=BLOCK_COUNT {
             let transfer_count = if random.random_ratio(1, 4) { 0 } else { random.random_range(1..40) };
@@ -108,7 +108,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (log, directory) = (Arc::new(MemoryLog::generate()), TempDir::new().unwrap());
+        let (log, directory) = (Arc::new(MemoryLog::generate(1)), TempDir::new().unwrap());
         let index = HistoryIndex::open(log.clone(), directory.path(), Hash::ZERO, CONFIG).unwrap();
         Self { log, directory, index }
     }
@@ -193,6 +193,22 @@ fn history_is_complete_or_fails_at_every_step() {
         assert!(success_count > 20, "seed {seed}: {success_count} successful reads");
         fixture.index_all_blocks();
         assert_eq!(fixture.index.count_unindexed_blocks(), 0);
+        fixture.check_accounts(ALL_TIMES).unwrap();
+    }
+}
+
+#[test]
+fn runs_of_a_replaced_log_are_rebuilt() {
+    for restored_height in [20, BLOCK_COUNT] {
+        let mut fixture = Fixture::new();
+        fixture.publish_until(300);
+        fixture.index_all_blocks();
+        fixture.merge_all_runs();
+        fixture.log = Arc::new(MemoryLog::generate(2));
+        fixture.publish_until(restored_height);
+        fixture.reopen_index();
+        fixture.publish_until(BLOCK_COUNT);
+        fixture.index_all_blocks();
         fixture.check_accounts(ALL_TIMES).unwrap();
     }
 }

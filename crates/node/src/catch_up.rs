@@ -62,6 +62,9 @@ impl CatchUpThread {
                 send_frame(&self.network, [to], &PeerFrame::Sync(SyncMessage::Request(request)));
             }
             Output::HistoryChecked => shared.send_event(Event::Input(Input::HistoryChecked)),
+            Output::ForkDetected { height } => {
+                shared.send_event(Event::Input(Input::ForkDetected { height }))
+            }
             Output::Checkpoint(record) => {
                 self.runtime.block_on(self.journal.sync_records(vec![record]))?;
                 if let Some(input) = self.catch_up.finish_state_sync(shared.get_monotonic_us()) {

@@ -110,6 +110,14 @@ impl FinalLog for PublishedLog {
         self.0.chain.read_block(height).map_err(convert_error)
     }
 
+    fn read_header(&self, height: u64) -> Result<Header> {
+        self.0.chain.read_header(height).map_err(convert_error)
+    }
+
+    fn get_generation(&self) -> u64 {
+        self.0.chain.get_reader().get_replaced_segment_count()
+    }
+
     fn find_height_by_time(&self, time_us: u64) -> Result<u64> {
         if time_us <= self.0.genesis.timestamp_us {
             return Ok(1);

@@ -62,8 +62,8 @@ impl Recent {
 pub struct FinalChain {
     reader: LogReader,
     recent: RwLock<Recent>,
-    /// By height.
-    receipt_indexes: Mutex<Cache<u64, Arc<ReceiptIndex>>>,
+    /// By `LogReader::get_replaced_segment_count` and height.
+    receipt_indexes: Mutex<Cache<(u64, u64), Arc<ReceiptIndex>>>,
 }
 
 impl FinalChain {
@@ -135,7 +135,7 @@ impl FinalChain {
         Ok(recent.find_block(height).cloned())
     }
 
-    pub(crate) fn read_header(&self, height: u64) -> Result<Header, StorageError> {
+    pub fn read_header(&self, height: u64) -> Result<Header, StorageError> {
         self.find_recent_block(height)?
             .map_or_else(|| self.reader.read_header(height), |block| Ok(*block.get_header()))
     }
@@ -145,7 +145,8 @@ impl FinalChain {
     }
 
     pub(crate) fn read_receipt_index(&self, height: u64) -> Result<Arc<ReceiptIndex>, StorageError> {
-        if let Some(index) = self.receipt_indexes.lock().get(&height) {
+        let key = (self.reader.get_replaced_segment_count(), height);
+        if let Some(index) = self.receipt_indexes.lock().get(&key) {
             return Ok(index);
         }
         // The bytes may be a slice of a larger buffer, which the cache would retain uncounted.
@@ -157,7 +158,7 @@ impl FinalChain {
                 .map_err(|_| StorageError::NotHeld { height })?,
         };
         let (size_bytes, index) = (index.estimate_memory_bytes(), Arc::new(index));
-        self.receipt_indexes.lock().insert(height, index.clone(), size_bytes);
+        self.receipt_indexes.lock().insert(key, index.clone(), size_bytes);
         Ok(index)
     }
 

@@ -83,6 +83,9 @@ impl LogReader {
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
         };
+        if state.fork_height.is_some() {
+            (holdings.held_ranges, holdings.archived_ranges) = Default::default();
+        }
         drop(state);
         if let Some(height) = expiry_us.and_then(|expiry_us| self.find_expired_height(&ranges, expiry_us)) {
             holdings.expired_height = holdings.expired_height.max(height);

@@ -1,5 +1,7 @@
 //! The state that the writer, the readers and the maintenance share, and cached access to the files.
 
+mod unconfirmed;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -10,9 +12,10 @@ use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use self::unconfirmed::{UnconfirmedBlock, UnconfirmedList};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
-use crate::chain::{BlockSource, Chain};
+use crate::chain::{BlockSource, Chain, ChainEntry};
 use crate::epochs::read_epochs;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
@@ -59,6 +62,11 @@ pub(crate) struct LogState {
     pub damage: BTreeMap<u64, DamageMark>,
     /// Segments that wait to be rewritten without their damaged parts.
     pub damaged_segments: Vec<Segment>,
+    pub unconfirmed: UnconfirmedList,
+    /// Whether the file is known to equal `unconfirmed`.
+    pub is_unconfirmed_list_stored: bool,
+    pub fork_height: Option<u64>,
+    pub replaced_segment_count: u64,
 }
 
 pub(crate) struct Log {
@@ -76,7 +84,8 @@ pub(crate) struct Log {
     pub maintenance_problems: Mutex<BTreeMap<&'static str, String>>,
     /// Apart from `sealed_blocks`, so that a scan of the history cannot evict the newest blocks.
     recent_blocks: Mutex<Cache<Hash, Arc<Block>>>,
-    sealed_blocks: Mutex<Cache<u64, Arc<Block>>>,
+    /// By segment id and height.
+    sealed_blocks: Mutex<Cache<(u64, u64), Arc<Block>>>,
     open_segments: Mutex<Cache<u64, Arc<SegmentFile>>>,
     frame_headers: Mutex<Cache<FrameKey, Arc<FrameHeaders>>>,
     frame_blocks: Mutex<Cache<FrameKey, Arc<Vec<Bytes>>>>,
@@ -96,11 +105,30 @@ impl LogState {
             policy: HistoryPolicy::default(),
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
+            unconfirmed: UnconfirmedList::default(),
+            is_unconfirmed_list_stored: true,
+            fork_height: None,
+            replaced_segment_count: 0,
         }
     }
 
+    /// Whether the block at `height` is unconfirmed, if it is stored.
+    pub fn is_hidden(&self, height: u64) -> bool {
+        height <= self.catalog.get_hidden_height()
+    }
+
+    /// Returns the journal's held final blocks, from the first whose header satisfies the monotonic `predicate`.
+    pub fn iter_held_entries(
+        &self,
+        predicate: impl Fn(&Header) -> bool,
+    ) -> impl Iterator<Item = &ChainEntry> {
+        let entries =
+            self.chain.iter_final_from(move |header| !self.is_hidden(header.height) && predicate(header));
+        entries.filter(|entry| entry.source.is_some())
+    }
+
     pub fn holds_block(&self, height: u64) -> bool {
-        self.chain.find_final(height).is_some_and(|entry| entry.source.is_some())
+        self.chain.find_final(height).is_some_and(|entry| entry.source.is_some() && !self.is_hidden(height))
             || self.catalog.find_segment(height).is_some()
     }
 
@@ -110,7 +138,7 @@ impl LogState {
     }
 
     pub fn compute_ranges_up_to(&self, last_header: &Header) -> Vec<HeldRange> {
-        let entries = self.chain.iter_final_from(|_| true).filter(|entry| entry.source.is_some());
+        let entries = self.iter_held_entries(|_| true);
         let mut ranges = coalesce_ranges(entries.map(|entry| HeldRange::from_header(&entry.header)));
         ranges.extend(self.catalog.get_ranges());
         ranges.sort_unstable_by_key(|range| range.first_height);
@@ -208,7 +236,7 @@ impl Log {
         cache_bytes: usize,
     ) -> Self {
         let frame_count = (cache_bytes / CACHE_BYTES_PER_FRAME).max(MIN_CACHED_FRAME_COUNT);
-        Self {
+        let log = Self {
             epochs: RwLock::new(read_epochs(&directory, genesis.clone())),
             genesis,
             segment_directory: directory.join(SEGMENT_DIRECTORY),
@@ -223,7 +251,9 @@ impl Log {
             open_segments: Mutex::new(Cache::new(cache_bytes / 8, frame_count)),
             frame_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * frame_count)),
             frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3, frame_count)),
-        }
+        };
+        log.load_unconfirmed_list();
+        log
     }
 
     pub fn cache_recent_block(&self, block: &Arc<Block>) {
@@ -309,6 +339,17 @@ impl Log {
         ))
     }
 
+    pub fn read_segment_header(&self, segment: Segment, height: u64) -> Result<Header> {
+        let (_, frame) = self.read_frame_headers(segment, |range| range.last_height >= height)?;
+        Ok(frame.headers[frame.get_index(height)])
+    }
+
+    /// Returns the segment that holds `height` and its header there, whatever the journal holds.
+    pub fn read_sealed_header(&self, height: u64) -> Result<Option<(Segment, Header)>> {
+        let Some(segment) = self.state.read().catalog.find_segment(height) else { return Ok(None) };
+        self.try_segment(segment, || Ok((segment, self.read_segment_header(segment, height)?)))
+    }
+
     pub fn read_sealed_bytes(&self, segment: Segment, height: u64) -> Result<Bytes> {
         let (index, headers) = self.read_frame_headers(segment, |range| range.last_height >= height)?;
         let read = || {
@@ -324,7 +365,7 @@ impl Log {
     pub fn read_sealed_block(&self, segment: Segment, height: u64) -> Result<Arc<Block>> {
         let read =
             || self.open_segment(segment)?.decode_block(height, self.read_sealed_bytes(segment, height)?);
-        get_or_load(&self.sealed_blocks, height, read, estimate_block_bytes)
+        get_or_load(&self.sealed_blocks, (segment.id, height), read, estimate_block_bytes)
     }
 }
 

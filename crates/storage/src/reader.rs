@@ -214,6 +214,7 @@ impl LogReader {
             tasks.push(Box::new(move || self.verify_segments(heights.clone(), None)));
         }
         tasks.push(Box::new(|| verify_snapshots(&self.log)));
+        tasks.push(Box::new(|| self.verify_epoch_proofs()));
         tasks
     }
 
@@ -255,6 +256,16 @@ impl LogReader {
 
     /// Returns `None` if the journal does not hold the block.
     fn read_unsealed_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
+        let is_hidden = self.log.state.read().is_hidden(height);
+        if is_hidden { Ok(None) } else { self.read_final_journal_block(height) }
+    }
+
+    /// Like [`Self::read_block`], but also returns an unconfirmed block of the journal, which is sealed like any other.
+    pub fn read_block_to_seal(&self, height: u64) -> Result<Arc<Block>> {
+        self.read_final_journal_block(height)?.map_or_else(|| self.read_block(height), Ok)
+    }
+
+    fn read_final_journal_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
         let state = self.log.state.read();
         let found =
             state.chain.find_final(height).and_then(|entry| Some((entry.hash, entry.source.clone()?)));
@@ -290,6 +301,9 @@ impl LogReader {
             return Ok((*self.log.genesis.get_header(), None));
         }
         let state = self.log.state.read();
+        if state.is_hidden(height) {
+            return Err(state.explain_absence(height));
+        }
         let sealed = Some(state.chain.get_sealed()).filter(|entry| entry.header.height == height);
         if let Some(entry) = state.chain.find_final(height).or(sealed) {
             return Ok((entry.header, entry.certificate.clone()));
@@ -310,9 +324,8 @@ impl LogReader {
     fn find_first_header(&self, predicate: impl Fn(&HeldRange) -> bool + Copy) -> Result<Option<Header>> {
         loop {
             let state = self.log.state.read();
-            let entries =
-                state.chain.iter_final_from(move |header| predicate(&HeldRange::from_header(header)));
-            let unsealed = entries.filter(|entry| entry.source.is_some()).map(|entry| entry.header).next();
+            let entries = state.iter_held_entries(move |header| predicate(&HeldRange::from_header(header)));
+            let unsealed = entries.map(|entry| entry.header).next();
             let segment = state.catalog.get_segments_from(predicate).first().copied();
             drop(state);
             let is_earlier =
@@ -342,7 +355,7 @@ impl LogReader {
     fn plan_id_search(&self, window_us: &RangeInclusive<u64>) -> IdSearchPlan {
         let (start_us, end_us) = (*window_us.start(), *window_us.end());
         let state = self.log.state.read();
-        let entries = state.chain.iter_final_from(|header| header.timestamp_us >= start_us);
+        let entries = state.iter_held_entries(|header| header.timestamp_us >= start_us);
         let entries = entries.take_while(|entry| {
             entry.header.height <= state.restored_height && entry.header.timestamp_us <= end_us
         });
@@ -350,10 +363,7 @@ impl LogReader {
         let mut gaps = state.compute_gaps(&self.log.genesis).into_iter();
         let gap = gaps.find(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);
         IdSearchPlan {
-            unsealed_heights: entries
-                .filter(|entry| entry.source.is_some())
-                .map(|entry| entry.header.height)
-                .collect(),
+            unsealed_heights: entries.map(|entry| entry.header.height).collect(),
             segments: segments
                 .take_while(|segment| segment.range.first_timestamp_us <= end_us)
                 .copied()

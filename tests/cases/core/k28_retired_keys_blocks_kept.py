@@ -13,7 +13,6 @@ import signal
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from core_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 PORT_OFFSET = 40
 SETTINGS = "tuning.max_replay_entries = 20000\n"

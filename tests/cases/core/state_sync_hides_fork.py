@@ -11,7 +11,6 @@ import signal
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from core_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 RETURNING_NODE = "verifier-3"
 # The default of 2 million entries is reached after 80 s at 25,000 transfers/s, or 67 minutes of an idle log.
 SETTINGS = "" if IS_CONTROL else "tuning.max_replay_entries = 20000\n"
@@ -27,7 +26,9 @@ def restore_cluster(cluster, verifiers, backup_path):
         cluster.run_command("restore", name, "--input", backup_path, host=name)
     cluster.start_servers(*cluster.sequencers)
     for name in verifiers:
-        cluster.run_command("recover", name, "--accept-risk", "--last-view=40", host=name)
+        cluster.run_command(
+            "recover", name, "--accept-risk", "--last-view=40", "--without", ",".join(cluster.verifiers), host=name
+        )
     cluster.start_servers(*verifiers, "gateway")
     cluster.wait_for_ready(*verifiers, "gateway")
 

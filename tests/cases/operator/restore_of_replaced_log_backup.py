@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 RESTORED_NODES = ["verifier-3", "verifier-2"]
 MAX_ATTEMPT_COUNT = 10
 
@@ -29,7 +28,7 @@ def find_faults():
         )
         with Load(cluster):
             time.sleep(15)
-        # The node stops with a fork report if a replayed block arrives before its state sync starts.
+        # The first replayed block, which exposes the fork, races with the start of the state sync.
         for name in RESTORED_NODES:
             for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
                 cluster.stop_nodes([name])
@@ -51,6 +50,10 @@ def find_faults():
                 if cluster.get_status(name).get("ready"):
                     print(f"{name} is ready after restore number {attempt}")
                     break
+            else:
+                if "conflict" not in str(problem := cluster.get_status(name).get("problem")):
+                    return [f"{name} is neither ready nor reports a fork: {problem}"]
+                break
         time.sleep(8)
         print(cluster.describe_nodes())
         print("compare exited with", cluster.run_command("compare", check=False).returncode)

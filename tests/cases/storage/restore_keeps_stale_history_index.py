@@ -9,8 +9,6 @@ import shutil
 from case_support import IS_CONTROL, run_case, wait_until
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

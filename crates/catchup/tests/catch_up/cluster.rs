@@ -38,6 +38,7 @@ pub struct Cluster {
     pub sent_requests: Vec<(NodeIndex, SyncRequest)>,
     pub is_state_installed: bool,
     pub is_history_checked: bool,
+    pub fork_height: Option<u64>,
     sequencer_ledger: Ledger,
     replies: Vec<(NodeIndex, SyncRequest, SyncReply)>,
 }
@@ -67,6 +68,7 @@ impl Cluster {
             sent_requests: Vec::new(),
             is_state_installed: false,
             is_history_checked: false,
+            fork_height: None,
             replies: Vec::new(),
         };
         (0..shared_count).for_each(|_| cluster.produce_block());
@@ -133,7 +135,7 @@ impl Cluster {
 
     pub fn restart_catch_up(&mut self, config: CatchUpConfig) {
         self.catch_up = self.nodes[0].create_catch_up(config, LedgerConfig::default());
-        self.is_history_checked = false;
+        (self.is_history_checked, self.fork_height) = (false, None);
         self.replies.clear();
     }
 
@@ -204,6 +206,7 @@ impl Cluster {
                 self.replies.push((to, request, reply));
             }
             Output::HistoryChecked => self.is_history_checked = true,
+            Output::ForkDetected { height } => self.fork_height = Some(height),
             Output::Checkpoint(record) => {
                 let writer = &mut self.nodes[0].store.writer;
                 if writer.append(&[record]).and_then(|()| writer.sync()).is_ok() {

@@ -7,5 +7,6 @@ mod forgeries;
 mod history_gate;
 mod lookups;
 mod node;
+mod replaced_log;
 mod serving;
 mod state_sync;

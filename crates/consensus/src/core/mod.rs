@@ -181,6 +181,7 @@ impl Core {
             }
             Input::MembershipChanged(membership) => self.handle_membership(membership),
             Input::HistoryChecked => self.history_gate.handle_history_checked(&mut self.context),
+            Input::ForkDetected { height } => self.protocol.tree.record_fork(height),
             Input::EndTerm => self.sequencer.start_shutdown(),
         }
     }

@@ -63,6 +63,9 @@ impl NodeRuntime {
                     machine.send_frame(world, to, PeerFrame::Sync(SyncMessage::Request(request)));
                 }
                 Output::HistoryChecked => self.handle_input(machine, world, Input::HistoryChecked)?,
+                Output::ForkDetected { height } => {
+                    self.handle_input(machine, world, Input::ForkDetected { height })?
+                }
                 Output::Checkpoint(record) => {
                     let completion = Completion { sequence: None, has_checkpoint: true };
                     self.workers.journal.push_records(machine, world, vec![record], completion)?;

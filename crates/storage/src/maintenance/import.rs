@@ -1,5 +1,7 @@
 //! Fills gaps in the log with blocks from peers.
 
+mod confirmation;
+
 use std::collections::BTreeMap;
 
 use attestlog_types::{Certificate, EncodedBlock, SignatureBatch, VerifyError};
@@ -38,14 +40,18 @@ pub(super) fn verify_history(
     };
     let certificates = find_certificates(blocks, certificates);
     verify_links(reader, blocks, &certificates).map_err(|error| create_error(error.to_string()))?;
-    let is_anchored = certificates.last().is_some_and(Option::is_some)
-        || reader.read_header(last.get_header().height).is_ok_and(|header| header == *last.get_header())
-        || (reader.read_header(last.get_header().height.saturating_add(1)))
-            .is_ok_and(|child| child.parent_hash == last.get_header().compute_hash());
-    if !is_anchored {
-        return Err(create_error("the last block has no certificate and no child in the log".into()));
+    let (height, is_certified) = (last.get_header().height, certificates.last().is_some_and(Option::is_some));
+    let logged_hash = (reader.read_header(height).map(|header| header.compute_hash()))
+        .or_else(|_| reader.read_header(height.saturating_add(1)).map(|child| child.parent_hash));
+    match logged_hash {
+        Ok(hash) if hash == last.get_header().compute_hash() => Ok(()),
+        // A replaced log has valid certificates too.
+        Ok(hash) if height <= reader.get_final_height() => {
+            Err(create_error(format!("the final log has block {hash} at height {height}")))
+        }
+        _ if is_certified => Ok(()),
+        _ => Err(create_error("the last block has no certificate and no child in the log".into())),
     }
-    Ok(())
 }
 
 fn verify_links(
@@ -74,10 +80,27 @@ pub(super) fn store_history(
     certificates: &[Certificate],
     pool: Option<&ThreadPool>,
 ) -> Result<()> {
+    check_adjacent_blocks(context, blocks)?;
     let store = |(part, stem)| store_blocks(context, stem, sealing_range, part, certificates);
     let Some(pool) = pool else { return store((blocks, TEMPORARY_STEMS[0])) };
     let parts = blocks.par_chunks(blocks.len().div_ceil(TEMPORARY_STEMS.len()).max(1));
     pool.install(|| parts.zip(TEMPORARY_STEMS).try_for_each(store))
+}
+
+/// Compares the ends of `blocks`, and the unconfirmed blocks among their heights, with what is stored.
+fn check_adjacent_blocks(context: &Context, blocks: &[EncodedBlock]) -> Result<()> {
+    let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
+    context.set_aside_unlinked_child(last.get_header())?;
+    for header in blocks.iter().rev().map(EncodedBlock::get_header) {
+        if context.reader.get_unconfirmed_block().is_some_and(|(height, _)| height == header.height) {
+            context.apply_certified_hash(header.height, header.compute_hash())?;
+        }
+    }
+    let first = first.get_header();
+    first
+        .height
+        .checked_sub(1)
+        .map_or(Ok(()), |height| context.apply_certified_hash(height, first.parent_hash))
 }
 
 fn store_blocks(
@@ -92,7 +115,10 @@ fn store_blocks(
         for (block, certificate) in blocks.iter().zip(find_certificates(blocks, certificates)) {
             let height = block.get_header().height;
             let is_sealing = sealing_range.is_some_and(|range| range.get_heights().contains(&height));
-            if height > 0 && !is_sealing && !context.log.state.read().holds_block(height) {
+            let state = context.log.state.read();
+            let is_stored = state.is_hidden(height) || state.holds_block(height);
+            drop(state);
+            if !is_sealing && !is_stored {
                 writer.add_block(block.clone(), certificate.cloned())?;
             }
         }

@@ -70,11 +70,14 @@ impl Sealer {
         while byte_count < STEP_BYTES {
             let Some((entry, is_sealed)) = self.find_next_entry(context) else { return Ok(false) };
             let queued = context.log.seal_queue.lock().take_block(entry.header.height, entry.hash);
-            if is_sealed || entry.source.is_none() {
+            if entry.source.is_none()
+                || (is_sealed && context.check_sealed_block(entry.header.height, entry.hash)?)
+            {
                 self.writer.finish_segment()?;
             } else {
-                let read_block =
-                    || context.reader.read_block(entry.header.height).map(|block| block.as_ref().into());
+                let read_block = || {
+                    context.reader.read_block_to_seal(entry.header.height).map(|block| block.as_ref().into())
+                };
                 match queued.map_or_else(read_block, Ok) {
                     // The entry has lost its source now. A backfill will replace the block.
                     Err(error) if error.is_damage() => continue,
@@ -130,7 +133,10 @@ fn retire_journal(context: &mut Context, stored_height: u64) -> Result<()> {
 
     let sealed_height = manifest.sealed.as_ref().map_or(0, |sealed| sealed.header.height);
     let (first_sequence, durable_sequence) = context.journal_files.find_needed_sequences(sealed_height);
-    if manifest.sealed == context.manifest.sealed && first_sequence <= manifest.first_sequence {
+    if manifest.sealed == context.manifest.sealed
+        && first_sequence <= manifest.first_sequence
+        && durable_sequence == manifest.durable_sequence
+    {
         return Ok(());
     }
     context.write_manifest(Manifest { first_sequence, durable_sequence, ..manifest })?;

@@ -1,0 +1,155 @@
+//! Asks the verifiers whether a block of this node is in their logs, where no hash link shows it.
+//!
+//! A blocking set includes a correct verifier, so the hash that it states for a height is the certified one.
+
+use std::collections::BTreeMap;
+
+use attestlog_storage::StorageError;
+use attestlog_types::holdings::has_overlap;
+use attestlog_types::{Committee, Hash, Header, NodeIndex};
+
+use super::Resources;
+use crate::requests::{HEDGE_DELAY_US, Requests};
+use crate::{Output, SyncReply, SyncRequest};
+
+/// The interval between two rounds of requests doubles from `HEDGE_DELAY_US` up to this.
+const MAX_ROUND_INTERVAL_US: u64 = 8_000_000;
+const MAINTENANCE_INTERVAL_US: u64 = 1_000_000;
+const TASK: &str = "confirming older blocks";
+
+/// The verifiers' blocks at the height of one of this node's.
+struct BlockPoll {
+    height: u64,
+    hash: Hash,
+    /// `None` for a verifier that lacks the height.
+    answers: BTreeMap<NodeIndex, Option<Hash>>,
+    round_count: u32,
+    next_round_us: u64,
+}
+
+impl BlockPoll {
+    fn request_hashes(&mut self, requests: &Requests, outputs: &mut Vec<Output>) {
+        let now_us = requests.get_now_us();
+        if now_us < self.next_round_us {
+            return;
+        }
+        self.next_round_us = now_us + MAX_ROUND_INTERVAL_US.min(HEDGE_DELAY_US << self.round_count.min(16));
+        self.round_count += 1;
+        for to in requests.list_peers_by_role(true) {
+            if requests.is_suspended(to) {
+                self.answers.insert(to, None);
+            } else {
+                outputs.push(Output::Request { to, request: SyncRequest::BlockHash { height: self.height } });
+            }
+        }
+    }
+
+    /// Returns the hash that the most stake has stated, and that stake. A tie counts against this node's block.
+    fn find_leading_hash(&self, committee: &Committee) -> Option<(Hash, u64)> {
+        let mut stakes: BTreeMap<Hash, u64> = BTreeMap::new();
+        for (peer, hash) in self.answers.iter().filter_map(|(peer, hash)| Some((*peer, (*hash)?))) {
+            *stakes.entry(hash).or_default() += committee.get_stake(peer);
+        }
+        stakes.into_iter().max_by_key(|(hash, stake)| (*stake, *hash != self.hash))
+    }
+
+    fn find_certified_hash(&self, committee: &Committee) -> Option<Hash> {
+        self.find_leading_hash(committee).filter(|(_, stake)| committee.is_blocking(*stake)).map(|it| it.0)
+    }
+
+    /// Whether the first round is still open, and its missing answers could decide the poll.
+    fn is_pending(&self, committee: &Committee, node: NodeIndex) -> bool {
+        let silent =
+            committee.get_verifiers().filter(|peer| *peer != node && !self.answers.contains_key(peer));
+        let silent_stake: u64 = silent.map(|peer| committee.get_stake(peer)).sum();
+        let stake = self.find_leading_hash(committee).map_or(0, |(_, stake)| stake);
+        self.round_count <= 1 && !committee.is_blocking(stake) && committee.is_blocking(stake + silent_stake)
+    }
+}
+
+/// Polls for the final block during a state sync, for an unconfirmed block after one, and for the block at a fork.
+#[derive(Default)]
+pub(crate) struct BlockConfirmer {
+    poll: Option<BlockPoll>,
+    next_maintenance_us: u64,
+}
+
+impl BlockConfirmer {
+    pub fn handle_reply(&mut self, peer: NodeIndex, height: u64, reply: SyncReply) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.height == height) {
+            poll.answers.insert(peer, if let SyncReply::BlockHash(hash) = reply { Some(hash) } else { None });
+        }
+    }
+
+    /// Whether a checkpoint should wait, so that a node with a replaced log stops before it changes that log.
+    pub fn is_pending(&self, resources: &Resources) -> bool {
+        let (membership, node) = (resources.replica.get_membership(), resources.replica.node);
+        self.poll.as_ref().is_some_and(|poll| poll.is_pending(membership.epochs.get_latest(), node))
+    }
+
+    /// Returns the hash of the polled block, once the verifiers have confirmed it.
+    pub fn get_confirmed_hash(&self, resources: &Resources) -> Option<Hash> {
+        let (poll, membership) = (self.poll.as_ref()?, resources.replica.get_membership());
+        poll.find_certified_hash(membership.epochs.get_latest()).filter(|hash| *hash == poll.hash)
+    }
+
+    pub fn run_step(
+        &mut self,
+        resources: &Resources,
+        is_syncing: bool,
+        requests: &Requests,
+        outputs: &mut Vec<Output>,
+    ) {
+        let now_us = requests.get_now_us();
+        let reader = resources.replica.chain.get_reader();
+        let identify_block = |header: Header| (header.height, header.compute_hash());
+        let block = match reader.get_fork_height() {
+            Some(_) if reader.is_fork_stored() => None,
+            Some(height) => {
+                reader.read_header(height.min(reader.get_final_height())).ok().map(identify_block)
+            }
+            None if is_syncing => Some(identify_block(reader.get_final_header())),
+            None => reader.get_unconfirmed_block(),
+        };
+        self.poll.take_if(|poll| Some((poll.height, poll.hash)) != block);
+        if let Some((height, hash)) = block.filter(|(height, _)| *height > 0) {
+            let poll = BlockPoll { height, hash, answers: BTreeMap::new(), round_count: 0, next_round_us: 0 };
+            self.poll.get_or_insert(poll).request_hashes(requests, outputs);
+        }
+        let mut result = self.apply_answers(resources, is_syncing);
+        if !is_syncing && reader.get_fork_height().is_none() && now_us >= self.next_maintenance_us {
+            self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
+            result = (result.and(resources.maintenance.maintain_unconfirmed_blocks()))
+                .and(self.apply_accepted_loss(resources));
+            reader.set_maintenance_problem(TASK, result.err().map(|error| error.to_string()));
+        } else if let Err(error) = result {
+            reader.set_maintenance_problem(TASK, Some(error.to_string()));
+        }
+    }
+
+    fn apply_answers(&self, resources: &Resources, is_syncing: bool) -> Result<(), StorageError> {
+        let Some(poll) = &self.poll else { return Ok(()) };
+        let (reader, membership) = (resources.replica.chain.get_reader(), resources.replica.get_membership());
+        let committee = membership.epochs.get_latest();
+        let Some((hash, stake)) = poll.find_leading_hash(committee) else { return Ok(()) };
+        if reader.get_fork_height().is_some() {
+            // One peer with a replaced log makes every other node report a fork, which must not stop them for good.
+            let is_proven = hash != poll.hash && committee.is_quorum(stake);
+            if is_proven { resources.maintenance.store_fork(poll.height) } else { Ok(()) }
+        } else if committee.is_blocking(stake) && !(is_syncing && hash == poll.hash) {
+            resources.maintenance.apply_certified_hash(poll.height, hash)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// No link can cross a lost range, and too few verifiers may hold the blocks below it. The operator's acceptance
+    /// of the loss then confirms them, unless a verifier has stated another hash.
+    fn apply_accepted_loss(&self, resources: &Resources) -> Result<(), StorageError> {
+        let Some(poll) = self.poll.as_ref().filter(|poll| poll.round_count > 1) else { return Ok(()) };
+        let accepted_losses = resources.replica.chain.get_reader().read_holdings().accepted_losses;
+        let is_confirmed = has_overlap(&accepted_losses, &(poll.height + 1..=poll.height + 1))
+            && poll.answers.values().flatten().all(|hash| *hash == poll.hash);
+        if is_confirmed { resources.maintenance.apply_certified_hash(poll.height, poll.hash) } else { Ok(()) }
+    }
+}

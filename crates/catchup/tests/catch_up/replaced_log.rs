@@ -1,0 +1,221 @@
+//! Verifier 0 holds certified blocks that a restore of the other nodes has replaced.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use attestlog_catchup::{SyncReply, SyncRequest, answer_request};
+use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_storage::CrashMode;
+use attestlog_types::state::generate_accounts;
+use attestlog_types::{Block, Certificate, Operation, TransferId};
+
+use crate::backfill::{create_cluster_with_gap, lose_heights};
+use crate::cluster::{Cluster, ReplyFilter, SECOND_US};
+
+/// Returns the blocks at `heights` of a log that has the cluster's blocks below them.
+fn build_replaced_blocks(cluster: &Cluster, heights: RangeInclusive<u64>) -> Vec<(Arc<Block>, Certificate)> {
+    let genesis = &cluster.keys.genesis;
+    let accounts = generate_accounts(genesis.account_count);
+    let mut ledger = Ledger::from_accounts(genesis.clone(), LedgerConfig::default(), accounts).unwrap();
+    for (block, _) in &cluster.blocks[..*heights.start() as usize - 1] {
+        ledger.replay_block(block).unwrap();
+    }
+    let build_block = |_| {
+        let (parent_hash, timestamp_us) =
+            (ledger.get_tip().compute_hash(), ledger.get_tip().timestamp_us + 100_000);
+        let transfer = Operation::new_transfer(TransferId::new(timestamp_us / 1000, 777), 1, 2, 7);
+        let envelopes = [cluster.keys.sign_envelope(vec![transfer])];
+        let block = ledger.build_block(parent_hash, timestamp_us, &envelopes, ExecutionPath::Tuned).unwrap();
+        let certificate = cluster.keys.certify_header(block.get_header());
+        (Arc::new(block), certificate)
+    };
+    heights.map(build_block).collect()
+}
+
+/// Verifier 0 has finalized replaced blocks at heights 6 to 8. Also returns an id that only those hold.
+fn create_forked_cluster(missed_count: usize) -> (Cluster, TransferId) {
+    let mut cluster = Cluster::new(5, missed_count);
+    let blocks = build_replaced_blocks(&cluster, 6..=8);
+    blocks.iter().for_each(|(block, certificate)| cluster.nodes[0].apply_block(block, certificate));
+    (cluster, blocks[0].0.get_body().get_operations()[0].id)
+}
+
+fn import_replaced_blocks(cluster: &Cluster, heights: RangeInclusive<u64>) {
+    let blocks = build_replaced_blocks(cluster, 6..=*heights.end()).split_off(*heights.start() as usize - 6);
+    let (blocks, certificates): (Vec<_>, Vec<_>) =
+        blocks.into_iter().map(|(block, certificate)| (block.as_ref().into(), certificate)).unzip();
+    cluster.nodes[0].store.maintenance.import_history(&blocks, &certificates, None).unwrap();
+}
+
+/// Only the sequencer, which has no stake, serves the blocks up to `last_height`.
+fn create_single_holder_filter(last_height: u64) -> ReplyFilter {
+    let mut filter = lose_heights(1..=last_height);
+    Box::new(move |peer, request, reply| if peer == 4 { Some(reply) } else { filter(peer, request, reply) })
+}
+
+fn count_files(cluster: &Cluster, suffix: &str) -> usize {
+    let files = cluster.nodes[0].disk.list_all_files().into_iter();
+    files.filter(|(path, _)| path.to_str().unwrap().ends_with(suffix)).count()
+}
+
+fn assert_hides_old_blocks(cluster: &Cluster, id: TransferId) {
+    let reader = &cluster.nodes[0].store.reader;
+    assert!((1..=8).all(|height| reader.read_block(height).is_err() && reader.read_header(height).is_err()));
+    assert!(*reader.read_holdings().held_ranges[0].start() > 8);
+    assert_eq!(*reader.list_missing_ranges()[0].start(), 1);
+    let answer = cluster.look_up_id(id).unwrap();
+    assert!(answer.receipts.is_empty() && answer.absence.is_none() && answer.unavailable == [id]);
+}
+
+#[test]
+fn state_sync_of_a_replaced_log_reports_a_fork_that_survives_a_restart() {
+    // The target is at the final height, directly above it, within the id window, and beyond that.
+    for missed_count in [3, 4, 15, 100] {
+        let (mut cluster, _) = create_forked_cluster(missed_count);
+        cluster.active_chunk_count = 0;
+        let final_header = cluster.nodes[0].store.reader.get_final_header();
+        cluster.start_state_sync();
+        cluster.run_for(3 * SECOND_US);
+        assert_eq!((cluster.fork_height, cluster.is_state_installed), (Some(8), false));
+
+        cluster.filter = Box::new(|_, _, _| None);
+        cluster.restart_node(0, CrashMode::DropUnsynced);
+        cluster.run_for(SECOND_US);
+        assert_eq!(cluster.fork_height, Some(8));
+        assert_eq!(*cluster.nodes[0].store.reader.read_block(8).unwrap().get_header(), final_header);
+        let answer = |request| answer_request(&cluster.nodes[0].replica, 1, &request, 0);
+        let SyncReply::Holdings(statement) = answer(SyncRequest::Holdings { nonce: [0; 32] }) else {
+            panic!()
+        };
+        assert_eq!(statement.holdings.held_ranges, []);
+        let request = SyncRequest::Blocks { first_height: 8, last_height: 8, is_backfill: false };
+        assert_eq!([answer(request), answer(SyncRequest::Head)], [const { SyncReply::Unavailable }; 2]);
+    }
+}
+
+#[test]
+fn id_window_reports_a_fork_without_any_verifier() {
+    let (mut cluster, _) = create_forked_cluster(10);
+    (cluster.active_chunk_count, cluster.filter) = (0, lose_heights(1..=8));
+    cluster.start_state_sync();
+    cluster.run_for(3 * SECOND_US);
+    assert_eq!((cluster.fork_height, cluster.is_state_installed), (Some(8), false));
+}
+
+#[test]
+fn fork_that_no_quorum_proves_ends_with_a_restart() {
+    let mut cluster = Cluster::new(8, 0);
+    cluster.nodes[0].store.reader.record_fork(8);
+    cluster.run_for(3 * SECOND_US);
+    cluster.restart_node(0, CrashMode::DropUnsynced);
+    cluster.run_for(SECOND_US);
+    assert_eq!(cluster.fork_height, None);
+}
+
+#[test]
+fn unconfirmed_blocks_stay_hidden_until_the_backfill_proves_the_fork() {
+    let (mut cluster, id) = create_forked_cluster(100);
+    cluster.filter = lose_heights(1..=50);
+    cluster.sync_state();
+    for _ in 0..2 {
+        cluster.run_for(5 * SECOND_US);
+        assert_hides_old_blocks(&cluster, id);
+        cluster.restart_node(0, CrashMode::DropUnsynced);
+        assert_hides_old_blocks(&cluster, id);
+        cluster.nodes[0].store.maintenance.seal_all().unwrap();
+    }
+    assert_eq!(cluster.fork_height, None);
+
+    cluster.filter = create_single_holder_filter(50);
+    cluster.run_until(|cluster| cluster.fork_height == Some(8));
+    cluster.restart_node(0, CrashMode::DropUnsynced);
+    assert_eq!(cluster.nodes[0].store.reader.get_fork_height(), Some(8));
+    assert!(cluster.nodes[0].store.reader.read_block(8).is_err());
+}
+
+#[test]
+fn damaged_list_of_unconfirmed_blocks_still_hides_them() {
+    let (mut cluster, id) = create_forked_cluster(100);
+    cluster.filter = lose_heights(1..=50);
+    cluster.sync_state();
+    cluster.nodes[0].store.maintenance.seal_all().unwrap();
+    cluster.nodes[0].disk.flip_bit("/data/segments/unconfirmed".as_ref(), 40).unwrap();
+    cluster.restart_node(0, CrashMode::DropUnsynced);
+    assert_hides_old_blocks(&cluster, id);
+}
+
+#[test]
+fn old_blocks_are_confirmed_by_a_link_a_blocking_set_or_an_accepted_loss() {
+    let confirmations: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.filter = create_single_holder_filter(50),
+        |cluster| cluster.filter = lose_heights(9..=50),
+        |cluster| cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]),
+    ];
+    for enable_confirmation in confirmations {
+        let mut cluster = Cluster::new(8, 100);
+        cluster.filter = lose_heights(1..=50);
+        cluster.sync_state();
+        cluster.run_for(5 * SECOND_US);
+        let id = cluster.get_first_operation(6).id;
+        assert_hides_old_blocks(&cluster, id);
+
+        enable_confirmation(&mut cluster);
+        cluster.run_until(|cluster| cluster.nodes[0].store.reader.read_block(1).is_ok());
+        cluster.restart_node(0, CrashMode::DropUnsynced);
+        assert_eq!(cluster.look_up_id(id).unwrap().receipts.len(), 1);
+    }
+}
+
+#[test]
+fn imports_of_an_interrupted_state_sync_of_a_replaced_log_are_set_aside() {
+    // Below the new id window, within it, and around the new target.
+    for heights in [20..=40, 80..=95, 95..=115] {
+        let mut cluster = Cluster::new(5, 100);
+        import_replaced_blocks(&cluster, heights);
+        let imported_count = count_files(&cluster, ".segment");
+        cluster.sync_state();
+        cluster.run_until(Cluster::is_log_complete);
+        (0..20).for_each(|_| cluster.produce_block());
+        cluster.replay_blocks();
+        cluster.nodes[0].store.maintenance.seal_all().unwrap();
+        cluster.check_log();
+        assert_eq!((cluster.fork_height, count_files(&cluster, ".replaced")), (None, imported_count));
+    }
+}
+
+#[test]
+fn replay_replaces_the_imports_of_a_replaced_log() {
+    let mut cluster = Cluster::new(5, 50);
+    import_replaced_blocks(&cluster, 20..=40);
+    cluster.replay_blocks();
+    cluster.nodes[0].store.maintenance.seal_all().unwrap();
+    cluster.check_log();
+}
+
+#[test]
+fn one_peer_cannot_anchor_a_replaced_block_in_a_lost_range() {
+    let mut cluster = create_cluster_with_gap(300);
+    let (block, certificate) = build_replaced_blocks(&cluster, 150..=150).remove(0);
+    let mut filter = lose_heights(101..=200);
+    cluster.filter = Box::new(move |peer, request, reply| match (peer, request) {
+        (2, SyncRequest::Anchor { .. }) => {
+            Some(SyncReply::Head { header: Box::new(*block.get_header()), certificate: certificate.clone() })
+        }
+        (2, SyncRequest::Blocks { last_height: 150, .. }) => {
+            Some(SyncReply::Blocks { blocks: vec![block.as_bytes().clone()], certificates: Vec::new() })
+        }
+        _ => filter(peer, request, reply),
+    });
+    cluster.run_for(20 * SECOND_US);
+    assert!(cluster.nodes[0].store.reader.read_header(150).is_err());
+}
+
+#[test]
+fn backfilled_blocks_of_a_replaced_log_are_fetched_again_without_a_fork() {
+    let mut cluster = create_cluster_with_gap(300);
+    import_replaced_blocks(&cluster, 50..=100);
+    cluster.filter = create_single_holder_filter(200);
+    cluster.run_until(Cluster::is_log_complete);
+    cluster.check_log();
+    assert_eq!(cluster.fork_height, None);
+}

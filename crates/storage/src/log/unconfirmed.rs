@@ -1,0 +1,124 @@
+//! The stored blocks that are not known to be ancestors of the final block.
+//!
+//! No hash link crosses the gap that a state sync leaves, and a restore may have replaced the blocks below it. The log
+//! hides them, as if it did not hold them, until the last one is confirmed.
+
+use attestlog_types::Hash;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Log;
+use crate::container::{ContainerReader, ContainerWriter, Footer};
+use crate::error::Result;
+use crate::file_system::OpenMode;
+use crate::reader::LogReader;
+
+/// In the segment directory, so that it is removed together with the blocks that it describes.
+const FILE_NAME: &str = "unconfirmed";
+
+/// The last block below a gap. Its confirmation covers the blocks down to the next `UnconfirmedBlock`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UnconfirmedBlock {
+    pub height: u64,
+    pub hash: Hash,
+    /// Whether this node finalized the block, so that a mismatch is a fork. Otherwise it was imported.
+    pub was_final: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UnconfirmedList {
+    /// Ascending. The last one hides every height up to its own.
+    pub blocks: Vec<UnconfirmedBlock>,
+    /// The height of a proven fork.
+    pub fork_height: Option<u64>,
+}
+
+impl Footer for UnconfirmedList {
+    const MAGIC: [u8; 8] = *b"ATLGUNCO";
+}
+
+impl Log {
+    pub(super) fn load_unconfirmed_list(&self) {
+        let (cluster_id, final_height) =
+            (self.genesis.get_cluster_id(), self.state.read().chain.get_tip().header.height);
+        let mut list =
+            match ContainerReader::open(&self.segment_directory, FILE_NAME, OpenMode::Read, cluster_id) {
+                Ok((_, list)) => list,
+                Err(error) if error.is_file_missing() => return,
+                Err(error) => {
+                    tracing::error!("the blocks below each gap need a new confirmation: {error}");
+                    self.rebuild_unconfirmed_list()
+                }
+            };
+        // A crash preceded the checkpoint that would have left a gap above the others.
+        list.blocks.retain(|block| block.height < final_height);
+        self.set_unconfirmed_list(list, false);
+    }
+
+    /// An unreadable block gets a hash that matches none, so its segment is set aside and fetched again.
+    fn rebuild_unconfirmed_list(&self) -> UnconfirmedList {
+        let ranges = self.state.read().compute_ranges();
+        let blocks = ranges.iter().map(|range| {
+            let height = range.last_height;
+            let unsealed_hash = self.state.read().chain.find_final(height).map(|entry| entry.hash);
+            let hash =
+                unsealed_hash.or_else(|| Some(self.read_sealed_header(height).ok()??.1.compute_hash()));
+            UnconfirmedBlock { height, hash: hash.unwrap_or(Hash::ZERO), was_final: unsealed_hash.is_some() }
+        });
+        UnconfirmedList { blocks: blocks.collect(), fork_height: None }
+    }
+
+    /// Durably applies `change`. The caller holds the lock of the maintenance.
+    pub fn update_unconfirmed_list(&self, change: impl FnOnce(&mut UnconfirmedList)) -> Result<()> {
+        let state = self.state.read();
+        let mut list = state.unconfirmed.clone();
+        change(&mut list);
+        if state.is_unconfirmed_list_stored && list == state.unconfirmed {
+            return Ok(());
+        }
+        drop(state);
+        let directory = &self.segment_directory;
+        if list == UnconfirmedList::default() {
+            directory.remove_file(FILE_NAME)?;
+            directory.sync()?;
+        } else {
+            ContainerWriter::create(directory, FILE_NAME, self.genesis.get_cluster_id())?
+                .commit(FILE_NAME, &list)?;
+        }
+        self.set_unconfirmed_list(list, true);
+        Ok(())
+    }
+
+    fn set_unconfirmed_list(&self, list: UnconfirmedList, is_stored: bool) {
+        let mut state = self.state.write();
+        state.catalog.set_hidden_height(list.blocks.last().map_or(0, |block| block.height));
+        state.fork_height = state.fork_height.or(list.fork_height);
+        (state.unconfirmed, state.is_unconfirmed_list_stored) = (list, is_stored);
+    }
+}
+
+impl LogReader {
+    /// Returns the height and the hash of the highest stored block that is hidden until it is confirmed.
+    pub fn get_unconfirmed_block(&self) -> Option<(u64, Hash)> {
+        self.log.state.read().unconfirmed.blocks.last().map(|block| (block.height, block.hash))
+    }
+
+    /// Returns the height at which a certified log contradicts this one, if that is known.
+    pub fn get_fork_height(&self) -> Option<u64> {
+        self.log.state.read().fork_height
+    }
+
+    /// Whether `get_fork_height` survives a restart.
+    pub fn is_fork_stored(&self) -> bool {
+        self.log.state.read().unconfirmed.fork_height.is_some()
+    }
+
+    /// Records a fork in memory. One peer with a replaced log can cause that, so it must not outlast a restart.
+    pub fn record_fork(&self, height: u64) {
+        self.log.state.write().fork_height.get_or_insert(height);
+    }
+
+    /// Counts the segments that this process has set aside. A change invalidates whatever is cached by height.
+    pub fn get_replaced_segment_count(&self) -> u64 {
+        self.log.state.read().replaced_segment_count
+    }
+}
