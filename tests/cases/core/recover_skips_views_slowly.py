@@ -25,7 +25,11 @@ def find_faults():
             shutil.rmtree(cluster.get_data_directory(name))
         time.sleep(1)
         for name in WIPED_VERIFIERS[: 2 if IS_CONTROL else 1]:
-            print(cluster.run_command("recover", name, "--accept-risk", host=name).stdout.strip())
+            print(
+                cluster.run_command(
+                    "recover", name, "--accept-risk", "--without", ",".join(WIPED_VERIFIERS), host=name
+                ).stdout.strip()
+            )
         height, start_time = cluster.get_status("verifier-2")["height"], time.monotonic()
         cluster.start_servers(*WIPED_VERIFIERS)
         wait_until(lambda: cluster.get_status("verifier-2")["height"] > height, 60, "the log resumes")

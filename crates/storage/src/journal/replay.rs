@@ -138,7 +138,6 @@ fn scan_files(
 
 impl Replay {
     /// Marks a journal that ends before the watermark at `path` as damaged. The writer then advances that file.
-    #[allow(dead_code)]
     pub fn apply_watermark(&mut self, path: Option<&Path>, genesis: &Genesis) -> Result<()> {
         let Some(path) = path else { return Ok(()) };
         let watermark = self.watermark.insert(Watermark::new(path, genesis.get_cluster_id()));

@@ -13,3 +13,4 @@ mod real_disk;
 mod retention;
 mod snapshots;
 mod upgrade;
+mod watermark;
