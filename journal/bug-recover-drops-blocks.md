@@ -6,7 +6,7 @@
 
 **Cause.** It dropped certificates that it could not verify, asked only the members that it knew, and had one option for every risk.
 
-**Fix.** It reads the epoch proofs of all local disks first. A node with an unverifiable certificate counts as unconsulted, and each unconsulted node must be named in `--without`. Archives and nodes that are no members supply no blocks to the cluster, so it refuses while one of them is ahead, and says how to restore it.
+**Fix.** It reads the epoch proofs of all local disks first. A node with an unverifiable certificate counts as unconsulted, and each unconsulted node must be named in `--without`. Archives and nodes that are no members supply no blocks to the cluster, so it refuses while one of them is ahead, and says how to restore it. It also fetches each running node's last final block, and refuses if a node withholds it or if two heads cannot be of one log: a disk from before an earlier restore had outranked the current log.
 
 **Cost.** A stopped node with a deleted data directory must be started or named too, because that looks like an unmounted disk.
 

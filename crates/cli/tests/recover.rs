@@ -26,14 +26,18 @@ fn create_cluster(height: u64, phase: Phase) -> Workspace {
     workspace.expect_success(&format!(
         "init --dir cluster --hosts hosts.csv --accounts 10 --base-port {base_port}"
     ));
+    write_log(&workspace, "verifier-1", height, phase, 1);
+    workspace
+}
+
+fn write_log(workspace: &Workspace, name: &str, height: u64, phase: Phase, block_interval_us: u64) {
     let directory = workspace.open_directory("cluster");
-    let (genesis, path) =
-        (directory.load_genesis().unwrap(), directory.get_data_directory("verifier-1").unwrap());
+    let (genesis, path) = (directory.load_genesis().unwrap(), directory.get_data_directory(name).unwrap());
     let mut store =
         open_store(Arc::new(RealFileSystem), &path, genesis.clone(), StorageConfig::default()).unwrap();
     let mut header = *genesis.get_header();
     for _ in 0..height {
-        let block = build_unexecuted_block(&header, header.timestamp_us + 1, &[]);
+        let block = build_unexecuted_block(&header, header.timestamp_us + block_interval_us, &[]);
         header = *block.get_header();
         store.writer.append(&[Record::Block(block.into())]).unwrap();
     }
@@ -49,7 +53,6 @@ fn create_cluster(height: u64, phase: Phase) -> Workspace {
     };
     store.writer.append(&records).unwrap();
     store.writer.sync().unwrap();
-    workspace
 }
 
 #[test]
@@ -90,4 +93,12 @@ fn archive_above_every_member_must_be_restored() {
     workspace.expect_error("restore sequencer-9 --dir cluster --input cluster/archive", "no node named");
     workspace.expect_success("restore sequencer-0 --dir cluster --input cluster/archive");
     assert!(workspace.expect_success(&command).contains("from height 3 "));
+}
+
+#[test]
+fn replaced_log_that_is_longer_does_not_replace_the_current_one() {
+    let workspace = create_cluster(9, Phase::Commit);
+    write_log(&workspace, "sequencer-0", 2, Phase::Commit, 100);
+    workspace.expect_error(RECOVER, "stop verifier-1 and add it to --without");
+    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 2 "));
 }

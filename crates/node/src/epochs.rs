@@ -3,10 +3,12 @@
 pub mod loading;
 
 use std::collections::BTreeSet;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use attestlog_config::ClusterDirectory;
 use attestlog_network::{EpochStore, PeerNetwork, fetch_epoch_proofs};
 use attestlog_types::epoch::{EpochChain, EpochProof};
@@ -114,6 +116,7 @@ async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
         let height = shared.replica.chain.get_head().height;
         tokio::time::sleep(POLL_INTERVAL).await;
         let membership = shared.replica.get_membership();
+        restart_if_id_changed(shared, directory, &membership);
         if shared.replica.chain.get_head().height == height {
             let addresses = list_known_addresses(directory, &membership.epochs, &[]).into_iter();
             let addresses = addresses.choose_multiple(&mut rand::rng(), MAX_POLLED_ADDRESSES);
@@ -121,5 +124,25 @@ async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
                 shared.send_event(Event::EpochProofs(proofs));
             }
         }
+    }
+}
+
+/// A proposal that follows a cancelled one can give a joining node another id. Every part of the process holds the id,
+/// so the process starts again, which is as safe as a crash.
+fn restart_if_id_changed(shared: &Shared, directory: &ClusterDirectory, membership: &Membership) {
+    let Membership { epochs, own, .. } = membership;
+    if epochs.find_member_by_name(&own.name).is_none()
+        && let Ok((member, _)) = loading::find_own_member(directory, epochs, &own.name)
+        && member.id != own.id
+    {
+        tracing::info!(
+            id = member.id,
+            "restarting, because the approved proposal gives this node another id"
+        );
+        let error = match std::env::current_exe() {
+            Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
+            Err(error) => error,
+        };
+        shared.send_event(Event::Failure(anyhow!("cannot restart with the id {}: {error}", member.id)));
     }
 }

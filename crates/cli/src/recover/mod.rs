@@ -86,6 +86,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     );
 
     survey.check_all_consulted()?;
+    survey.check_single_log()?;
     let lock = survey.select_lock()?;
     let (height, holder) =
         lock.as_ref().map_or((0, name), |lock| (lock.certificate.vote.height, &lock.holder));

@@ -10,7 +10,7 @@ use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Certificates, Core, Message, read_stored_certificates};
 use attestlog_storage::{StorageError, open_archive, read_recovered_state};
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Block, Certificate, Hash, Membership, NodeIndex, Phase, Vote};
+use attestlog_types::{Block, Certificate, Hash, Header, Membership, NodeIndex, Phase, Vote};
 
 use super::peers::PeerClient;
 use super::sources::Sources;
@@ -38,6 +38,8 @@ struct NodeReport {
     view: u64,
     certificates: Vec<Certificate>,
     final_height: u64,
+    /// The header of `final_height`, or a later one if the log advances.
+    head: Header,
 }
 
 pub struct Survey<'a> {
@@ -124,10 +126,32 @@ impl<'a> Survey<'a> {
         {
             self.running_nodes.insert(node);
             let name = &committee.get_node(node).name;
-            if let Err(error) = self.add_report(name, certificates[&node].clone(), height) {
+            let head = self.fetch_final_header(node, height);
+            if let Err(error) = head.and_then(|head| self.add_report(name, certificates[&node].clone(), head))
+            {
                 self.errors.insert(name.clone(), error);
             }
         }
+    }
+
+    fn fetch_final_header(&self, node: NodeIndex, height: u64) -> Result<Header> {
+        let epochs = &self.sources.membership.epochs;
+        if height == 0 {
+            return Ok(*epochs.get_genesis().get_header());
+        }
+        let parse_header = |message| match message {
+            Message::FinalBlocks { blocks, proof } if epochs.verify_finality(&proof).is_ok() => blocks
+                .last()
+                .map(|block| *block.get_header())
+                .filter(|it| *it == proof.header && it.height >= height),
+            _ => None,
+        };
+        let request = Message::FinalBlocksRequest { from_height: height, max_blocks: 1 };
+        let mut replies =
+            self.peers.collect_replies(&[node].into(), &request, BLOCK_TIMEOUT, 1, parse_header);
+        replies
+            .remove(&node)
+            .with_context(|| format!("it supplies no valid block of its final height {height}"))
     }
 
     fn read_local_logs(&mut self, directory: &ClusterDirectory, name: &String) -> Result<()> {
@@ -154,10 +178,10 @@ impl<'a> Survey<'a> {
             .extend(recovered.unfinalized_blocks.iter().map(|block| (block.get_hash(), block.clone())));
         let finality = recovered.final_certificate.clone();
         let certificates = Certificates { finality, ..read_stored_certificates(&recovered.safety) };
-        self.add_report(name, certificates, recovered.final_header.height)
+        self.add_report(name, certificates, recovered.final_header)
     }
 
-    fn add_report(&mut self, name: &str, certificates: Certificates, final_height: u64) -> Result<()> {
+    fn add_report(&mut self, name: &str, certificates: Certificates, head: Header) -> Result<()> {
         let Membership { epochs, committee, .. } = &self.sources.membership;
         let handover = certificates.handover.filter(|handover| handover.has_valid_timeouts(committee));
         let view = handover.as_ref().map_or(committee.get_base_view(), |handover| handover.get_next_view());
@@ -171,9 +195,9 @@ impl<'a> Survey<'a> {
             })?;
         }
         let view = certificates.iter().map(|certificate| certificate.vote.view).fold(view, u64::max);
-        // A claim above the node's own finality certificate is false, or newer than every candidate.
-        let final_height = final_height.min(find_certified_height(&certificates));
-        self.reports.insert(name.to_owned(), NodeReport { view, certificates, final_height });
+        // A block above the node's own finality certificate is newer than every candidate.
+        let final_height = head.height.min(find_certified_height(&certificates));
+        self.reports.insert(name.to_owned(), NodeReport { view, certificates, final_height, head });
         Ok(())
     }
 
@@ -209,6 +233,24 @@ impl<'a> Survey<'a> {
             names.join(", "),
             names.join(",")
         );
+        Ok(())
+    }
+
+    /// Fails if an earlier recovery has replaced the log of a consulted node, whose certificates may outrank the current
+    /// ones. Within one log, heights and timestamps rise together.
+    pub fn check_single_log(&self) -> Result<()> {
+        let suppliers = self.reports.iter().filter(|(name, _)| self.is_block_supplier(name));
+        let mut heads: Vec<_> = suppliers.map(|(name, report)| (name, report.head)).collect();
+        heads.sort_by_key(|(_, head)| head.timestamp_us);
+        for ((older_name, older), (newer_name, newer)) in heads.iter().zip(&heads[1..]) {
+            ensure!(
+                older == newer || older.height < newer.height,
+                "{older_name} and {newer_name} hold different logs: block {} of {older_name} is older than block {} of \
+                 {newer_name}. To continue the newer log, stop {older_name} and add it to --without",
+                older.height,
+                newer.height
+            );
+        }
         Ok(())
     }
 
