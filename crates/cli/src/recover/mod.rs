@@ -58,6 +58,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     // The first opening after a restore decides by the node's retention which blocks to backfill.
     let (path, config) =
         (directory.get_data_directory(name)?, create_storage_config(&directory.load_node_config(name)?));
+    let config = config.with_watermark_in(&directory.get_node_directory(name));
     let mut store = open_store(Arc::new(RealFileSystem), &path, epochs.get_genesis().clone(), config)
         .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
 
