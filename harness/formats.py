@@ -170,14 +170,16 @@ def verify_certificate(committees: Sequence[Committee], cluster_id: bytes, heade
 
 
 def encode_envelope(cluster_id: bytes, signer_index: int, seed: bytes, transfers: Sequence[Json]) -> bytes:
-    """Signs `transfers`, which have the fields of the HTTP API but no code or reference."""
+    """Signs `transfers`, which have the fields of the HTTP API but no code or reference, and may have `key_hash`."""
     payload = struct.pack("<HH", signer_index, len(transfers))
     for transfer in transfers:
         debit, credit, amount = (
             int(transfer[field]).to_bytes(8, "little").rstrip(b"\0") for field in ("debit", "credit", "amount")
         )
-        payload += bytes([0x10 * transfer.get("linked", False), len(debit) | len(credit) << 4, len(amount)])
-        payload += uuid.UUID(transfer["id"]).bytes + debit + credit + amount
+        optional_fields = b"\x08" + transfer["key_hash"] if "key_hash" in transfer else b""
+        tag = 0x10 * transfer.get("linked", False) | 0x40 * bool(optional_fields)
+        payload += bytes([tag, len(debit) | len(credit) << 4, len(amount)])
+        payload += uuid.UUID(transfer["id"]).bytes + debit + credit + amount + optional_fields
     return payload + sign_message(seed, compute_digest("envelope", cluster_id, payload))
 
 

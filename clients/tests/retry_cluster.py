@@ -5,7 +5,7 @@ import threading
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from uuid import UUID
+from uuid import UUID, uuid4
 
 from attestlog import Genesis, Signer, create_hold, create_transfer
 from drivers import LANGUAGES, Driver
@@ -46,7 +46,7 @@ class RetryCluster(ShiftedCluster):
         self.restart_servers(SERVERS)
 
     def set_limits(self, limits):
-        proposal, approval = f"proposal-{self.offset}.json", f"approval-{self.offset}.json"
+        proposal, approval = f"proposal-{uuid4()}.json", f"approval-{uuid4()}.json"
         for command in [
             ["propose", *(f"--limit={name}={value}" for name, value in limits.items()), "--output", proposal],
             ["approve", proposal, *(f"--name={name}" for name in VERIFIERS), "--output", approval],
@@ -135,11 +135,11 @@ def count_payments(cluster, request):
 
 
 @contextmanager
-def start_retry_cluster(working_directory):
+def start_retry_cluster(working_directory, options=("--verifiers=4", "--accounts=10")):
     """Yields a cluster and a driver for each language. Run `cluster down` before the first `advance_time`."""
     with RetryCluster(working_directory) as cluster:
         drivers = [Driver(language) for language in LANGUAGES]
         for driver in drivers:
             cluster.callback(driver.kill_process)
-        cluster.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=10")
+        cluster.start_nodes("--sequencers=2", "--observers=0", *options)
         yield cluster, drivers

@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from attestlog import RequestError, Status, create_freeze, create_open_account, create_transfer
+from attestlog import Status, create_freeze, create_open_account, create_transfer
 from client_cluster import create_client, get_example_variables
 from drivers import SOURCE_DIRECTORY, ClientError, build_java_command, get_python_environment
 from environment import require_library
@@ -56,13 +56,14 @@ def test_signer_refuses_a_currency_outside_iso_4217(cluster):
     assert create_client(cluster).read_account(2003).currency == "KSH"
 
 
-def test_conflict_beyond_the_scopes_of_the_token_is_refused_without_its_entry(cluster):
+def test_conflict_beyond_the_scopes_of_the_token_is_reported_without_its_entry(cluster):
     token = cluster.run_json("token", "create", "freezer", "--scopes=freeze")["token"]
     payment = create_client(cluster).submit_operation(create_transfer(5, 6, 777), idempotency_key="order-3")
     client = create_client(cluster, gateway_token=token, node_urls=[])
     for freeze, key in [(create_freeze(5), "order-3"), (create_freeze(5)._replace(id=payment.id), None)]:
-        with pytest.raises(RequestError, match="scopes do not cover"):
-            client.submit_operation(freeze, idempotency_key=key)
+        outcome = client.submit_operation(freeze, idempotency_key=key)
+        assert (outcome.id, outcome.status, outcome.entry, outcome.receipt) == (freeze.id, Status.CONFLICT, None, None)
+        assert "scopes do not cover" in outcome.detail
     assert client.submit_operation(create_freeze(7), idempotency_key="freeze-7").status == Status.COMMITTED
     assert client.submit_operation(create_freeze(8), idempotency_key="freeze-7").entry.operation.debit == 7
 

@@ -40,7 +40,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::{Currency, Genesis, SignerIndex, SigningKey, TransferId};
+use attestlog_types::{Currency, Genesis, KeyHash, SignerIndex, SigningKey, TransferId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tokio::sync::OnceCell;
@@ -61,6 +61,14 @@ use crate::get_cluster_time_us;
 
 /// Holds the cluster id of the genesis that a client trusts. A gateway of another cluster refuses its submissions.
 pub const CLUSTER_HEADER: &str = "attestlog-cluster";
+
+/// Identifies the namespace of the keys in an envelope that a client signed. A gateway refuses another than its token's.
+pub const KEY_NAMESPACE_HEADER: &str = "attestlog-key-namespace";
+
+/// Returns the value of [`KEY_NAMESPACE_HEADER`]. It is a hash, since a header cannot hold every text.
+pub fn encode_key_namespace(namespace: &str) -> String {
+    KeyHash::new(namespace, KEY_NAMESPACE_HEADER).expect("the header's name is a valid key").to_string()
+}
 
 /// Takes a description of each failure of a server, and whether its reply was false. It must not block.
 pub type FailureLogger = Arc<dyn Fn(bool, String) + Send + Sync>;
@@ -98,7 +106,6 @@ pub struct Client {
 
 struct Shared {
     trust: Arc<Trust>,
-    key_namespace: String,
     clock: ClusterClock,
     clock_start: OnceCell<()>,
     gateways: ServerPool,
@@ -113,6 +120,7 @@ struct Trust {
     verified_height: AtomicU64,
     epoch_confirmer: epochs::EpochConfirmer,
     signer: Option<(SignerIndex, SigningKey)>,
+    key_namespace: String,
     allowed_currencies: Vec<Currency>,
     failure_logger: Option<FailureLogger>,
 }
@@ -149,6 +157,7 @@ impl Client {
             verified_height: config.verified_height.into(),
             epoch_confirmer: Default::default(),
             signer: config.signer,
+            key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
             allowed_currencies: config.allowed_currencies,
             failure_logger: config.failure_logger,
         });
@@ -161,7 +170,6 @@ impl Client {
             gateways: ServerPool::new(create_gateways()?),
             nodes: ServerPool::new(create_nodes()?),
             readers: ServerPool::new(create_gateways()?.into_iter().chain(create_nodes()?)),
-            key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
             clock: ClusterClock::new(),
             clock_start: OnceCell::new(),
             trust,

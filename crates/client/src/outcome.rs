@@ -182,6 +182,16 @@ pub enum PendingCause {
         "the ledger's capacity for idempotency keys is full; repeat the request later under the same key"
     )]
     KeyCapacityExceeded,
+    #[error(
+        "the time of an id is about 12 hours or more ahead; repeat the request with current ids and the same \
+         idempotency key"
+    )]
+    IdTooEarly,
+    #[error(
+        "the signer lacks a permission that the group needs; once `attestlog signer set-permissions` has granted it, \
+         repeat the request under the same idempotency key, with new ids if it is a signed envelope"
+    )]
+    MissingPermission,
 }
 
 /// What the log says about an id.

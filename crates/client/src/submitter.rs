@@ -95,6 +95,7 @@ pub struct SubmitterStatistics {
 pub struct Submitter {
     shared: Arc<Shared>,
     resolves_keys: bool,
+    relay_origin: u64,
 }
 
 struct Shared {
@@ -158,13 +159,18 @@ impl Submitter {
             runtime: Handle::current(),
             first_attempt_reads: Semaphore::new(MAX_FIRST_ATTEMPT_READS),
         };
-        Ok(Self { shared: Arc::new(shared), resolves_keys: true })
+        Ok(Self { shared: Arc::new(shared), resolves_keys: true, relay_origin: 0 })
     }
 
     /// Returns a handle that reports a keyed group's own outcomes, `DuplicateKey` and `Expired` included. It is for a
     /// relay whose caller needs the proof of each step, and takes the next one itself.
     pub fn without_key_resolution(&self) -> Self {
         Self { resolves_keys: false, ..self.clone() }
+    }
+
+    /// Returns a handle that logs `origin` in the key lookups that it signs for envelopes signed elsewhere.
+    pub fn with_relay_origin(&self, origin: u64) -> Self {
+        Self { relay_origin: origin, ..self.clone() }
     }
 
     /// Returns the outcomes of `operations`, in order. Dropping the future does not withdraw them.
@@ -182,7 +188,7 @@ impl Submitter {
     /// Like [`submit`](Self::submit) for an envelope signed elsewhere, by any signer.
     pub async fn submit_envelope(&self, envelope: Envelope) -> Result<Vec<Outcome>, SubmitError> {
         self.shared.reader.wait_for_time_step(envelope.get_operations()).await;
-        let signer = self.resolve_signer(envelope.get_signer()).await?;
+        let signer = self.resolve_signer(&envelope).await?;
         let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
         signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;
         envelope.check_added_signers(signer.permissions).map_err(|error| SubmitError::Invalid(error.0))?;
@@ -246,7 +252,14 @@ impl Submitter {
         if self.resolves_keys
             && content.get_operations().iter().any(|operation| operation.idempotency_key.is_some())
         {
-            keyed::queue_keyed_content(&self.shared, content, deadline, Box::new(on_outcome), permit);
+            keyed::queue_keyed_content(
+                &self.shared,
+                content,
+                self.relay_origin,
+                deadline,
+                Box::new(on_outcome),
+                permit,
+            );
         } else {
             self.shared.queue_content(content, deadline, Box::new(on_outcome), Some(permit));
         }
@@ -255,12 +268,11 @@ impl Submitter {
 
     /// Checking the signer before sending gives a definite error. A sequencer's refusal cannot, since
     /// that sequencer may lie and include the envelope.
-    async fn resolve_signer(&self, index: SignerIndex) -> Result<Signer, SubmitError> {
-        self.shared
-            .signers
-            .read_signer(index)
-            .await?
-            .ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
+    async fn resolve_signer(&self, envelope: &Envelope) -> Result<Signer, SubmitError> {
+        let index = envelope.get_signer();
+        let is_permitted = |signer: &Signer| envelope.check_added_signers(signer.permissions).is_ok();
+        let signer = self.shared.signers.read_signer(index, is_permitted).await?;
+        signer.ok_or_else(|| SubmitError::UnknownSigner(index.to_string()))
     }
 }
 
@@ -319,6 +331,12 @@ pub(crate) fn check_operations(operations: &[Operation]) -> Result<(), SubmitErr
         let message =
             format!("a linked group has {} operations, over {MAX_ENVELOPE_OPERATIONS}", group.len());
         return Err(SubmitError::Invalid(message));
+    }
+    if let Some(operation) = operations.iter().find(|operation| operation.kind.has_attachment()) {
+        let name = operation.kind.get_name();
+        return Err(SubmitError::Invalid(format!(
+            "a {name} operation requires the command `attestlog epoch`"
+        )));
     }
     operations.iter().try_for_each(Operation::check_fields).map_err(|error| SubmitError::Invalid(error.0))
 }

@@ -82,15 +82,23 @@ impl GatewayHealth {
         problems
     }
 
-    /// Returns the gateway's entry in the signer table. Before the first poll, that of the genesis stands in for it, and
-    /// any other is read.
+    /// Returns the gateway's entry in the signer table as of the last poll. Before the first, it is read.
     pub(crate) async fn find_signer(&self) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
-        let (signer, genesis) = (self.state.lock().signer, self.reader.get_genesis());
-        match (signer, genesis.find_signer(&self.public_key)) {
-            (Some(signer), _) => Ok(signer),
-            (None, Some(index)) => Ok(Some((index, genesis.signers[usize::from(index)]))),
-            (None, None) => self.reader.find_signer(self.public_key).await,
+        let signer = self.state.lock().signer;
+        match signer {
+            Some(signer) => Ok(signer),
+            None => self.read_current_signer().await,
         }
+    }
+
+    /// Like [`Self::find_signer`], and reflects every change that has a receipt.
+    pub(crate) async fn read_current_signer(&self) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
+        Box::pin(self.submitter.get_reader().find_signer(self.public_key)).await
+    }
+
+    /// Takes the result of a read of the gateway's entry in the signer table.
+    pub fn record_signer(&self, signer: Option<(SignerIndex, Signer)>) {
+        self.state.lock().signer = Some(signer);
     }
 
     pub(crate) fn record_readiness_probe(&self) {
@@ -136,7 +144,7 @@ impl GatewayHealth {
     async fn follow_signer(self: Arc<Self>) {
         loop {
             match self.reader.find_signer(self.public_key).await {
-                Ok(signer) => self.state.lock().signer = Some(signer),
+                Ok(signer) => self.record_signer(signer),
                 // The signer table cannot change unless the log advances, which `follow_head` checks.
                 Err(error) => tracing::debug!(%error, "cannot read the gateway's signer"),
             }

@@ -1,5 +1,5 @@
 //! Keeps a permission that the gateway's key lacks from becoming an operation's outcome. The ledger would reject the
-//! operation as `unauthorized`, and its id and idempotency key would keep that answer after the key is repaired.
+//! operation as `unauthorized`, and its id would keep that answer after the key is repaired.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,14 +38,19 @@ pub(crate) async fn check_permissions(
     operations: &[Operation],
 ) -> Result<(), Problem> {
     let find_defect = async {
-        let Some((index, signer)) = health.find_signer().await? else { return Ok(None) };
+        let mut required = operations
+            .iter()
+            .fold(Permissions(0), |all, it| all | it.get_action().get_required_permissions());
+        // A read would delay every payment. A key that has just lost `transfer` costs a payment only its id.
+        let signer = match Permissions::TRANSFER.contains(required) {
+            true => health.find_signer().await?,
+            false => health.read_current_signer().await?,
+        };
+        let Some((index, signer)) = signer else { return Ok(None) };
         let mask = operations.iter().fold(Permissions(0), |all, operation| all | operation.mask);
         if signer.permissions.contains(mask) {
             return Ok(None);
         }
-        let mut required = operations
-            .iter()
-            .fold(Permissions(0), |all, it| all | it.get_action().get_required_permissions());
         if mask.subtract(signer.permissions).contains(Permissions::DEBIT_ISSUER)
             && debits_issuer(reader, operations).await?
         {

@@ -26,18 +26,24 @@ pub(crate) async fn prove_lookup(
             LookupResult::Pending | LookupResult::Unknown(UnknownReason::IdTooOld) => {}
         }
     }
-    relayed.answer.receipts = merge_receipts(receipts.into_iter());
+    relayed.answer.receipts = merge_receipts(receipts.into_iter(), |_| true);
     relayed.expiry_proof = prove_absence(reader, &absent_ids).await;
     relayed
 }
 
-/// Proves the entries of `receipts` and their neighbors in linked groups. It discloses no other entry, although
-/// the submitter's receipts also cover other callers' operations.
-pub(crate) fn merge_receipts<'a>(receipts: impl Iterator<Item = &'a Receipt>) -> Vec<BlockReceipt> {
+/// Proves the entries of `receipts` and those of their neighbors in linked groups that it `can_disclose`. It discloses
+/// no other entry, although the submitter's receipts also cover other callers' operations.
+pub(crate) fn merge_receipts<'a>(
+    receipts: impl Iterator<Item = &'a Receipt>,
+    can_disclose: impl Fn(&Operation) -> bool,
+) -> Vec<BlockReceipt> {
     let mut selections = HashMap::<*const BlockReceipt, (&BlockReceipt, Vec<usize>)>::new();
     for (receipt, index) in receipts.map(Receipt::get_block_receipt) {
         let (_, indexes) = selections.entry(&**receipt).or_insert((receipt, Vec::new()));
-        indexes.extend(iter_proven_indexes(receipt, index));
+        indexes.extend(
+            iter_proven_indexes(receipt, index)
+                .filter(|it| *it == index || can_disclose(&receipt.entries[*it].operation)),
+        );
     }
     let select_entries = |(receipt, mut indexes): (&BlockReceipt, Vec<usize>)| {
         indexes.sort_unstable();

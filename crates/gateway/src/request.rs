@@ -11,7 +11,8 @@ use attestlog_api::json::Hex;
 use attestlog_client::generate_id;
 use attestlog_config::{Scope, TokenGrant};
 use attestlog_types::{
-    AccountKind, Envelope, KeyHash, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, Operation,
+    AccountKind, Envelope, KeyHash, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind,
+    Permissions,
 };
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -19,7 +20,7 @@ use utoipa::ToSchema;
 
 pub(crate) use binary::decode_operations;
 use fields::{Kind, OperationFields};
-pub(crate) use headers::{CompatiblePackage, FirstPackageHint, KeyHeader};
+pub(crate) use headers::{CompatiblePackage, FirstPackageHint, KeyHeader, NamespaceHeader};
 use headers::{KEY_HEADER, refuse_key_header};
 use schema::{AnyOperation, Transfer};
 
@@ -179,7 +180,10 @@ fn find_kind(operation: &Operation) -> Option<Kind> {
 
 /// Returns whether the reply to a submission under `grant` may show the logged `operation`.
 pub(crate) fn can_disclose(grant: &TokenGrant, operation: &Operation) -> bool {
-    grant.has_scope(Scope::Read) || find_kind(operation).is_some_and(|kind| grant.has_scope(kind.get_scope()))
+    let is_lookup_member = operation.kind == OperationKind::Void && operation.mask == Permissions(0);
+    grant.has_scope(Scope::Read)
+        || (is_lookup_member && operation.origin == grant.origin)
+        || find_kind(operation).is_some_and(|kind| grant.has_scope(kind.get_scope()))
 }
 
 /// Sets the origin and the mask, which no request may choose.
@@ -187,28 +191,36 @@ fn mark_operation(grant: &TokenGrant, operation: Operation) -> Operation {
     Operation { origin: grant.origin, mask: grant.get_mask(), ..operation }
 }
 
-/// Returns an operation of a binary request as the gateway signs it for `grant`. `key` is the text of its
-/// idempotency key, without which a token could bind another namespace's keys.
-fn authorize_operation(
-    grant: &TokenGrant,
-    operation: Operation,
-    key: Option<&str>,
-) -> Result<Operation, Problem> {
-    let refuse =
-        |cause: String| Problem::new(StatusCode::FORBIDDEN, format!("operation {}: {cause}", operation.id));
+/// Returns an operation of a binary request as the gateway signs it for `grant`.
+fn authorize_operation(grant: &TokenGrant, operation: Operation) -> Result<Operation, Problem> {
+    let refuse = |cause| refuse_operation(&operation, cause);
     let name = operation.kind.get_name();
     let kind = find_kind(&operation)
         .ok_or_else(|| refuse(format!("no token scope allows {name}; sign it with a key of your own")))?;
     check_access(grant, kind, Some(operation.get_account_settings().1))
         .map_err(|(_, cause)| refuse(cause))?;
+    Ok(mark_operation(grant, operation))
+}
+
+/// `key` is the text of the idempotency key of `operation`, without which a token could use another namespace's keys.
+fn check_key_text(grant: &TokenGrant, operation: &Operation, key: Option<&str>) -> Result<(), Problem> {
     let key = key.map(|key| KeyHash::for_submission(&grant.key_namespace, key)).transpose();
     if operation.idempotency_key != key.map_err(|error| Problem::unprocessable(error.0))? {
-        let namespace = &grant.key_namespace;
-        return Err(refuse(format!(
-            "its key is not in the token's namespace; set key_namespace to {namespace}"
-        )));
+        return Err(refuse_namespace(grant, operation));
     }
-    Ok(mark_operation(grant, operation))
+    Ok(())
+}
+
+fn refuse_namespace(grant: &TokenGrant, operation: &Operation) -> Problem {
+    let namespace = &grant.key_namespace;
+    refuse_operation(
+        operation,
+        format!("its key is not in the token's namespace; set key_namespace to {namespace}"),
+    )
+}
+
+fn refuse_operation(operation: &Operation, cause: String) -> Problem {
+    Problem::new(StatusCode::FORBIDDEN, format!("operation {}: {cause}", operation.id))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -204,7 +204,7 @@ impl SharedState {
         envelope: Envelope,
     ) -> Result<Vec<Outcome>, Problem> {
         let (signer, operation_count) = (envelope.get_signer(), envelope.get_operations().len());
-        let submission = async move { submitter.submit_envelope(envelope).await };
+        let submission = async move { submitter.with_relay_origin(party).submit_envelope(envelope).await };
         let outcomes = self.admission.run_within_share(party, operation_count, submission).await?;
         // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
         if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {

@@ -46,6 +46,7 @@ impl Fixture {
         let submitter = Submitter::start(&reader, derive_test_key("signer-0"), config).await.unwrap();
         let health =
             GatewayHealth::start(&reader, submitter.clone(), derive_test_key("signer-0").get_public_key());
+        health.record_signer(Some((0, cluster.genesis.signers[0])));
         let router = create_gateway_router(reader, submitter.clone(), health, |token| match token {
             "all" => Some(Scope::ALL.into_iter().collect()),
             _ => token.parse::<Scope>().ok().map(|scope| [scope].into_iter().collect()),

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, load_signer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 SIGNER_COUNT = 10
 
 

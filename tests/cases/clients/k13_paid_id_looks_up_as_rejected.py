@@ -8,8 +8,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import generate_id, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults(is_control):
     with start_cluster("--id-window-after=4s") as status:

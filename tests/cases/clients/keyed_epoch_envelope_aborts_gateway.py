@@ -13,7 +13,6 @@ from case_support import BINARY, IS_CONTROL, run_case
 from clients_support import create_token, generate_id, run_command, send_request, sign_envelope, start_cluster
 from signing_support import compute_hash
 
-IS_EXPECTED_TO_FAIL = True
 SCHEDULE_EPOCH, HAS_REFERENCE, HAS_FLAGS, KEY_FLAG = 13, 0x20, 0x40, 0x08
 
 

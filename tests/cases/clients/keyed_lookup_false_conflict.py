@@ -6,8 +6,6 @@ With --control, the call has no key.
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults(is_control):
     from attestlog import create_transfer

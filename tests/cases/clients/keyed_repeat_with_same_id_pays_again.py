@@ -8,7 +8,6 @@ current at hour 23. The cluster restarts at each of these times under libfaketim
 from case_support import IS_CONTROL, run_case
 from clients_support import generate_id, read_balance, restart_cluster_at, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 HOUR = 3600
 AMOUNT = 100

@@ -6,7 +6,6 @@ The retry keeps the payment's id and has new ids for the fee and the tax. With -
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ORDER_COUNT = 40
 
 

@@ -22,7 +22,6 @@ from clients_support import (
     start_proxy,
 )
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 HOUR = 3600
 AMOUNT = 100

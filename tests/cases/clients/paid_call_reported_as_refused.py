@@ -7,7 +7,6 @@ observer, which begins a new epoch. With --control, the tokens also have the `re
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, create_token, load_signer, read_balance, run_command, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 CALL_COUNT = 5
 AMOUNT = 100
 

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, run_command, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 RETENTION_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 100\n'
 PRUNING_TIMEOUT_SECONDS = 90
 

@@ -12,7 +12,6 @@ import subprocess
 from case_support import BINARY, IS_CONTROL, run_case
 from clients_support import create_token, generate_id, run_command, send_request, sign_envelope, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 HAS_REFERENCE, HAS_FLAGS, ORIGIN_FLAG, KEY_FLAG = 0x20, 0x40, 0x04, 0x08
 DEBIT, CREDIT, AMOUNT = 77, 78, 250
 

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, create_token, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ATTEMPT_COUNT = 3
 
 

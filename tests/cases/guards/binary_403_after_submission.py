@@ -10,8 +10,6 @@ import uuid
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import create_transfer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def encode_transfer(transfer_id, linked):
     """Returns the fixed encoding of a transfer, followed by an absent idempotency key."""

@@ -12,7 +12,6 @@ from case_support import IS_CONTROL, create_id, run_case
 from guards_support import add_revoked_signer, encode_operation, start_cluster
 from signing_support import compute_hash
 
-IS_EXPECTED_TO_FAIL = True
 ACTIVATE_EPOCH = 14
 
 

@@ -8,7 +8,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 GATEWAY_SIGNER = 1
 ATTEMPT_COUNT = 5
 

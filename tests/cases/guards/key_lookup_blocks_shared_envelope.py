@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import add_revoked_signer, create_transfer, encode_operation, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 TRANSFER, ADD_SIGNER = 0, 4
 RELAY_CONNECTION_COUNT = 4
 PAYMENT_COUNT = 300

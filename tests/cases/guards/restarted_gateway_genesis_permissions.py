@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 GATEWAY_SIGNER = 1
 BODY = {"operations": [{"kind": "freeze", "account": "1", "idempotency_key": "case-1"}]}
 

@@ -12,7 +12,6 @@ from case_support import IS_CONTROL, create_id, run_case
 from guards_support import add_revoked_signer, create_transfer, encode_operation, start_cluster
 from signing_support import compute_hash
 
-IS_EXPECTED_TO_FAIL = True
 TRANSFER, FREEZE, REVOKE_SIGNER = 0, 2, 5
 ID_OFFSET_SECONDS = 0 if IS_CONTROL else -120
 

@@ -12,7 +12,6 @@ import nacl.signing
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import Signer, encode_operation, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 TRANSFER, ADD_SIGNER = 0, 4
 
 

@@ -9,7 +9,6 @@ import subprocess
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["java"]
 PROGRAM = """
 import io.attestlog.*;

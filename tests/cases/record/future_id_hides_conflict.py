@@ -7,8 +7,6 @@
 from case_support import IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster, describe_results
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

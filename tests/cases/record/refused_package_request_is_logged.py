@@ -9,8 +9,6 @@ import uuid
 from case_support import IS_CONTROL, run_case
 from record_support import create_cluster, describe_results
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     import attestlog

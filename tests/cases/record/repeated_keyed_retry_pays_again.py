@@ -7,7 +7,6 @@ Hour 25: the identical retry is sent again. With --control the retry's id is cur
 from case_support import IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster, describe_results
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 HOUR = 3600
 # The offset of the retry's id from the cluster's time, in seconds, by idempotency key.

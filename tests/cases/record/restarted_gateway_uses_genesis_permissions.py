@@ -10,8 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster, describe_results
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

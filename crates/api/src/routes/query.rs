@@ -31,10 +31,11 @@ pub(super) async fn run_query(
     QueryParameters(BinaryQueryParameters { fresh }): QueryParameters<BinaryQueryParameters>,
     body: RequestBody,
 ) -> Result<Bytes, Problem> {
-    let (min_height, query) = body.parse_bytes(decode_query).await?;
-    if !is_needed_to_submit(&query) {
+    let request = body.parse_bytes(decode_query).await;
+    if !request.as_ref().is_ok_and(|(_, query)| is_needed_to_submit(query)) {
         read_access?;
     }
+    let (min_height, query) = request?;
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
     Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
 }

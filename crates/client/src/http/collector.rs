@@ -25,7 +25,7 @@ pub struct OutcomeReport {
     pub absence: Vec<Arc<AbsenceStatement>>,
     /// Whether the log holds an id of this linked group in a group with other members.
     pub group_differs: bool,
-    /// The diagnosis of `Pending`.
+    /// The diagnosis of `Pending`, or of a conflict without a proof.
     pub detail: Option<String>,
 }
 
@@ -44,6 +44,9 @@ struct Member {
     /// The URLs of the servers that claim that the id's part of the log is pruned.
     pruned_urls: Vec<String>,
     is_pruned: bool,
+    /// A gateway claims that the id's group conflicts with an entry that the token may not see.
+    has_conflict_claim: bool,
+    is_undisclosed_conflict: bool,
 }
 
 impl Member {
@@ -76,6 +79,9 @@ impl Member {
             let reason = UnknownReason::for_absent_id(verifier.get_genesis(), &id);
             return reason.map_or(Outcome::Expired, Outcome::Unknown);
         }
+        if self.is_undisclosed_conflict {
+            return Outcome::GroupConflict(None);
+        }
         if self.is_pruned { Outcome::Unknown(UnknownReason::HistoryPruned) } else { PENDING }
     }
 }
@@ -107,6 +113,8 @@ impl<'a> Collector<'a> {
             statements: Vec::new(),
             pruned_urls: Vec::new(),
             is_pruned: false,
+            has_conflict_claim: false,
+            is_undisclosed_conflict: false,
         };
         let (members, outcomes) = (items.iter().map(create_member).collect(), vec![PENDING; items.len()]);
         Self { shared, members, outcomes, open_groups: groups, is_submission, detail: None }
@@ -122,12 +130,41 @@ impl<'a> Collector<'a> {
     }
 
     pub fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
+        if !self.is_submission {
+            self.adopt_logged_keys(evidence);
+        }
         self.update_members(|member| member.add_evidence(server, evidence));
     }
 
-    /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must claim it,
-    /// among them a gateway, which speaks for all nodes, or else every node.
-    pub fn accept_pruned_claims(&mut self) {
+    /// A keyed call adds its key and its links to the caller's operations, so a lookup of those need not have them.
+    fn adopt_logged_keys(&mut self, evidence: &Evidence) {
+        let mut next_position = None;
+        for member in &mut self.members {
+            let proven = member.proven.as_ref().or(evidence.outcomes.get(&member.item.get_id()));
+            let (LookupItem::Operation(operation), Some(proven)) = (&mut member.item, proven) else {
+                continue;
+            };
+            let (logged, position) = (proven.receipt.get_entry().operation, proven.receipt.get_position());
+            if logged.idempotency_key.is_some() || next_position == Some(position) {
+                operation.idempotency_key = operation.idempotency_key.or(logged.idempotency_key);
+                operation.linked |= logged.linked;
+                next_position = logged.linked.then_some(position + 1);
+            }
+        }
+    }
+
+    /// `evidence` is a gateway's reply to a submission. It withholds no entry from a client that has a signer.
+    pub fn add_conflict_claims(&mut self, evidence: &Evidence) {
+        if self.shared.trust.signer.is_none() && !evidence.unavailable_ids.is_empty() {
+            for member in &mut self.members {
+                member.has_conflict_claim |= evidence.unavailable_ids.contains(&member.item.get_id());
+            }
+        }
+    }
+
+    /// No proof can show `HistoryPruned` or an undisclosed conflict, so call this only after asking every server. At
+    /// least half must claim the former, among them a gateway, which speaks for all nodes, or else every node.
+    pub fn accept_unproven_claims(&mut self) {
         let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
         // The gateways that make the claim also set `clock`.
         let now_us = clock.get_time_us().min(get_unix_time_us());
@@ -137,6 +174,7 @@ impl<'a> Collector<'a> {
             member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
                 && (gateways.servers.iter().any(has_claimed) || nodes.servers.iter().all(has_claimed))
                 && *window_us.end() < now_us;
+            member.is_undisclosed_conflict = member.has_conflict_claim;
         });
     }
 
@@ -172,7 +210,7 @@ impl<'a> Collector<'a> {
                 }
                 outcome => outcome,
             };
-            let is_pending = matches!(outcome, Outcome::Pending(_));
+            let has_detail = matches!(outcome, Outcome::Pending(_)) || member.is_undisclosed_conflict;
             OutcomeReport {
                 id: member.item.get_id(),
                 portable_receipt: outcome
@@ -185,7 +223,7 @@ impl<'a> Collector<'a> {
                     Vec::new()
                 },
                 group_differs: group_differs || matches!(outcome, Outcome::GroupConflict(_)),
-                detail: is_pending.then(|| {
+                detail: has_detail.then(|| {
                     detail.clone().unwrap_or_else(|| "no request was sent before the timeout".into())
                 }),
                 outcome,

@@ -31,6 +31,8 @@ pub(super) struct Evidence {
     pub epoch: u64,
     /// The server's claim that retention has removed these ids' part of the log.
     pub pruned_ids: HashSet<TransferId>,
+    /// In the reply to a submission, the gateway's claim that these ids conflict with entries that the token may not see.
+    pub unavailable_ids: HashSet<TransferId>,
     /// The server's explanation of the ids without a proof.
     pub detail: String,
 }
@@ -47,8 +49,9 @@ impl Evidence {
         if answer.receipts.iter().map(|receipt| receipt.entries.len().max(1)).sum::<usize>() > 6 * id_count {
             return Err(ServerError::InvalidReply(format!("too many entries for {id_count} ids")));
         }
-        let pruned_ids = answer.pruned.into_iter().collect();
-        let mut evidence = Self { pruned_ids, detail: quote_text(&detail), ..Self::default() };
+        let [pruned_ids, unavailable_ids] = [answer.pruned, answer.unavailable].map(HashSet::from_iter);
+        let mut evidence =
+            Self { pruned_ids, unavailable_ids, detail: quote_text(&detail), ..Self::default() };
         for mut receipt in answer.receipts {
             receipt.check_inclusion()?;
             server.verify_finality(&mut receipt.finality).await?;
@@ -76,13 +79,15 @@ impl Evidence {
 
     /// Returns the keyed group at `position`, or its first `max_count` members.
     pub fn find_group(&self, position: u64, max_count: usize) -> Option<Vec<ProvenOutcome>> {
-        let first = self.outcomes[self.keyed_ids.get(&position)?].receipt.clone();
-        let receipts = std::iter::successors(Some(first), Receipt::get_linked_successor).take(max_count);
-        let find_outcome = |receipt: Receipt| {
-            let proven = self.outcomes.get(&receipt.get_entry().operation.id);
-            proven.filter(|proven| proven.receipt.get_position() == receipt.get_position()).cloned()
-        };
-        receipts.map(find_outcome).collect()
+        let mut members = vec![self.outcomes[self.keyed_ids.get(&position)?].clone()];
+        // Only a member's own receipt is sure to hold its successor.
+        while members.len() < max_count
+            && let Some(successor) = members.last()?.receipt.get_linked_successor()
+        {
+            let proven = self.outcomes.get(&successor.get_entry().operation.id);
+            members.push(proven.filter(|it| it.receipt.get_position() == successor.get_position())?.clone());
+        }
+        Some(members)
     }
 
     /// A linked entry without its successor is left out, or a server could hide that a linked group differs.

@@ -1,5 +1,7 @@
 //! Runs the steps of a [`KeyedRequest`] through gateways, which must prove each of them.
 
+use std::collections::HashSet;
+
 use attestlog_types::{KeyHash, Operation};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -9,7 +11,7 @@ use super::submit::{MIN_RETRY_DELAY, Submission};
 use super::{Client, ClientError, LookupItem, OutcomeReport};
 use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
 use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts};
-use crate::{Outcome, PendingCause};
+use crate::{Outcome, PendingCause, UnknownReason};
 
 impl Client {
     /// Submits `operations` as one linked group, which takes effect once for `key`, whatever its ids. A retry returns
@@ -19,7 +21,7 @@ impl Client {
         key: &str,
         operations: &[Operation],
     ) -> Result<Vec<OutcomeReport>, ClientError> {
-        let key_hash = KeyHash::for_submission(&self.shared.key_namespace, key)
+        let key_hash = KeyHash::for_submission(&self.shared.trust.key_namespace, key)
             .map_err(|error| ClientError::Invalid(error.0))?;
         let mut group = Vec::from_iter(operations.iter().map(|member| Operation { linked: true, ..*member }));
         let Some(last) = group.last_mut() else {
@@ -30,11 +32,15 @@ impl Client {
         self.check_submission(&group)?;
         let mut submission = Submission::new(self, Some(key.into()));
         let _ = timeout_at(submission.deadline, self.synchronize_clock()).await;
-        let mut request = KeyedRequest::new(self.get_verifier().get_genesis(), &group, true);
-        let mut step = request
-            .avoid_future_ids(self.shared.clock.get_time_us())
-            .unwrap_or_else(|| Step::Attempt(group.clone()));
-        let (mut attempt_reports, mut last_group, mut detail) = (Vec::new(), Vec::new(), None);
+        let (mut request, mut step) = KeyedRequest::start(
+            self.get_verifier().get_genesis(),
+            &group,
+            None,
+            self.shared.clock.get_time_us(),
+        );
+        let (mut attempt_reports, mut last_group, mut detail) =
+            (Vec::<OutcomeReport>::new(), Vec::new(), None);
+        let (mut omission_count, mut pruned_urls) = (0, HashSet::new());
         for step_index in 0.. {
             let is_attempt = matches!(step, Step::Attempt(_));
             match &mut step {
@@ -43,14 +49,28 @@ impl Client {
                 }
                 // Without its entries, the gateways are asked again.
                 Step::ReadFirstAttempt(position) => {
-                    let evidence = submission.last_evidence.take();
-                    match evidence.and_then(|evidence| evidence.find_group(*position, group.len())) {
-                        Some(members) => return Ok(describe_first_attempt(&group, &members)),
-                        None if Instant::now() < submission.deadline => {}
-                        None => {
-                            let cause = PendingCause::FirstAttemptUnread { position: *position };
-                            return Ok(describe_answer(&group, Outcome::Pending(cause), None));
+                    if let Some((gateway, evidence)) = submission.last_reply.take() {
+                        if let Some(members) = evidence.find_group(*position, group.len()) {
+                            return Ok(describe_first_attempt(&group, &members));
                         }
+                        // A gateway reports a pruned first attempt under the group's last id.
+                        let is_pruned =
+                            last_group.last().is_some_and(|it| evidence.pruned_ids.contains(&it.id));
+                        pruned_urls.extend(is_pruned.then_some(&gateway.url));
+                        gateway.lower_priority();
+                    }
+                    omission_count += 1;
+                    let gateway_count = self.shared.gateways.servers.len();
+                    if omission_count >= gateway_count && 2 * pruned_urls.len() >= gateway_count {
+                        return Ok(describe_answer(
+                            &group,
+                            Outcome::Unknown(UnknownReason::HistoryPruned),
+                            None,
+                        ));
+                    }
+                    if Instant::now() >= submission.deadline {
+                        let cause = PendingCause::FirstAttemptUnread { position: *position };
+                        return Ok(describe_answer(&group, Outcome::Pending(cause), None));
                     }
                 }
                 Step::Accept => break,
@@ -73,14 +93,18 @@ impl Client {
                 step = request.handle_lookup(&outcomes, self.shared.clock.get_time_us());
             }
         }
+        for (report, member) in attempt_reports.iter_mut().zip(&group) {
+            report.id = report.outcome.resolve_id(member.id);
+        }
         Ok(attempt_reports)
     }
 }
 
-/// `detail` is the diagnosis of a submission that stayed pending.
+/// `detail` is the diagnosis of a submission that nothing was proven for.
 fn describe_answer(group: &[Operation], outcome: Outcome, detail: Option<String>) -> Vec<OutcomeReport> {
     let detail = match &outcome {
         Outcome::Pending(cause) => detail.or_else(|| Some(cause.to_string())),
+        Outcome::GroupConflict(None) => detail,
         _ => None,
     };
     let describe_member = |member: &Operation| OutcomeReport {

@@ -20,7 +20,7 @@ use super::connector::{Connector, create_connector};
 use super::error::{ServerError, quote_text};
 use super::lookup::LookupRequest;
 use super::submit::SubmitRequest;
-use super::{CLUSTER_HEADER, ClientError, Trust};
+use super::{CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, Trust, encode_key_namespace};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -41,6 +41,7 @@ pub(super) struct Server {
     connections: legacy::Client<Connector, Full<Bytes>>,
     authorization: HeaderValue,
     cluster_id: HeaderValue,
+    key_namespace: HeaderValue,
     health: Mutex<Health>,
 }
 
@@ -88,6 +89,8 @@ impl Server {
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build(create_connector(&uri, tls_config)?);
         let cluster_id = trust.verifier.get_genesis().get_cluster_id().to_string();
+        let [cluster_id, key_namespace] = [cluster_id, encode_key_namespace(&trust.key_namespace)]
+            .map(|digits| digits.try_into().expect("hexadecimal digits are a valid header value"));
         Ok(Self {
             url: url.into(),
             trust,
@@ -96,7 +99,8 @@ impl Server {
             account_reads: Default::default(),
             connections,
             authorization,
-            cluster_id: cluster_id.try_into().expect("hexadecimal digits are a valid header value"),
+            cluster_id,
+            key_namespace,
             health: Mutex::default(),
         })
     }
@@ -118,6 +122,7 @@ impl Server {
             .uri(format!("{}{path}", self.url))
             .header(AUTHORIZATION, &self.authorization)
             .header(CLUSTER_HEADER, &self.cluster_id)
+            .header(KEY_NAMESPACE_HEADER, &self.key_namespace)
             .header(USER_AGENT, concat!("attestlog/", env!("CARGO_PKG_VERSION")))
             .header(CONTENT_TYPE, "application/octet-stream")
             .body(Full::new(body))

@@ -74,8 +74,8 @@ pub(super) struct Submission<'a> {
     shared: &'a Shared,
     key: Option<Arc<str>>,
     pub deadline: Instant,
-    /// Of the last valid reply from a gateway.
-    pub last_evidence: Option<Arc<Evidence>>,
+    /// The last valid reply, and its gateway.
+    pub last_reply: Option<(&'a Server, Arc<Evidence>)>,
     may_have_submitted: bool,
 }
 
@@ -112,23 +112,15 @@ impl Client {
         )
         .map_err(|error| ClientError::Invalid(error.0))?;
         for Operation { kind, .. } in operations {
-            let requirement = match kind {
-                _ if kind.has_attachment() => "the command `attestlog epoch`",
-                Kind::AddSigner
-                | Kind::RevokeSigner
-                | Kind::SetPermissions
-                | Kind::RecordBatch
-                | Kind::CancelEpoch
-                    if self.shared.trust.signer.is_none() =>
-                {
-                    "a client with a signer"
-                }
-                _ => continue,
-            };
-            return Err(ClientError::Invalid(format!(
-                "a {} operation requires {requirement}",
-                kind.get_name()
-            )));
+            use Kind::{AddSigner, CancelEpoch, RecordBatch, RevokeSigner, SetPermissions};
+            if matches!(kind, AddSigner | RevokeSigner | SetPermissions | RecordBatch | CancelEpoch)
+                && self.shared.trust.signer.is_none()
+            {
+                let name = kind.get_name();
+                return Err(ClientError::Invalid(format!(
+                    "a {name} operation requires a client with a signer"
+                )));
+            }
         }
         let items = Vec::from_iter(operations.iter().copied().map(LookupItem::Operation));
         check_distinct_ids(&items).map(|()| items)
@@ -138,7 +130,7 @@ impl Client {
 impl<'a> Submission<'a> {
     pub fn new(client: &'a Client, key: Option<Arc<str>>) -> Self {
         let deadline = client.create_deadline();
-        Self { shared: &client.shared, key, deadline, last_evidence: None, may_have_submitted: false }
+        Self { shared: &client.shared, key, deadline, last_reply: None, may_have_submitted: false }
     }
 
     pub async fn submit_batch(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
@@ -152,7 +144,7 @@ impl<'a> Submission<'a> {
                 // Nodes hold the outcomes whose reply was lost. Boxed, to keep the future of a healthy call small.
                 let deadline = self.deadline.min(Instant::now() + RECOVERY_TIMEOUT);
                 Box::pin(LookupRequest::default().ask_servers(&self.shared.nodes, collector, deadline)).await;
-                collector.accept_pruned_claims();
+                collector.accept_unproven_claims();
             }
             if !collector.is_complete() {
                 sleep_until(retry_time.min(self.deadline)).await;
@@ -174,7 +166,8 @@ impl<'a> Submission<'a> {
             let error = match attempt.run_request(reply).await {
                 Ok(evidence) => {
                     collector.add_evidence(attempt.server, &evidence);
-                    self.last_evidence = Some(evidence.clone());
+                    collector.add_conflict_claims(&evidence);
+                    self.last_reply = Some((attempt.server, evidence.clone()));
                     if collector.is_complete() {
                         self.may_have_submitted = true;
                         attempt.server.record_success();

@@ -1,11 +1,14 @@
 //! Follows the cluster's time through the gateways, so that new ids do not depend on this machine's wall clock.
 
+use std::future::ready;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_clock::MachineTime;
 use attestlog_types::Hash;
+use attestlog_types::wire::BlockSelector;
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +20,11 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 /// The cluster's time slews by at most 100 ms in this interval.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A gateway's time may be this far ahead of both the wall clock and the log. It could keep an envelope with ids of a
+/// much later time, and submit it once the idempotency key is due.
+const MAX_UNPROVEN_LEAD_US: i64 = 60_000_000;
+/// The head may need the proofs of every epoch.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 struct TimeReply {
@@ -26,7 +34,7 @@ struct TimeReply {
 
 impl Client {
     /// Makes [`generate_id`](crate::generate_id) follow the cluster's time while this client or a clone exists. The
-    /// first call waits up to 1 s for the gateways. The first submission also starts it.
+    /// first call waits up to 1 s for the gateways, and 2 s more if the wall clock is over a minute behind. The first submission also starts it.
     pub async fn synchronize_clock(&self) {
         let start_following = async || {
             let is_measured = self.shared.measure_time().await;
@@ -52,7 +60,7 @@ async fn follow_time(shared: Weak<Shared>, mut is_measured: bool) {
 }
 
 impl Shared {
-    /// Takes the median of the gateways. Keeps the previous estimate, and returns false, if none answers.
+    /// Takes the median of the gateways. Keeps the previous estimate, and returns false, without a credible time.
     async fn measure_time(&self) -> bool {
         let wall_offset_us = MachineTime::read().get_wall_offset_us();
         let requests = self.gateways.servers.iter().map(|server| server.measure_offset(wall_offset_us));
@@ -60,8 +68,22 @@ impl Shared {
         offsets_us.sort_unstable();
         let Some(&upper_us) = offsets_us.get(offsets_us.len() / 2) else { return false };
         // The wall clock breaks a tie, so one faulty gateway of two cannot move a correct clock.
-        self.clock.set_offset(wall_offset_us.clamp(offsets_us[(offsets_us.len() - 1) / 2], upper_us));
-        true
+        let offset_us = wall_offset_us.clamp(offsets_us[(offsets_us.len() - 1) / 2], upper_us);
+        let is_credible = offset_us.saturating_sub(wall_offset_us) <= MAX_UNPROVEN_LEAD_US
+            || self.has_log_reached(offset_us - MAX_UNPROVEN_LEAD_US).await;
+        if is_credible {
+            self.clock.set_offset(offset_us);
+        }
+        is_credible
+    }
+
+    /// Returns whether a gateway proves a final block whose time is at least `offset_us` after the boot clock.
+    async fn has_log_reached(&self, offset_us: i64) -> bool {
+        let min_time_us = MachineTime::read_boot_us().saturating_add_signed(offset_us);
+        let heads = self.gateways.servers.iter().map(|it| it.fetch_header(0, false, BlockSelector::Latest));
+        let has_proof = FuturesUnordered::from_iter(heads)
+            .any(|head| ready(head.is_ok_and(|head| head.timestamp_us >= min_time_us)));
+        timeout(PROOF_TIMEOUT, has_proof).await.unwrap_or(false)
     }
 }
 

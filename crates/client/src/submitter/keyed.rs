@@ -1,6 +1,7 @@
 //! Linked groups with an idempotency key. The engine knows only ids, so this layer intercepts its outcomes and runs
 //! the steps of [`KeyedRequest`] for each group that they do not answer.
 
+mod decision;
 pub(crate) mod request;
 
 use std::mem;
@@ -9,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_types::Operation;
+use attestlog_types::wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,6 +27,10 @@ pub(crate) const UNDELAYED_STEP_COUNT: usize = 2;
 /// The later attempts of a call have its `deadline`, and use its capacity. They can therefore neither be refused as
 /// `Overloaded`, nor take capacity from other calls.
 struct KeyedCall {
+    /// The cluster's time at which the first attempt was chosen.
+    start_time_us: u64,
+    /// Set if the content was signed elsewhere.
+    relay_origin: Option<u64>,
     deadline: Instant,
     reporter: Mutex<Reporter>,
 }
@@ -49,35 +55,36 @@ impl KeyedCall {
 pub(super) fn queue_keyed_content(
     shared: &Arc<Shared>,
     content: Content,
+    relay_origin: u64,
     deadline: Instant,
     on_outcome: OutcomeCallback,
     permit: OwnedSemaphorePermit,
 ) {
-    let first_attempt = match &content {
-        Content::Unsigned(operations) => replace_future_ids(&shared.reader, operations),
-        Content::Signed(_) => None,
+    let start_time_us = shared.reader.get_time_us();
+    let (first_attempt, relay_origin) = match &content {
+        Content::Unsigned(operations) => {
+            (Content::Unsigned(create_first_attempt(&shared.reader, operations, start_time_us).into()), None)
+        }
+        Content::Signed(_) => (content.clone(), Some(relay_origin)),
     };
-    let first_attempt = first_attempt.map_or_else(|| content.clone(), |it| Content::Unsigned(it.into()));
     let reporter =
         Reporter { on_outcome, unreported_count: content.get_operations().len(), permit: Some(permit) };
-    let call = Arc::new(KeyedCall { deadline, reporter: Mutex::new(reporter) });
+    let call = Arc::new(KeyedCall { start_time_us, relay_origin, deadline, reporter: Mutex::new(reporter) });
     shared.queue_content(first_attempt, deadline, Box::new(intercept_outcomes(shared, content, call)), None);
 }
 
-/// Returns `operations` with new ids for the keyed groups that the engine would hold back, if any can have them.
-fn replace_future_ids(reader: &Reader, operations: &[Operation]) -> Option<Vec<Operation>> {
-    let (now_us, mut replaced, mut start) = (reader.get_time_us(), None, 0);
-    for group in operations.split_inclusive(|operation| !operation.linked) {
+fn create_first_attempt(reader: &Reader, operations: &[Operation], now_us: u64) -> Vec<Operation> {
+    let mut first_attempt = operations.to_vec();
+    for group in first_attempt.split_inclusive_mut(|operation| !operation.linked) {
+        // The other first step is for ids far ahead, which the engine reports as pending.
         if group[0].idempotency_key.is_some()
-            && let Some(Step::Attempt(attempt)) =
-                KeyedRequest::new(reader.get_genesis(), group, true).avoid_future_ids(now_us)
+            && let (_, Step::Attempt(attempt)) =
+                KeyedRequest::start(reader.get_genesis(), group, None, now_us)
         {
-            replaced.get_or_insert_with(|| operations.to_vec())[start..][..group.len()]
-                .copy_from_slice(&attempt);
+            group.copy_from_slice(&attempt);
         }
-        start += group.len();
     }
-    replaced
+    first_attempt
 }
 
 /// Returns the callback for the engine, which reports the members of a group together and in order.
@@ -127,8 +134,8 @@ impl OpenGroup {
     /// `outcomes` are those of the first attempt.
     async fn run_steps(&mut self, shared: &Shared, mut outcomes: Vec<Outcome>) -> Option<Vec<Outcome>> {
         let (reader, group) = (&shared.reader, &self.content.get_operations()[self.range.clone()]);
-        let can_replace_ids = matches!(self.content, Content::Unsigned(_));
-        let mut request = KeyedRequest::new(reader.get_genesis(), group, can_replace_ids);
+        let (mut request, _) =
+            KeyedRequest::start(reader.get_genesis(), group, self.call.relay_origin, self.call.start_time_us);
         let (mut step, mut step_count) = (request.handle_attempt(&outcomes, reader.get_time_us()), 0);
         loop {
             step_count += 1;
@@ -139,6 +146,12 @@ impl OpenGroup {
                     request.handle_attempt(&outcomes, reader.get_time_us())
                 }
                 Step::LookUpKey(lookup) => {
+                    // The lookup has this submitter's signature, which a revoked signer must not obtain.
+                    if let Content::Signed(envelope) = &self.content
+                        && shared.signers.is_revoked(envelope.get_signer()).await.ok()?
+                    {
+                        return Some(describe_revoked_group(outcomes));
+                    }
                     let outcomes = submit_group(shared, lookup, self.call.deadline, is_delayed).await?;
                     request.handle_lookup(&outcomes, reader.get_time_us())
                 }
@@ -160,6 +173,21 @@ impl Drop for OpenGroup {
             self.call.report_outcomes(self.range.clone(), outcomes);
         }
     }
+}
+
+/// Returns the answer for a group with `outcomes`, whose key may not be looked up.
+fn describe_revoked_group(outcomes: Vec<Outcome>) -> Vec<Outcome> {
+    let is_pruned = |outcome: &Outcome| matches!(outcome, Outcome::Unknown(UnknownReason::HistoryPruned));
+    let answer = if outcomes[0].is_conflict() {
+        return outcomes;
+    } else if outcomes.iter().any(is_pruned) {
+        Outcome::Unknown(UnknownReason::HistoryPruned)
+    } else if outcomes.iter().any(|outcome| outcome.get_receipt().is_some()) {
+        Outcome::Pending(PendingCause::Refused(Refusal::RevokedSigner))
+    } else {
+        Outcome::Pending(PendingCause::RevokedSigner)
+    };
+    vec![answer; outcomes.len()]
 }
 
 /// Returns `None` if the submitter takes no more operations.

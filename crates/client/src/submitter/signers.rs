@@ -3,51 +3,54 @@
 use std::time::Duration;
 
 use attestlog_types::{Signer, SignerIndex};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{ReadError, Reader};
 
-/// How long a table that lacks a signer or its revocation is believed before it is read again.
-const MAX_TABLE_AGE: Duration = Duration::from_millis(200);
+/// Bounds the reads that envelopes of unknown signers can cause.
+const MIN_READ_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct SignerCache {
     reader: Reader,
-    /// The verified table with the time of reading.
-    table: tokio::sync::Mutex<Option<(Instant, Vec<Signer>)>>,
+    /// The latest verified table.
+    signers: parking_lot::RwLock<Vec<Signer>>,
+    /// When the table was last requested, and the result. Concurrent calls share a read through this lock.
+    last_read: tokio::sync::Mutex<Option<(Instant, Result<(), ReadError>)>>,
 }
 
 impl SignerCache {
     pub fn new(reader: Reader) -> Self {
-        Self { reader, table: Default::default() }
-    }
-
-    /// Returns `None` if the ledger has no signer `index`. The result's `revoked` may be out of date.
-    pub async fn read_signer(&self, index: SignerIndex) -> Result<Option<Signer>, ReadError> {
-        match self.reader.get_genesis().signers.get(usize::from(index)) {
-            Some(signer) => Ok(Some(*signer)),
-            None => self.find_signer(index, |_| true).await,
-        }
+        Self { signers: reader.get_genesis().signers.clone().into(), reader, last_read: Default::default() }
     }
 
     /// Returns whether a final state, at or below the floor height, proves that the signer is revoked.
-    pub async fn is_revoked(&self, index: SignerIndex) -> bool {
-        matches!(self.find_signer(index, |signer| signer.revoked).await, Ok(Some(_)))
+    pub async fn is_revoked(&self, index: SignerIndex) -> Result<bool, ReadError> {
+        Ok(self.read_signer(index, |signer| signer.revoked).await?.is_some_and(|signer| signer.revoked))
     }
 
-    /// `predicate` must stay true once it holds, because a match is returned from a table of any age.
-    async fn find_signer(
+    /// Returns the signer `index` from a table of any age if it `is_sufficient`, and otherwise from one that was
+    /// requested after this call began.
+    pub async fn read_signer(
         &self,
         index: SignerIndex,
-        predicate: impl Fn(&Signer) -> bool,
+        is_sufficient: impl Fn(&Signer) -> bool,
     ) -> Result<Option<Signer>, ReadError> {
-        let find = |signers: &[Signer]| signers.get(usize::from(index)).copied().filter(&predicate);
-        let mut table = self.table.lock().await;
-        if let Some((time, signers)) = &*table
-            && (find(signers).is_some() || time.elapsed() < MAX_TABLE_AGE)
-        {
-            return Ok(find(signers));
+        let call_time = Instant::now();
+        let find_signer = || self.signers.read().get(usize::from(index)).copied();
+        if let Some(signer) = find_signer().filter(is_sufficient) {
+            return Ok(Some(signer));
         }
-        let signers = self.reader.read_manifest(None).await?.manifest.signers;
-        Ok(find(&table.insert((Instant::now(), signers)).1))
+        let mut last_read = self.last_read.lock().await;
+        if let Some((request_time, result)) = &*last_read {
+            if *request_time > call_time {
+                return result.clone().map(|()| find_signer());
+            }
+            sleep_until(*request_time + MIN_READ_INTERVAL).await;
+        }
+        let request_time = Instant::now();
+        let result =
+            self.reader.read_manifest(None).await.map(|it| *self.signers.write() = it.manifest.signers);
+        *last_read = Some((request_time, result.clone()));
+        result.map(|()| find_signer())
     }
 }

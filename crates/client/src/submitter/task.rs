@@ -128,7 +128,7 @@ async fn run_lookup(reader: Reader, signers: Arc<SignerCache>, request: LookupRe
     // This comes first, because it raises the floor height of the lookup to that of the revocation.
     let mut revoked_signers = BTreeSet::new();
     for signer in request.list_suspected_signers() {
-        if signers.is_revoked(signer).await {
+        if signers.is_revoked(signer).await.unwrap_or(false) {
             revoked_signers.insert(signer);
         }
     }

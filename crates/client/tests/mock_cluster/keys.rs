@@ -215,9 +215,11 @@ async fn ids_beyond_half_a_key_period_only_look_their_key_up() {
     assert_eq!(submit_at(12).await, ["pending"; 2]);
     assert_eq!(count_payments(&cluster), 0);
     assert_eq!(submit_at(-11).await, ["pending", "committed"]);
-    for hours in [-1000, -13, 11, 12] {
+    for hours in [-1000, -13, 11] {
         assert_eq!(submit_at(hours).await, ["committed"; 2], "{hours} hours");
     }
+    // These ids can still pay after any deadline that the key can get now.
+    assert_eq!(submit_at(12).await, ["pending"; 2]);
     assert_eq!(count_payments(&cluster), 1);
 }
 

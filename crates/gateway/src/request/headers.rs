@@ -1,8 +1,11 @@
 //! The headers of a submission: its idempotency key, and which client sent it.
 
 use attestlog_api::{ApiState, Problem};
-use attestlog_types::KeyHash;
+use attestlog_client::http::{KEY_NAMESPACE_HEADER, encode_key_namespace};
+use attestlog_config::TokenGrant;
+use attestlog_types::{KeyHash, Operation};
 use axum::extract::FromRequestParts;
+use axum::http::HeaderValue;
 use axum::http::header::USER_AGENT;
 use axum::http::request::Parts;
 use utoipa::IntoParams;
@@ -75,6 +78,29 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for CompatiblePackage {
             ))),
             None => Err(refuse_old_package("the request lacks the header Attestlog-Cluster")),
         }
+    }
+}
+
+/// The namespace in which a package with a signer has hashed its keys. Earlier packages name none.
+pub(crate) struct NamespaceHeader(Option<HeaderValue>);
+
+impl NamespaceHeader {
+    /// A key of another namespace would pay again what the same token has paid through another interface.
+    pub fn check_operations(&self, grant: &TokenGrant, operations: &[Operation]) -> Result<(), Problem> {
+        match self.0.as_ref().zip(operations.iter().find(|operation| operation.idempotency_key.is_some())) {
+            Some((namespace, keyed)) if *namespace != *encode_key_namespace(&grant.key_namespace) => {
+                Err(super::refuse_namespace(grant, keyed))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for NamespaceHeader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Self(parts.headers.get(KEY_NAMESPACE_HEADER).cloned()))
     }
 }
 

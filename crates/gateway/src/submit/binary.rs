@@ -1,7 +1,7 @@
 //! The submissions of the client packages. One proof covers all entries of a block, where JSON repeats the
 //! certificate for each.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess};
@@ -12,13 +12,12 @@ use attestlog_client::{LookupResult, Outcome, Reader, Receipt, UnknownReason, fi
 use attestlog_types::wire::{RelayedAnswer, encode_frame};
 use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
 
 use super::{SharedState, SubmitState};
 use crate::proofs::{iter_proven_operations, merge_receipts, prove_absence};
-use crate::request::{CompatiblePackage, can_disclose, decode_operations};
+use crate::request::{CompatiblePackage, NamespaceHeader, can_disclose, decode_operations};
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -48,6 +47,7 @@ pub(super) async fn submit_binary_operations(
 pub(super) async fn submit_binary_envelope(
     RelayAccess(grant): RelayAccess,
     _: CompatiblePackage,
+    namespace: NamespaceHeader,
     State(SubmitState(state)): State<SubmitState>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
@@ -55,6 +55,7 @@ pub(super) async fn submit_binary_envelope(
         Envelope::decode_without_key_checks(bytes).map_err(|error| Problem::unprocessable(error.to_string()))
     };
     let envelope = body.parse_bytes(decode).await?;
+    namespace.check_operations(&grant, envelope.get_operations())?;
     let submission =
         state.relay_envelope(grant.origin, state.submitter.without_key_resolution(), envelope.clone());
     state.prove_submission(envelope.get_operations(), |_| true, submission).await
@@ -84,22 +85,30 @@ impl SharedState {
         }
         let groups = split_groups(operations, &outcomes);
         let first_attempts = read_first_attempts(&reader, &groups).await;
-        let (mut receipts, mut undisclosed_count) = (Vec::new(), 0);
-        for (index, group) in groups.iter().enumerate() {
-            let first_attempt = first_attempts.get(&index).into_iter().flatten();
-            let group_receipts = group.iter().filter_map(Outcome::get_receipt).chain(first_attempt);
-            if group_receipts.clone().flat_map(iter_proven_operations).all(&can_disclose) {
+        let mut receipts = Vec::new();
+        for (index, members) in operations.split_inclusive(|operation| !operation.linked).enumerate() {
+            let (group, first_attempt) = (groups[index], first_attempts.get(&index));
+            if let Some(None) = first_attempt {
+                reply.answer.pruned.extend(members.last().map(|member| member.id));
+            }
+            let group_receipts = group
+                .iter()
+                .filter_map(Outcome::get_receipt)
+                .chain(first_attempt.into_iter().flatten().flatten());
+            // The end of a committed group needs no proof of the member before it.
+            if group.iter().all(|outcome| matches!(outcome, Outcome::Committed(_)))
+                || group_receipts.clone().flat_map(iter_proven_operations).all(&can_disclose)
+            {
                 receipts.extend(group_receipts);
             } else {
-                undisclosed_count += 1;
+                reply.answer.unavailable.extend(members.iter().map(|member| member.id));
                 reply.detail = UNDISCLOSED_ENTRY_DETAIL.into();
             }
         }
-        // A package believes no conflict without its entry, and would retry until its timeout.
-        if undisclosed_count == groups.len() {
-            return Err(Problem::new(StatusCode::FORBIDDEN, reply.detail));
-        }
-        reply.answer.receipts = merge_receipts(receipts.into_iter());
+        // An expired member of an undisclosed group would invite new ids.
+        let undisclosed_ids = HashSet::<_>::from_iter(&reply.answer.unavailable);
+        absent_ids.retain(|id| !undisclosed_ids.contains(id));
+        reply.answer.receipts = merge_receipts(receipts.into_iter(), can_disclose);
         reply.expiry_proof = prove_absence(&reader, &absent_ids).await;
         Ok(create_submitted_reply(encode_frame(&reply)))
     }
@@ -129,15 +138,19 @@ fn split_groups<'a>(operations: &[Operation], mut outcomes: &'a [Outcome]) -> Ve
 }
 
 /// Returns, by index in `groups`, the entries of the group that first used its key, with no more members than the
-/// retry. Without them the caller asks again.
-async fn read_first_attempts(reader: &Reader, groups: &[&[Outcome]]) -> HashMap<usize, Vec<Receipt>> {
+/// retry, or `None` if they are pruned. Without them the caller asks again.
+async fn read_first_attempts(reader: &Reader, groups: &[&[Outcome]]) -> HashMap<usize, Option<Vec<Receipt>>> {
     let mut reads = Vec::new();
     for (index, group) in groups.iter().enumerate() {
         reads.extend(find_first_position(group).map(|position| async move {
             // One more entry, which is the successor of the last member if the first attempt was longer.
-            let entries = reader.read_entries(position, group.len() + 1).await.ok().flatten();
-            let first = entries.and_then(|entries| entries.into_iter().next());
-            (index, std::iter::successors(first, Receipt::get_linked_successor).take(group.len()).collect())
+            let entries = reader.read_entries(position, group.len() + 1).await.unwrap_or(Some(Vec::new()));
+            let list_members = |entries: Vec<Receipt>| {
+                let members =
+                    std::iter::successors(entries.into_iter().next(), Receipt::get_linked_successor);
+                members.take(group.len()).collect()
+            };
+            (index, entries.map(list_members))
         }));
     }
     stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).collect().await

@@ -1,11 +1,14 @@
-//! The retry rule of a linked group with an idempotency key, without I/O. The submitter and the HTTP client both
-//! run it. See `journal/replacement-ids.md`.
+//! Derives the states of the decision table from outcomes, and steps from its decisions, without I/O. The submitter
+//! and the HTTP client both run it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::mem;
 
+use attestlog_types::epoch::EpochLimits;
+use attestlog_types::key_lookup::KeyLookup;
 use attestlog_types::{Action, Effect, Genesis, Operation, ResultCode, TransferId};
 
+use super::decision::{Decision, IdState, KeyState, select_decision};
 use crate::http::create_fork_safe_id;
 use crate::submitter::recovery::{Timing, classify_timing};
 use crate::{Outcome, PendingCause, Receipt, UnknownReason};
@@ -25,108 +28,196 @@ pub(crate) enum Step {
     Answer(Outcome),
 }
 
-/// Why the key is looked up, which decides the answer if it is not bound.
-#[derive(Clone, Copy)]
-enum LookupReason {
-    CannotReplaceIds,
-    /// An id may have paid in blocks that retention has removed.
-    HistoryPruned,
-    /// An id is in a logged group that has other ids, which are not content if that group has the key.
-    GroupConflict,
-}
-
 pub(crate) struct KeyedRequest<'a> {
     genesis: &'a Genesis,
     /// With the caller's ids.
     group: &'a [Operation],
-    /// False if the group was signed elsewhere.
-    can_replace_ids: bool,
-    lookup_reason: LookupReason,
-    was_capacity_exceeded: bool,
+    /// The origin of the token that relays the group, if that was signed elsewhere.
+    relay_origin: Option<u64>,
+    start_time_us: u64,
+    ids: IdState,
+    /// Whether the ids that were current at the start have been submitted.
+    has_sent_current_ids: bool,
+    /// The cause of the last rejection that may have left the key unbound.
+    refusal: Option<PendingCause>,
+    /// The time of the oldest block that holds a member of the last attempt with its own content.
+    logged_time_us: Option<u64>,
 }
 
 impl<'a> KeyedRequest<'a> {
-    pub fn new(genesis: &'a Genesis, group: &'a [Operation], can_replace_ids: bool) -> Self {
-        let lookup_reason = LookupReason::CannotReplaceIds;
-        Self { genesis, group, can_replace_ids, lookup_reason, was_capacity_exceeded: false }
-    }
-
-    /// Returns the first step, unless it is an attempt with the caller's ids. An old id is always tried first,
-    /// because it may have paid without the key.
-    pub fn avoid_future_ids(&mut self, now_us: u64) -> Option<Step> {
-        matches!(classify_timing(self.genesis, now_us, self.group.iter()), Timing::Future(_))
-            .then(|| self.replace_ids(now_us))
+    /// Returns the request and its first step.
+    pub fn start(
+        genesis: &'a Genesis,
+        group: &'a [Operation],
+        relay_origin: Option<u64>,
+        now_us: u64,
+    ) -> (Self, Step) {
+        let mut request = Self {
+            genesis,
+            group,
+            relay_origin,
+            start_time_us: now_us,
+            ids: IdState::Current,
+            has_sent_current_ids: false,
+            refusal: None,
+            logged_time_us: None,
+        };
+        if relay_origin.is_none() {
+            request.ids = request.classify_unsent_ids();
+        }
+        let step = request.select_step(KeyState::Unread, now_us);
+        (request, step)
     }
 
     pub fn handle_attempt(&mut self, outcomes: &[Outcome], now_us: u64) -> Step {
         if is_answer(outcomes) {
             return Step::Accept;
         }
-        if let Some(position) = find_first_position(outcomes) {
-            return Step::ReadFirstAttempt(position);
-        }
-        for outcome in outcomes {
-            match outcome {
-                Outcome::Pending(PendingCause::FutureId) => {}
-                Outcome::Pending(_) => return Step::Answer(outcome.clone()),
-                Outcome::GroupConflict(_) => return self.look_up_key(LookupReason::GroupConflict, now_us),
-                Outcome::Unknown(UnknownReason::HistoryPruned) => {
-                    return self.look_up_key(LookupReason::HistoryPruned, now_us);
-                }
-                _ => {}
+        let key = find_first_position(outcomes).map_or(KeyState::Unread, KeyState::Bound);
+        let is_undecided = |outcome: &&Outcome| matches!(outcome, Outcome::Pending(cause) if *cause != PendingCause::FutureId);
+        self.logged_time_us = iter_own_receipts(outcomes).map(|it| it.get_header().timestamp_us).min();
+        self.ids = if self.has_logged_duplicate(outcomes) {
+            IdState::Logged
+        } else if let Some(pending) = outcomes.iter().find(is_undecided) {
+            return Step::Answer(pending.clone());
+        } else if outcomes.iter().any(Outcome::is_conflict) {
+            IdState::Regrouped
+        } else if let Some(reason) = outcomes.iter().find_map(|outcome| self.get_unknown_reason(outcome)) {
+            IdState::Unknowable(reason)
+        } else if let Some(cause) = find_refusal(outcomes) {
+            if self.refusal.replace(cause.clone()).is_some() {
+                return Step::Answer(Outcome::Pending(cause));
             }
-        }
-        // If another capacity than that for keys was full, the key is bound and the next attempt gets `duplicate_key`.
-        let is_capacity_exceeded = is_rejected_as(&outcomes[0], ResultCode::CapacityExceeded);
-        if mem::replace(&mut self.was_capacity_exceeded, is_capacity_exceeded) && is_capacity_exceeded {
-            return Step::Answer(Outcome::Pending(PendingCause::KeyCapacityExceeded));
-        }
-        self.replace_ids(now_us)
+            IdState::Refused
+        } else {
+            IdState::Replaceable
+        };
+        self.select_step(key, now_us)
     }
 
     pub fn handle_lookup(&mut self, outcomes: &[Outcome], now_us: u64) -> Step {
-        if let Some(position) = find_first_position(outcomes) {
-            return Step::ReadFirstAttempt(position);
-        }
-        let receipt = match &outcomes[1] {
-            Outcome::Rejected { receipt, .. } => receipt,
-            pending @ Outcome::Pending(_) => return Step::Answer(pending.clone()),
-            _ => return self.look_up_key(self.lookup_reason, now_us),
+        let (reason, receipt) = match &outcomes[1] {
+            Outcome::Rejected { reason, receipt } => (*reason, receipt),
+            // The conflict is a gateway's answer for a first attempt that the token may not see.
+            answer @ (Outcome::Pending(_) | Outcome::GroupConflict(None)) => {
+                return Step::Answer(answer.clone());
+            }
+            _ => return Step::LookUpKey(self.create_lookup(now_us)),
         };
-        let times = ReplacementTimes::new(self.genesis, self.group);
-        // Only the log's own time shows that no attempt is still on its way.
-        let block_time_ms = (receipt.get_header().timestamp_us / 1000) as i64;
-        Step::Answer(match self.lookup_reason {
-            LookupReason::GroupConflict => return Step::Accept,
-            LookupReason::HistoryPruned => Outcome::Unknown(UnknownReason::HistoryPruned),
-            _ if block_time_ms > times.last_block_ms => Outcome::Unknown(UnknownReason::IdTooOld),
-            _ if block_time_ms < times.first_id_ms => Outcome::Pending(PendingCause::FutureId),
-            _ if self.can_replace_ids => return self.replace_ids(now_us),
-            _ => Outcome::Pending(PendingCause::UnusableIds),
+        let key = match find_first_position(outcomes) {
+            Some(position) => KeyState::Retained(position),
+            None if reason == ResultCode::CapacityExceeded => KeyState::Unrenewable,
+            None => KeyState::Unbound,
+        };
+        // Only the log's own time shows that no attempt is still on its way, and how long the key lasts.
+        self.select_step(key, receipt.get_header().timestamp_us)
+    }
+
+    fn select_step(&mut self, key: KeyState, now_us: u64) -> Step {
+        let (times, now_ms) = (ReplacementTimes::new(self.genesis, self.group), (now_us / 1000) as i64);
+        let key_period_us = 1_000_000 * u64::from(EpochLimits::MIN_KEY_PERIOD_SECONDS);
+        let needs_new_ids = matches!(self.ids, IdState::Future | IdState::Replaceable | IdState::Refused);
+        let ids = match self.ids {
+            _ if needs_new_ids && now_ms > times.last_block_ms => IdState::TooOld,
+            _ if needs_new_ids && now_ms.min(times.last_id_ms) < times.first_id_ms => IdState::TooEarly,
+            _ if needs_new_ids && self.relay_origin.is_some() => IdState::Signed,
+            // The logged group may be this request's own, with some ids replaced.
+            IdState::Regrouped
+                if self.logged_time_us.is_some_and(|it| (it + key_period_us) / 1000 <= now_us / 1000) =>
+            {
+                IdState::TooOld
+            }
+            ids => ids,
+        };
+        match select_decision(ids, key) {
+            Decision::Submit => {
+                self.has_sent_current_ids = true;
+                Step::Attempt(self.group.to_vec())
+            }
+            Decision::LookUpStaleIds => Step::Attempt(self.create_stale_group()),
+            Decision::ReplaceIds => Step::Attempt(self.replace_ids(now_ms.min(times.last_id_ms) as u64)),
+            Decision::LookUpKey => Step::LookUpKey(self.create_lookup(now_us)),
+            Decision::ReadFirstAttempt(position) => Step::ReadFirstAttempt(position),
+            Decision::ReportConflict => Step::Accept,
+            Decision::ReportUnknown(reason) => Step::Answer(Outcome::Unknown(reason)),
+            Decision::ReportPending => Step::Answer(Outcome::Pending(match (ids, key, &self.refusal) {
+                (IdState::TooEarly, ..) => PendingCause::IdTooEarly,
+                (_, KeyState::Unrenewable, _) => PendingCause::KeyCapacityExceeded,
+                (.., Some(PendingCause::MissingPermission)) => PendingCause::MissingPermission,
+                _ => PendingCause::UnusableIds,
+            })),
+        }
+    }
+
+    fn get_start_timing(&self, member: &Operation) -> Timing {
+        classify_timing(self.genesis, self.start_time_us, std::iter::once(member))
+    }
+
+    fn classify_unsent_ids(&self) -> IdState {
+        let timings = || self.group.iter().map(|member| self.get_start_timing(member));
+        match timings().filter(|timing| *timing == Timing::Past).count() {
+            0 if timings().all(|timing| matches!(timing, Timing::Current(_))) => IdState::Current,
+            0 => IdState::Future,
+            stale_count if stale_count == self.group.len() => IdState::Stale,
+            _ => IdState::PartlyStale,
+        }
+    }
+
+    /// A gateway generates missing ids anew for each request, so one current id does not count by itself.
+    fn has_logged_duplicate(&self, outcomes: &[Outcome]) -> bool {
+        let logged = Vec::from_iter(self.group.iter().zip(outcomes).filter(|(member, outcome)| {
+            outcome.get_receipt().is_some_and(|receipt| receipt.get_entry().operation.id == member.id)
+        }));
+        logged.iter().any(|(member, outcome)| {
+            find_first_position(std::slice::from_ref(outcome)).is_some()
+                && (logged.len() == self.group.len() || self.get_start_timing(member) == Timing::Past)
         })
     }
 
-    fn replace_ids(&mut self, now_us: u64) -> Step {
-        let time_ms = ReplacementTimes::new(self.genesis, self.group).select_time_ms(now_us);
-        match time_ms.filter(|_| self.can_replace_ids) {
-            Some(time_ms) => {
-                Step::Attempt(apply_ids(self.group, std::iter::repeat_with(|| create_fork_safe_id(time_ms))))
-            }
-            None => self.look_up_key(LookupReason::CannotReplaceIds, now_us),
-        }
+    fn get_unknown_reason(&self, outcome: &Outcome) -> Option<UnknownReason> {
+        let Outcome::Unknown(reason) = *outcome else { return None };
+        // Generated balances come from no earlier system, so they reflect no earlier payment.
+        (reason != UnknownReason::BeforeGenesis || !self.genesis.generated_accounts).then_some(reason)
     }
 
-    /// No block admits the first id, whose time is 0. So the ledger executes no member and binds no key, and gives
-    /// the other members `duplicate_key` if the key is bound.
-    fn look_up_key(&mut self, reason: LookupReason, now_us: u64) -> Step {
-        self.lookup_reason = reason;
-        // A gateway proves as many members of the first attempt as this group has.
-        let mut group = self.group.to_vec();
-        if let [member] = group[..] {
-            group = vec![Operation { linked: true, ..member }, Operation { idempotency_key: None, ..member }];
-        }
-        let times_ms = std::iter::once(0).chain(std::iter::repeat(now_us / 1000));
-        Step::LookUpKey(apply_ids(&group, times_ms.map(create_fork_safe_id)))
+    /// Returns the group with a random stale id for each that is not stale.
+    fn create_stale_group(&self) -> Vec<Operation> {
+        let times_ms = self.group.iter().map(|member| member.id.get_time_ms());
+        let oldest_ms = times_ms.min().expect("a group has a member");
+        let convert_member = |member: &Operation| match self.get_start_timing(member) {
+            Timing::Past => *member,
+            _ => Operation { id: create_fork_safe_id(oldest_ms), ..*member },
+        };
+        self.group.iter().map(convert_member).collect()
+    }
+
+    /// An unsent current id stays, since only the ledger can show that it has not paid. A capture or void of the
+    /// group's own hold stays only with that hold, because its content would change.
+    fn replace_ids(&mut self, time_ms: u64) -> Vec<Operation> {
+        let (may_keep_ids, mut replaced_ids) =
+            (!mem::replace(&mut self.has_sent_current_ids, true), HashSet::new());
+        let ids = self.group.iter().map(|member| {
+            let is_current = matches!(self.get_start_timing(member), Timing::Current(_));
+            if may_keep_ids && is_current && get_hold_id(member).is_none_or(|id| !replaced_ids.contains(&id))
+            {
+                return member.id;
+            }
+            replaced_ids.insert(member.id);
+            create_fork_safe_id(time_ms)
+        });
+        apply_ids(self.group, ids)
+    }
+
+    fn create_lookup(&self, now_us: u64) -> Vec<Operation> {
+        let lookup = KeyLookup {
+            key: self.group[0].idempotency_key.expect("the group has a key"),
+            retain_until_ms: ReplacementTimes::new(self.genesis, self.group).last_block_ms.max(0) as u64,
+            origin: self.relay_origin.unwrap_or(self.group[0].origin),
+        };
+        // A gateway proves as many members of the first attempt as the lookup has.
+        let times_ms =
+            std::iter::once(0).chain(std::iter::repeat(now_us / 1000)).take(self.group.len().max(2));
+        lookup.create_group(&Vec::from_iter(times_ms.map(create_fork_safe_id)))
     }
 }
 
@@ -148,24 +239,17 @@ impl ReplacementTimes {
         let last_id_ms = times_ms().min().expect("a group has a member") + max_offset_ms;
         Self { first_id_ms, last_id_ms, last_block_ms: last_id_ms + i64::from(genesis.id_window_after_ms) }
     }
-
-    /// Returns `None` if no id of these times can enter a block at `now_us`.
-    fn select_time_ms(&self, now_us: u64) -> Option<u64> {
-        let now_ms = (now_us / 1000) as i64;
-        let time_ms = now_ms.min(self.last_id_ms);
-        (self.first_id_ms <= time_ms && now_ms <= self.last_block_ms).then_some(time_ms as u64)
-    }
 }
 
-/// Returns whether the outcomes of an attempt hold for its key, or for ids that belong to another request.
+/// Returns whether the outcomes of an attempt hold for its key.
 pub(crate) fn is_answer(outcomes: &[Outcome]) -> bool {
     if find_first_position(outcomes).is_some() {
         return false;
     }
-    if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_) | Outcome::Conflict(_))) {
+    if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_))) {
         return true;
     }
-    // A rejection is final only if it bound the key. That takes capacity, and ids that were all new in one block.
+    // A rejection is final only if it bound the key. That takes ids that were all new in one block.
     let get_position = |outcome: &Outcome| match outcome {
         Outcome::Rejected { receipt, .. } => Some(receipt.get_position()),
         _ => None,
@@ -173,7 +257,17 @@ pub(crate) fn is_answer(outcomes: &[Outcome]) -> bool {
     let is_consecutive = get_position(&outcomes[0]).is_some_and(|first| {
         (first..).zip(outcomes).all(|(position, outcome)| get_position(outcome) == Some(position))
     });
-    is_consecutive && !is_rejected_as(&outcomes[0], ResultCode::CapacityExceeded)
+    is_consecutive && find_refusal(outcomes).is_none()
+}
+
+/// Returns the cause of a rejection that leaves the key unbound if it is the ledger's or the signer's fault. The
+/// entries do not show whether it is.
+fn find_refusal(outcomes: &[Outcome]) -> Option<PendingCause> {
+    if is_rejected_as(&outcomes[0], ResultCode::CapacityExceeded) {
+        return Some(PendingCause::KeyCapacityExceeded);
+    }
+    let is_unauthorized = outcomes.iter().any(|outcome| is_rejected_as(outcome, ResultCode::Unauthorized));
+    is_unauthorized.then_some(PendingCause::MissingPermission)
 }
 
 /// Returns whether `group` has a key and no id of it has moved money or failed for a reason of its own. Its key then
@@ -181,7 +275,8 @@ pub(crate) fn is_answer(outcomes: &[Outcome]) -> bool {
 pub(crate) fn is_decided_by_key(group: &[Operation], outcomes: &[Outcome]) -> bool {
     let is_unused = |outcome: &Outcome| match outcome {
         Outcome::Rejected { reason, .. } => {
-            matches!(reason, ResultCode::LinkedFailed | ResultCode::DuplicateKey)
+            use ResultCode::{CapacityExceeded, DuplicateKey, LinkedFailed, Unauthorized};
+            matches!(reason, LinkedFailed | DuplicateKey | CapacityExceeded | Unauthorized)
         }
         outcome => matches!(outcome, Outcome::Expired | Outcome::Unknown(_)),
     };
@@ -192,11 +287,17 @@ fn is_rejected_as(outcome: &Outcome, expected: ResultCode) -> bool {
     matches!(outcome, Outcome::Rejected { reason, .. } if *reason == expected)
 }
 
+/// The entry of a `Conflict` is another request's, and so may have another key.
+fn iter_own_receipts(outcomes: &[Outcome]) -> impl Iterator<Item = &Receipt> {
+    outcomes
+        .iter()
+        .filter(|outcome| !matches!(outcome, Outcome::Conflict(_)))
+        .filter_map(Outcome::get_receipt)
+}
+
 /// Returns the log position of the group that bound the key, if the group with `outcomes` found it bound.
 pub fn find_first_position(outcomes: &[Outcome]) -> Option<u64> {
-    // The entry of a `Conflict` is another request's, and so may have another key.
-    let own_outcomes = outcomes.iter().filter(|outcome| !matches!(outcome, Outcome::Conflict(_)));
-    own_outcomes.filter_map(Outcome::get_receipt).find_map(|receipt| match receipt.get_entry().effect {
+    iter_own_receipts(outcomes).find_map(|receipt| match receipt.get_entry().effect {
         Some(Effect::DuplicateKey { first_position }) => Some(first_position),
         _ => None,
     })
@@ -217,13 +318,18 @@ pub(crate) fn compare_attempts(group: &[Operation], receipts: &[Receipt]) -> Vec
     group.iter().enumerate().map(describe_member).collect()
 }
 
+fn get_hold_id(operation: &Operation) -> Option<TransferId> {
+    let (Action::Capture { hold_id, .. } | Action::Void { hold_id }) = operation.get_action() else {
+        return None;
+    };
+    Some(hold_id)
+}
+
 /// A member may capture or void a hold of the same group, so it follows that hold's id.
 fn apply_ids(group: &[Operation], ids: impl Iterator<Item = TransferId>) -> Vec<Operation> {
     let (mut group, mut new_ids) = (group.to_vec(), HashMap::new());
     for (operation, id) in group.iter_mut().zip(ids) {
-        if let Action::Capture { hold_id, .. } | Action::Void { hold_id } = operation.get_action()
-            && let Some(hold_id) = new_ids.get(&hold_id)
-        {
+        if let Some(hold_id) = get_hold_id(operation).and_then(|hold_id| new_ids.get(&hold_id)) {
             operation.argument = *TransferId::as_bytes(hold_id);
         }
         new_ids.insert(mem::replace(&mut operation.id, id), id);

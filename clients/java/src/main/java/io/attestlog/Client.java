@@ -175,6 +175,7 @@ public final class Client implements AutoCloseable {
     }
 
     private RequestWriter createSubmission(String key, List<Operation> operations) {
+        operations.forEach(Operation::checkAmount);
         RequestWriter request = createRequest("submit").writeList(operations, Operation::writeOperation);
         return request.writeNullable(key, RequestWriter::writeText);
     }

@@ -139,11 +139,14 @@ public record Operation(
         return new Operation(id, debit, credit, amount, reference, code, kind, linked, upTo, argument);
     }
 
+    /** Throws for an operation that opens an account or adds a signer, as {@code withReference} does. */
     public Operation withCode(int code) {
+        checkFreeField("code");
         return new Operation(id, debit, credit, amount, reference, code, kind, linked, upTo, argument);
     }
 
     public Operation withReference(UUID reference) {
+        checkFreeField("reference");
         return new Operation(id, debit, credit, amount, reference, code, kind, linked, upTo, argument);
     }
 
@@ -182,11 +185,23 @@ public record Operation(
     }
 
     private static Operation createTransfer(long debit, long credit, long amount, boolean upTo) {
-        // The ledger would read it as an amount above 2^63.
-        if (amount < 0) {
+        return new Operation(generateId(), debit, credit, amount, ZERO, 0, Kind.TRANSFER, false, upTo, ZERO).checkAmount();
+    }
+
+    /** The ledger would read a negative amount as one above 2^63. The constructor must take those of logged entries. */
+    Operation checkAmount() {
+        if (amount < 0 && (kind == Kind.TRANSFER || kind == Kind.HOLD || kind == Kind.CAPTURE)) {
             throw new IllegalArgumentException("amount must not be negative, got " + amount);
         }
-        return new Operation(generateId(), debit, credit, amount, ZERO, 0, Kind.TRANSFER, false, upTo, ZERO);
+        return this;
+    }
+
+    /** In the other kinds, {@code code} and {@code reference} encode the action, such as an account's kind. */
+    private void checkFreeField(String name) {
+        switch (kind) {
+            case TRANSFER, HOLD, CAPTURE, VOID, FREEZE, UNFREEZE, SET_LIMITS, REVOKE_SIGNER, SET_PERMISSIONS -> { }
+            default -> throw new IllegalArgumentException("an operation of kind " + kind + " takes no " + name);
+        }
     }
 
     /** {@code fields} alternate between a name and its value, which is left out if it is null. */
