@@ -10,7 +10,6 @@ import traceback
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ENTRY_COUNT = 50_000
 ALARM_INTERVAL_SECONDS = 0.1
 

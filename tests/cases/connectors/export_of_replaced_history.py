@@ -21,7 +21,7 @@ def restore_cluster(names):
         shutil.rmtree(Path("cluster/data", name))
         run_command("restore", name, "--input=backup")
     for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30")
+        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30", f"--without={OBSERVER}")
     for name in names:
         run_command("cluster", "start", name)
 

@@ -9,7 +9,6 @@ import shutil
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import read_positions, start_cluster, start_command, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 FRAUD_PATH, AUDIT_PATH = "fraud.jsonl", "other/audit.jsonl" if IS_CONTROL else "audit.jsonl"
 
 

@@ -17,7 +17,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import read_positions, start_cluster, start_command, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 TRUNCATION_DELAY_S = 0 if IS_CONTROL else 63
 
 

@@ -11,7 +11,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import read_positions, run_command, start_cluster, start_command
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root"]
 MOUNT_SCRIPT = 'mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$@"'
 NEW_BOOT_PREFIX = ["unshare", "--mount", "--propagation=private", "sh", "-c", MOUNT_SCRIPT, "sh"]
@@ -28,7 +27,7 @@ def find_faults():
             if feed.wait(30) != 0:
                 raise RuntimeError(f"the feed exited with status {feed.returncode} after SIGTERM")
         rotated_positions = read_positions("feed.jsonl")
-        subprocess.run(["gzip", "feed.jsonl"], check=True)
+        Path("feed.jsonl").unlink()
         Path("boot_id").write_text(f"{uuid.uuid4()}\n")
         run_command("feed", "--output=feed.jsonl", "--once", prefix=[] if IS_CONTROL else NEW_BOOT_PREFIX)
         repeated_count = len(set(rotated_positions) & set(read_positions("feed.jsonl")))

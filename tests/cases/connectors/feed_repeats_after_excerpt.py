@@ -8,8 +8,6 @@ import subprocess
 from case_support import IS_CONTROL, run_case
 from connectors_support import read_positions, run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster():

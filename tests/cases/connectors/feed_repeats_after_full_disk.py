@@ -9,7 +9,6 @@ import subprocess
 from case_support import BINARY, IS_CONTROL, run_case
 from connectors_support import read_positions, run_command, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root"]
 SCRIPT = """
 mkdir disk && mount -t tmpfs -o size=$2 tmpfs disk || exit 2

@@ -12,7 +12,6 @@ from pathlib import Path
 from case_support import BINARY, IS_CONTROL, run_case, wait_until
 from connectors_support import read_positions, run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["strace"]
 
 

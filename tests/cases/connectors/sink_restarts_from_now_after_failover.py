@@ -13,7 +13,6 @@ import tempfile
 from case_support import BASE_PORT, IS_CONTROL, run_case, wait_until
 from connectors_support import start_cluster, start_command, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root", "postgres"]
 PORTS = {"primary": BASE_PORT + 90, "standby": BASE_PORT + 91}
 DATABASE_URL = "postgresql://postgres@" + ",".join(f"127.0.0.1:{port}" for port in PORTS.values()) + "/postgres"

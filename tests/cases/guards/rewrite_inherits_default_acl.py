@@ -10,7 +10,6 @@ import struct
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 OWNER, NAMED_USER, GROUP, MASK, OTHERS = 0x01, 0x02, 0x04, 0x10, 0x20
 NO_ID, OTHER_USER_ID = 0xFFFFFFFF, 65534
 

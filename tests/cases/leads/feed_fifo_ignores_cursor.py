@@ -12,8 +12,6 @@ import time
 from case_support import BINARY, IS_CONTROL, run_case
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

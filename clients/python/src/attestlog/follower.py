@@ -31,34 +31,45 @@ class Cursor:
         return cls(int(match[1]), int(match[2]), int(match[3]), bytes.fromhex(match[4]))
 
 
+def _encode_cursor(cursor: Cursor) -> bytes:
+    if len(cursor.block_hash) != 32:
+        raise ValueError(f"the cursor's block_hash must have 32 bytes, got {len(cursor.block_hash)}")
+    integers = (encode_integer(name, getattr(cursor, name)) for name in ("position", "height", "timestamp_us"))
+    return b"".join(integers) + cursor.block_hash
+
+
 class _Follower:
     def __init__(self, core: ClientCore, cursor: Cursor) -> None:
-        if len(cursor.block_hash) != 32:
-            raise ValueError(f"the cursor's block_hash must have 32 bytes, got {len(cursor.block_hash)}")
-        integers = (encode_integer(name, getattr(cursor, name)) for name in ("position", "height", "timestamp_us"))
         self._core = core
         self._first_cursor = cursor
-        self._encoded_cursor = b"".join(integers) + cursor.block_hash
+        self._encoded_cursor = _encode_cursor(cursor)
         # Where the native library continues, after the entries of `_blocks`.
         self._state: bytes | None = None
         self._blocks: deque[tuple[bytes, Iterator[Entry]]] = deque()
-        self._last_entry: Entry | None = None
-        self._last_block_hash = b""
+        # The entry that was returned last, with its block's hash.
+        self._last_delivery: tuple[Entry, bytes] | None = None
+        # Stays set if an exception, such as a signal handler's, may have consumed an entry of `_blocks`.
+        self._is_taking_entry = False
 
     @property
     def cursor(self) -> Cursor:
         """Resumes after the entry that was returned last. Store it with that entry's effects."""
-        if (entry := self._last_entry) is None:
+        if self._last_delivery is None:
             return self._first_cursor
-        return Cursor(entry.position + 1, entry.height, entry.timestamp_us, self._last_block_hash)
+        entry, block_hash = self._last_delivery
+        return Cursor(entry.position + 1, entry.height, entry.timestamp_us, block_hash)
 
     def _take_entry(self) -> Entry | None:
+        if self._is_taking_entry:
+            self._encoded_cursor, self._state, self._blocks = _encode_cursor(self.cursor), None, deque()
+        self._is_taking_entry = True
         while self._blocks:
             block_hash, entries = self._blocks[0]
             for entry in entries:
-                self._last_entry, self._last_block_hash = entry, block_hash
+                self._last_delivery, self._is_taking_entry = (entry, block_hash), False
                 return entry
             self._blocks.popleft()
+        self._is_taking_entry = False
         return None
 
     def _encode_poll(self) -> bytes:
@@ -75,7 +86,7 @@ def _read_hash_and_entries(reader: Reader) -> tuple[bytes, Iterator[Entry]]:
 
 
 class LogFollower(_Follower, Iterator[Entry]):
-    """The iterator of `Client.follow_log`, for one thread. It can be used again after an UnavailableError."""
+    """The iterator of `Client.follow_log`, for one thread. An UnavailableError or a signal loses no entry."""
 
     def __next__(self) -> Entry:
         while (entry := self._take_entry()) is None:

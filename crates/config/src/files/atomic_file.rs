@@ -49,11 +49,18 @@ impl AtomicFile {
         );
         // Nobody else may open the file before it has the rights of the one that it replaces.
         let mode = previous.as_ref().map_or(new_file_mode, |previous| previous.mode() & PRIVATE_MODE);
-        let previous = previous
-            .filter(|previous| new_file_mode != PRIVATE_MODE || previous.mode() & OTHER_USERS_BITS == 0);
         let create_file = || -> Result<_> {
             let (file, temporary_path) = create_temporary_file(get_parent(&target), mode)?;
-            previous.map(|previous| copy_access_rights(&target, &previous, &file)).transpose()?;
+            match previous {
+                // Only root can keep another user's ownership. Anyone else must be able to read their own output.
+                Some(previous)
+                    if new_file_mode == PRIVATE_MODE && previous.mode() & OTHER_USERS_BITS != 0 =>
+                {
+                    _ = fchown(&file, Some(previous.uid()), Some(previous.gid()))
+                }
+                Some(previous) => copy_access_rights(&target, &previous, &file)?,
+                None => {}
+            }
             Ok((file, temporary_path))
         };
         let (file, temporary_path) = create_file().with_context(|| describe_write_error(path))?;
@@ -92,7 +99,7 @@ impl AtomicFile {
     }
 
     /// Does the steps that can fail for lack of space: syncs the file and gives it a temporary name.
-    fn prepare_commit(&mut self) -> Result<()> {
+    pub fn prepare_commit(&mut self) -> Result<()> {
         self.file.sync_all().with_context(|| describe_write_error(&self.path))?;
         if self.temporary_path.is_none() {
             let source = format!("/proc/self/fd/{}", self.file.as_raw_fd());
@@ -156,6 +163,9 @@ fn copy_access_rights(path: &Path, previous: &fs::Metadata, file: &File) -> Resu
         if let Ok(length) = rustix::fs::getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
             rustix::fs::fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], rustix::fs::XattrFlags::empty())
                 .context("cannot keep its access control list")?;
+        } else if rustix::fs::fgetxattr(file, ACL_ATTRIBUTE, &mut acl[..]).is_ok() {
+            rustix::fs::fremovexattr(file, ACL_ATTRIBUTE)
+                .context("cannot remove the access control list that it inherits from the directory")?;
         }
     }
     Ok(file.set_permissions(previous.permissions())?)

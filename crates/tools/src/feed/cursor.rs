@@ -1,9 +1,10 @@
 //! The feed's progress, in a file of its own, so that it outlives the rotation of the output.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use attestlog_clock::read_boot_id;
@@ -34,13 +35,44 @@ pub struct Cursor {
     pub synced_bytes: u64,
     /// Of the last write to the output, in microseconds since the Unix epoch.
     pub time_us: u64,
+    /// The output's creation time, which distinguishes it from a later file with the same inode number.
+    pub birth_us: Option<u64>,
+    /// When the output was last empty, by the file system's clock. No older file is its copy.
+    #[serde(default)]
+    pub start_us: u64,
+    /// False once the feed has stopped with its output intact and synced.
+    #[serde(default)]
+    pub is_running: bool,
 }
 
 impl Cursor {
-    /// Returns the position before which every entry has certainly reached an output file.
-    pub fn get_delivered_position(&self) -> u64 {
-        if self.boot_id.is_some() && self.boot_id == read_boot_id() { self.written } else { self.synced }
+    /// Returns whether a power loss may have dropped writes to the output or to this cursor.
+    pub fn may_have_lost_writes(&self) -> bool {
+        let is_same_boot = self.boot_id.is_some() && self.boot_id == read_boot_id();
+        !is_same_boot && (self.synced < self.pending || self.is_running && self.boot_id.is_some())
     }
+
+    pub fn describes_file(&self, metadata: &Metadata) -> bool {
+        metadata.ino() == self.inode
+            && (self.birth_us.is_none() || self.birth_us == get_birth_time_us(metadata))
+    }
+}
+
+/// Returns `None` if the file system does not record it.
+pub fn get_birth_time_us(metadata: &Metadata) -> Option<u64> {
+    Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64)
+}
+
+pub fn get_change_time_us(metadata: &Metadata) -> u64 {
+    convert_file_time(metadata.ctime(), metadata.ctime_nsec())
+}
+
+pub fn get_modification_time_us(metadata: &Metadata) -> u64 {
+    convert_file_time(metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn convert_file_time(seconds: i64, nanoseconds: i64) -> u64 {
+    seconds.saturating_mul(1_000_000).saturating_add(nanoseconds / 1000).max(0) as u64
 }
 
 pub fn get_default_cursor_path(output_path: &Path) -> PathBuf {

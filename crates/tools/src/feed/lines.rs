@@ -1,19 +1,13 @@
-//! Reads the ends of a feed file, and finds the file that a rotation left.
+//! Reads the ends of a feed file.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
 
-use attestlog_config::files::get_parent;
 use serde::Deserialize;
 
-use super::cursor::{Cursor, get_default_cursor_path};
-
 /// More than two lines, each under 500 bytes.
-const EXCERPT_BYTES: u64 = 4096;
-/// A copy that ends this long before the feed's last write is a backup, not a rotation.
-const MAX_COPY_AGE_S: i64 = 60;
+pub const EXCERPT_BYTES: u64 = 4096;
 
 fn read_excerpt(file: &File, offset: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; EXCERPT_BYTES as usize];
@@ -51,24 +45,4 @@ pub fn truncate_at_hole(file: &File, offset: u64) -> io::Result<()> {
     let offset = reader.seek(SeekFrom::Start(offset.min(length.saturating_sub(EXCERPT_BYTES))))?;
     let last_offset = (offset + reader.skip_until(0)? as u64).saturating_sub(1);
     if read_excerpt(file, last_offset)?.first() == Some(&0) { file.set_len(last_offset) } else { Ok(()) }
-}
-
-/// Returns the position after the last complete line of the renamed or copied file that `cursor` describes.
-///
-/// That is more exact than the cursor: a kill can fall between a write and the cursor's update, a power loss
-/// can drop written lines, and a truncation drops those written since the copy.
-pub fn find_rotated_end(output_path: &Path, cursor: &Cursor) -> Option<u64> {
-    let read_end = |path: &Path| {
-        let metadata = fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
-        let is_renamed = metadata.ino() == cursor.inode;
-        let is_recent = metadata.mtime() + MAX_COPY_AGE_S >= (cursor.time_us / 1_000_000) as i64;
-        // A file with a cursor is some feed's current output.
-        if !(is_renamed || is_recent) || get_default_cursor_path(path).exists() {
-            return None;
-        }
-        let file = File::open(path).ok().filter(|file| read_first_position(file) == Some(cursor.first))?;
-        let end = parse_position(&read_tail(&file).ok()?)?.checked_add(1)?;
-        (is_renamed || end <= cursor.pending).then_some(end)
-    };
-    fs::read_dir(get_parent(output_path)).ok()?.flatten().filter_map(|entry| read_end(&entry.path())).max()
 }

@@ -4,6 +4,7 @@ mod cursor;
 mod lag;
 mod lines;
 mod output;
+mod rotation;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +29,7 @@ use output::FeedFile;
 pub struct FeedArguments {
     #[command(flatten)]
     follow: FollowArguments,
-    /// The first log position, "oldest" that retention has kept, or "now". With --output it applies only to the first run.
+    /// The first log position, "oldest" that retention has kept, or "now". With a regular file as --output it applies only to the first run.
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Start,
     /// Append to this file instead of standard output. A restart continues after the last entry, also if
@@ -38,6 +39,9 @@ pub struct FeedArguments {
     /// Where to keep the progress of --output [default: FILE.cursor].
     #[arg(long, value_name = "FILE", requires = "output")]
     cursor: Option<PathBuf>,
+    /// The position after the last line of a rotated output. It applies only after the error that asks for it.
+    #[arg(long, value_name = "POSITION", requires = "output")]
+    resume_from: Option<u64>,
     /// Print the entry rate and lag percentiles to standard error at this interval, such as 10s.
     #[arg(long, value_name = "INTERVAL", value_parser = attestlog_config::parse_timeout)]
     report_lag: Option<Duration>,
@@ -50,6 +54,12 @@ pub async fn run_feed(arguments: &FeedArguments) -> Result<()> {
         None => feed.write_stream(io::stdout()).await,
         // A named pipe or a device has no end to resume from.
         Some(path) if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) => {
+            ensure!(
+                arguments.cursor.is_none(),
+                "--cursor needs a regular file as --output, because a feed cannot tell which lines were read from {}. \
+                 To resume, pass the last position that you processed, plus 1, as --from",
+                path.display()
+            );
             let stream = File::options().append(true).open(path);
             feed.write_stream(stream.with_context(|| format!("cannot open {}", path.display()))?).await
         }
@@ -57,13 +67,18 @@ pub async fn run_feed(arguments: &FeedArguments) -> Result<()> {
             // The signals take effect between two writes, so the cursor is exact after a normal stop.
             let (mut terminate, mut interrupt) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-            tokio::select! {
-                result = feed.write_file(path) => return result,
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-            ensure!(!arguments.follow.once, "a signal stopped the feed before the end of the log");
-            Ok(())
+            let mut open_file = None;
+            let result = tokio::select! {
+                result = feed.write_file(path, &mut open_file) => Some(result),
+                _ = terminate.recv() => None,
+                _ = interrupt.recv() => None,
+            };
+            let close_result = open_file.map_or(Ok(()), FeedFile::close_files);
+            ensure!(
+                result.is_some() || !arguments.follow.once,
+                "a signal stopped the feed before the end of the log"
+            );
+            return result.unwrap_or(Ok(())).and(close_result);
         }
     };
     // The consumer has read all that it needs, as `head` does.
@@ -92,7 +107,8 @@ impl Feed<'_> {
         self.deliver_lines(position, write_lines).await.map(drop)
     }
 
-    async fn write_file(&mut self, path: &Path) -> Result<()> {
+    /// Leaves the output in `open_file`, which the caller closes also after an error or a cancellation.
+    async fn write_file(&mut self, path: &Path, open_file: &mut Option<FeedFile>) -> Result<()> {
         let cursor_path = self.arguments.cursor.clone().unwrap_or_else(|| get_default_cursor_path(path));
         let describe_error = || format!("cannot continue {} from {}", path.display(), cursor_path.display());
         // Each iteration writes one file, until it is rotated.
@@ -102,19 +118,20 @@ impl Feed<'_> {
                 Some(block) => self.follower.resume_after(block).await.with_context(describe_error)?,
                 None => self.follower.read_head().await?,
             };
-            let position = match file.find_resume_position(&head)? {
+            let position = match file.find_resume_position(&head, self.arguments.resume_from)? {
                 Some(position) => position,
                 None => self.follower.resolve_position(&head, self.arguments.from).await?,
             };
             file.start_at(position, self.follower.seek_position(&head, position).await?)?;
+            let file = open_file.insert(file);
             let append_lines = |lines: &[u8], last: &Header| {
                 file.append_lines(lines, last.get_end_position(), BlockCursor::from_header(last))
             };
-            let is_finished = self.deliver_lines(position, append_lines).await?;
-            file.sync_files()?;
-            if is_finished {
+            if self.deliver_lines(position, append_lines).await? {
                 return Ok(());
             }
+            file.sync_files()?;
+            *open_file = None;
             tracing::info!("{} was rotated; opening it again", path.display());
         }
     }

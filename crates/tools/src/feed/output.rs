@@ -14,8 +14,9 @@ use attestlog_client::{BlockCursor, get_unix_time_us};
 use attestlog_clock::read_boot_id;
 use attestlog_types::{Hash, Header};
 
-use super::cursor::{Cursor, CursorFile, open_locked};
-use super::lines::{find_rotated_end, parse_position, read_first_position, read_tail, truncate_at_hole};
+use super::cursor::{Cursor, CursorFile, get_birth_time_us, get_change_time_us, open_locked};
+use super::lines::{parse_position, read_first_position, read_tail, truncate_at_hole};
+use super::rotation::{RotatedEnd, find_rotated_end};
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,6 +31,10 @@ pub struct FeedFile {
     cursor_file: CursorFile,
     cursor: Cursor,
     has_cursor: bool,
+    /// Whether the stored cursor describes `file`.
+    is_same_file: bool,
+    /// A second sync would report success although the data is lost.
+    has_failed_sync: bool,
     /// Syncs in the background, and returns the position and the length that it made durable.
     sync_thread: Option<JoinHandle<io::Result<(u64, u64)>>>,
     last_sync_time: Instant,
@@ -46,11 +51,10 @@ impl FeedFile {
             cursor_path.display(),
             cursor.cluster_id
         );
+        let is_new = !path.exists();
         let file = open_locked(File::options().append(true), path)?;
-        if has_cursor
-            && file.metadata()?.ino() == cursor.inode
-            && read_first_position(&file).is_none_or(|first| first == cursor.first)
-        {
+        let is_same_file = has_cursor && !is_new && cursor.describes_file(&file.metadata()?);
+        if is_same_file && read_first_position(&file).is_none_or(|first| first == cursor.first) {
             truncate_at_hole(&file, cursor.synced_bytes)?;
         }
         let (length, overlap) = (file.metadata()?.len(), read_tail(&file)?);
@@ -63,6 +67,8 @@ impl FeedFile {
             cursor_file,
             cursor,
             has_cursor,
+            is_same_file,
+            has_failed_sync: false,
             sync_thread,
             last_sync_time,
         })
@@ -73,8 +79,13 @@ impl FeedFile {
         self.has_cursor.then_some(BlockCursor { height: self.cursor.height, hash: self.cursor.hash })
     }
 
-    /// Returns the position from which to produce lines, unless this is the first run.
-    pub fn find_resume_position(&self, head: &Header) -> Result<Option<u64>> {
+    /// Returns the position from which to produce lines, unless this is the first run. `chosen_position` applies only
+    /// if the files do not decide it.
+    pub fn find_resume_position(
+        &mut self,
+        head: &Header,
+        chosen_position: Option<u64>,
+    ) -> Result<Option<u64>> {
         let (name, cursor) = (self.path.display(), &self.cursor);
         if self.overlap.contains(&b'\n') {
             let position = parse_position(&self.overlap)
@@ -89,18 +100,53 @@ impl FeedFile {
                 "{name} ends at position {position}, but a later file began at {}; move it away",
                 cursor.first
             );
+            // The cursor's block confirms a line that this feed wrote, so the line's own block may be pruned.
+            let is_confirmed = self.is_same_file && position + 1 == cursor.written;
+            if is_confirmed && self.overlap.ends_with(b"\n") {
+                self.overlap.clear();
+                return Ok(Some(position + 1));
+            }
             return Ok(Some(position));
         }
-        Ok(self.has_cursor.then(|| match self.overlap.is_empty() {
-            true => find_rotated_end(&self.path, cursor).unwrap_or_else(|| cursor.get_delivered_position()),
-            false => cursor.first,
-        }))
+        if !self.has_cursor || !self.overlap.is_empty() {
+            return Ok(self.has_cursor.then_some(cursor.first));
+        }
+        let truncation_time_us = self.is_same_file.then_some(get_change_time_us(&self.file.metadata()?));
+        let position = match find_rotated_end(&self.path, cursor, truncation_time_us)? {
+            RotatedEnd::Known(position) => position,
+            RotatedEnd::Undecided { min_position, cause } => {
+                let max_position =
+                    if cursor.may_have_lost_writes() { head.get_end_position() } else { cursor.pending };
+                let only_position = (max_position <= min_position).then_some(min_position);
+                let is_possible = |position: &u64| (cursor.first..=max_position).contains(position);
+                only_position.or(chosen_position.filter(is_possible)).with_context(|| {
+                    format!(
+                        "cannot tell whether the rotated {name} holds positions {min_position} to {}: {cause}. Pass \
+                         --resume-from with the position of its last complete line plus 1, from {min_position} to \
+                         {max_position}",
+                        max_position - 1
+                    )
+                })?
+            }
+        };
+        if position < cursor.written {
+            tracing::warn!(
+                "the rotated {name} lacks positions {position} to {}; writing them again",
+                cursor.written - 1
+            );
+        }
+        Ok(Some(position))
     }
 
     /// Durably records that the lines continue at `position`, after the block `parent`.
     pub fn start_at(&mut self, position: u64, parent: BlockCursor) -> Result<()> {
         let first = read_first_position(&self.file).unwrap_or(position);
-        let (inode, boot_id, time_us) = (self.file.metadata()?.ino(), read_boot_id(), get_unix_time_us());
+        let metadata = self.file.metadata()?;
+        if self.length == 0 {
+            self.cursor.start_us = get_change_time_us(&metadata);
+        }
+        (self.cursor.birth_us, self.cursor.is_running) = (get_birth_time_us(&metadata), true);
+        let (inode, boot_id, time_us) = (metadata.ino(), read_boot_id(), get_unix_time_us());
         self.cursor = Cursor { written: position, inode, first, boot_id, time_us, ..self.cursor.clone() };
         self.cursor.pending = position;
         if self.overlap.contains(&b'\n') {
@@ -114,17 +160,16 @@ impl FeedFile {
     /// `false` if the file was rotated, in which case the caller must open it again.
     pub fn append_lines(&mut self, lines: &[u8], end_position: u64, last_block: BlockCursor) -> Result<bool> {
         let new_lines = self.skip_overlap(lines)?;
-        let is_current =
-            |metadata: fs::Metadata| metadata.ino() == self.cursor.inode && metadata.len() == self.length;
-        if !fs::metadata(&self.path).is_ok_and(is_current) {
+        if self.is_rotated() {
             return Ok(false);
         }
         if !new_lines.is_empty() {
             (self.cursor.pending, self.cursor.time_us) = (end_position, get_unix_time_us());
             self.write_cursor()?;
-            self.file
-                .write_all(&new_lines)
-                .with_context(|| format!("cannot write {}", self.path.display()))?;
+            if let Err(error) = self.file.write_all(&new_lines) {
+                self.record_partial_write()?;
+                return Err(error).with_context(|| format!("cannot write {}", self.path.display()));
+            }
             self.length += new_lines.len() as u64;
             let metadata = self.file.metadata()?;
             if metadata.nlink() == 0 || metadata.len() < self.length {
@@ -132,6 +177,7 @@ impl FeedFile {
                 if metadata.len() == new_lines.len() as u64 {
                     self.file.set_len(0)?;
                 }
+                self.cursor.pending = self.cursor.written;
                 return Ok(false);
             }
             self.cursor.written = end_position;
@@ -140,6 +186,28 @@ impl FeedFile {
         self.poll_sync()?;
         self.write_cursor()?;
         Ok(true)
+    }
+
+    fn is_rotated(&self) -> bool {
+        let is_current =
+            |metadata: fs::Metadata| metadata.ino() == self.cursor.inode && metadata.len() == self.length;
+        !fs::metadata(&self.path).is_ok_and(is_current)
+    }
+
+    /// The complete lines of a failed write are delivered.
+    fn record_partial_write(&mut self) -> Result<()> {
+        let end_position = parse_position(&read_tail(&self.file)?).map_or(0, |position| position + 1);
+        self.cursor.written = self.cursor.written.max(end_position);
+        self.cursor.pending = self.cursor.written;
+        self.length = self.length.max(self.file.metadata()?.len());
+        Ok(())
+    }
+
+    /// Makes the cursor exact, so that the output can be removed also after a reboot.
+    pub fn close_files(mut self) -> Result<()> {
+        // A rotation that the feed has not handled may have dropped lines.
+        self.cursor.is_running = self.is_rotated();
+        self.sync_files()
     }
 
     /// Returns the part of `lines` that the file lacks.
@@ -195,6 +263,7 @@ impl FeedFile {
     fn join_sync(&mut self) -> Result<()> {
         if let Some(thread) = self.sync_thread.take() {
             let marks = thread.join().expect("a sync does not panic");
+            self.has_failed_sync |= marks.is_err();
             (self.cursor.synced, self.cursor.synced_bytes) =
                 marks.with_context(|| format!("cannot sync {}", self.path.display()))?;
         }
@@ -204,7 +273,11 @@ impl FeedFile {
     /// Makes every line and then the cursor durable.
     pub fn sync_files(&mut self) -> Result<()> {
         self.join_sync()?;
-        self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
+        ensure!(!self.has_failed_sync, "an earlier sync of {} failed", self.path.display());
+        self.file
+            .sync_data()
+            .inspect_err(|_| self.has_failed_sync = true)
+            .with_context(|| format!("cannot sync {}", self.path.display()))?;
         (self.cursor.synced, self.cursor.synced_bytes) = (self.cursor.written, self.length);
         self.write_cursor()?;
         self.cursor_file

@@ -19,12 +19,13 @@ fn format_lines(positions: Range<u64>) -> String {
 struct Fixture {
     directory: TempDir,
     path: PathBuf,
+    resume_from: Option<u64>,
 }
 
 impl Fixture {
     fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        Self { path: directory.path().join("feed"), directory }
+        Self { path: directory.path().join("feed"), directory, resume_from: None }
     }
 
     /// Writes the entries before `end_position`. Dropping the result is a kill.
@@ -32,7 +33,7 @@ impl Fixture {
         let head =
             Header { first_position: END_POSITION, ..*TestCluster::new(&[1], 1, 1).genesis.get_header() };
         let mut file = FeedFile::open(&self.path, &get_default_cursor_path(&self.path), Hash::ZERO)?;
-        let first_position = file.find_resume_position(&head)?.unwrap_or(0);
+        let first_position = file.find_resume_position(&head, self.resume_from)?.unwrap_or(0);
         file.start_at(first_position, BLOCK)?;
         for position in first_position..end_position {
             assert!(file.append_lines(
@@ -48,6 +49,11 @@ impl Fixture {
     fn finish_feed(&self) -> String {
         self.run_feed(END_POSITION).unwrap();
         fs::read_to_string(&self.path).unwrap()
+    }
+
+    fn assert_undecided(&self, expected: &str) {
+        let message = self.run_feed(END_POSITION).err().unwrap().to_string();
+        assert!(message.contains(expected) && message.contains("--resume-from"), "{message}");
     }
 
     fn edit_cursor(&self, edit: impl FnOnce(&mut Cursor)) {
@@ -120,7 +126,7 @@ fn rotated_file_decides_when_the_cursor_is_behind_or_ahead() {
 #[test]
 fn cursor_decides_after_a_deletion_and_skips_nothing_unsynced() {
     for (is_same_boot, first_position) in [(true, 4), (false, 1)] {
-        let fixture = Fixture::new();
+        let mut fixture = Fixture::new();
         fixture.run_feed(4).unwrap();
         fixture.edit_cursor(|cursor| {
             (cursor.synced, cursor.boot_id) = (1, cursor.boot_id.take().filter(|_| is_same_boot))
@@ -128,8 +134,66 @@ fn cursor_decides_after_a_deletion_and_skips_nothing_unsynced() {
         // Another consumer's file is no rotated output.
         fs::write(fixture.directory.path().join("other"), format_lines(0..5)).unwrap();
         fs::remove_file(&fixture.path).unwrap();
+        if !is_same_boot {
+            fixture.assert_undecided("positions 1 to 5");
+            fixture.resume_from = Some(1);
+        }
         assert_eq!(fixture.finish_feed(), format_lines(first_position..END_POSITION));
     }
+}
+
+#[test]
+fn kill_during_a_write_and_a_removal_need_a_possible_position() {
+    let mut fixture = Fixture::new();
+    fixture.run_feed(4).unwrap();
+    fixture.edit_cursor(|cursor| cursor.written = 2);
+    fs::remove_file(&fixture.path).unwrap();
+    for position in [None, Some(5)] {
+        fixture.resume_from = position;
+        fixture.assert_undecided("positions 2 to 3");
+    }
+    fixture.resume_from = Some(3);
+    assert_eq!(fixture.finish_feed(), format_lines(3..END_POSITION));
+    assert_eq!(fixture.finish_feed(), format_lines(3..END_POSITION));
+}
+
+#[test]
+fn truncation_continues_after_the_copy_or_stops_if_that_is_ambiguous() {
+    for (copies, expected_position) in [
+        (&[("feed.1.gz", 2)][..], Some(2)),
+        (&[("feed-2027-01-09T10", 0)], Some(0)),
+        (&[("feed.1", 3), ("feed.err", 0), ("sample", 1)], Some(3)),
+        (&[("feed.1", 2), ("audit.1", 3), ("feed2.1", 4)], Some(2)),
+        (&[("first", 2), ("second", 3)], None),
+        (&[("feed.err", 0)], None),
+    ] {
+        let fixture = Fixture::new();
+        fixture.run_feed(4).unwrap();
+        for (name, end_position) in copies {
+            let file = File::create(fixture.directory.path().join(name)).unwrap();
+            let mut writer: Box<dyn Write> = match name.ends_with(".gz") {
+                true => Box::new(flate2::write::GzEncoder::new(file, Default::default())),
+                false => Box::new(file),
+            };
+            writer.write_all(format_lines(0..*end_position).as_bytes()).unwrap();
+        }
+        fs::write(&fixture.path, "").unwrap();
+        match expected_position {
+            Some(position) => {
+                assert_eq!(fixture.finish_feed(), format_lines(position..END_POSITION), "{copies:?}")
+            }
+            None => fixture.assert_undecided(" to 3"),
+        }
+    }
+}
+
+#[test]
+fn output_of_a_stopped_feed_can_be_truncated_without_a_copy_after_a_reboot() {
+    let fixture = Fixture::new();
+    fixture.run_feed(4).unwrap().close_files().unwrap();
+    fixture.edit_cursor(|cursor| cursor.boot_id = Some("earlier".into()));
+    fs::write(&fixture.path, "").unwrap();
+    assert_eq!(fixture.finish_feed(), format_lines(4..END_POSITION));
 }
 
 #[test]

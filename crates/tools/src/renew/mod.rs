@@ -2,10 +2,12 @@
 
 mod batch;
 mod document;
+mod in_place;
 mod input;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +19,7 @@ use serde::Serialize;
 use crate::output::OutputArguments;
 use crate::source::SourceArguments;
 use batch::{BatchRenewer, Outcome};
+use in_place::ReplacedInput;
 
 const MAX_BATCH_DOCUMENTS: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
@@ -68,6 +71,10 @@ struct RenewalReport {
 
 pub fn run_renew(arguments: &RenewArguments) -> Result<()> {
     let RenewArguments { kind, input, output_path, known_epoch, .. } = arguments;
+    ensure!(
+        output_path != "-",
+        "--output must be a file or a directory, because standard output has the report"
+    );
     let paths = list_paths(input, output_path).with_context(|| format!("cannot read {}", input.display()))?;
     let source = arguments.source.open_source()?;
     let checkpoint = source.fetch_latest_epochs()?.get_checkpoint();
@@ -109,23 +116,28 @@ fn list_paths(input_path: &Path, output_path: &Path) -> io::Result<Vec<(PathBuf,
     Ok(paths)
 }
 
-/// Returns `counts` plus those of this file. After an error, `output_path` is unchanged.
+/// Returns `counts` plus those of this file. After an error, `output_path` still has all its documents.
 fn renew_file(
     input_path: &Path,
     output_path: &Path,
     renewer: &BatchRenewer,
     mut counts: Counts,
 ) -> Result<Counts> {
-    let mut input: Box<dyn BufRead> = if input_path == "-" {
-        Box::new(io::stdin().lock())
+    let file = if input_path == "-" {
+        io::stdin().as_fd().try_clone_to_owned()?.into()
     } else {
-        Box::new(BufReader::new(File::open(input_path)?))
+        File::open(input_path)?
     };
+    let (replaced_input, mut input) = (ReplacedInput::open(&file, output_path)?, BufReader::new(file));
     let (mut output, mut document_count) = (AtomicFile::create_private(output_path)?, 0);
     loop {
         let texts = read_batch(&mut input, document_count, renewer.count_added_bytes())?;
         if texts.is_empty() {
-            return output.commit().map(|()| counts);
+            match replaced_input {
+                Some(replaced_input) => replaced_input.replace_file(output)?,
+                None => output.commit()?,
+            }
+            return Ok(counts);
         }
         for (outcome, stored_text) in renewer.renew_documents(&texts).into_iter().zip(texts) {
             document_count += 1;

@@ -89,13 +89,13 @@ impl Database {
         Self { session, entry_table: format!("\"{name}\""), cursor_table: format!("\"{name}_cursor\"") }
     }
 
-    /// Returns the block after which the table continues. If neither table exists, it creates both at `start`, or
-    /// returns `None` without one.
+    /// Returns the block after which the table continues, and the position of its first row. If neither table exists,
+    /// it creates both at `start`, or returns `None` without one.
     pub async fn open_cursor(
         &self,
         genesis_header: &Header,
         start: Option<TableStart>,
-    ) -> Result<Option<BlockCursor>> {
+    ) -> Result<Option<(BlockCursor, u64)>> {
         let Self { session, entry_table, cursor_table } = self;
         session.begin_transaction().await?;
         session.execute_script(&format!("SELECT pg_advisory_xact_lock(hashtext('{entry_table}'))")).await?;
@@ -156,13 +156,14 @@ impl Database {
             .with_context(|| format!("cannot add the new columns to {entry_table}"))
     }
 
-    async fn read_cursor(&self, genesis_header: &Header) -> Result<BlockCursor> {
+    async fn read_cursor(&self, genesis_header: &Header) -> Result<(BlockCursor, u64)> {
         let Self { session, entry_table, cursor_table } = self;
         // A cursor from before release 0.2.0 has no `start_position`.
         let statement = format!(
             "SELECT cluster_id, height, chain_head, end_position,
                     coalesce((SELECT max(position) + 1 FROM {entry_table}),
-                             (to_jsonb(cursor_row) ->> 'start_position')::bigint, 0)
+                             (to_jsonb(cursor_row) ->> 'start_position')::bigint, 0),
+                    coalesce((to_jsonb(cursor_row) ->> 'start_position')::bigint, 0)
              FROM {cursor_table} AS cursor_row"
         );
         let rows = session.query_rows(&statement, &[]).await?;
@@ -181,10 +182,11 @@ impl Database {
             "the table {entry_table} ends at position {table_end}, but its cursor at {cursor_end}; \
              something else has changed it"
         );
-        Ok(BlockCursor {
+        let cursor = BlockCursor {
             height: row.try_get::<_, i64>(1)?.try_into()?,
             hash: row.try_get::<_, &str>(2)?.parse()?,
-        })
+        };
+        Ok((cursor, row.try_get::<_, i64>(5)?.try_into()?))
     }
 
     /// Stores `batch` if the cursor is at its parent block, and returns whether it was. Otherwise another

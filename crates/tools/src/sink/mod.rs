@@ -53,12 +53,12 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
         "pass the connection string as one quoted value of --database"
     );
     let mut follower = Follower::new(&arguments.follow)?;
-    let mut has_connected = false;
+    let (mut has_connected, mut from) = (false, arguments.from);
     loop {
         let result = async {
             let session = Session::connect(arguments.database.as_deref().unwrap_or_default()).await?;
             has_connected = true;
-            copy_log(&Database::new(session, &arguments.table), &mut follower, arguments.from).await
+            copy_log(&Database::new(session, &arguments.table), &mut follower, &mut from).await
         };
         match result.await {
             // The stored cursor says whether a commit whose reply was lost took effect.
@@ -71,15 +71,18 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     }
 }
 
-async fn copy_log(database: &Database, follower: &mut Follower<'_>, from: Start) -> Result<()> {
+/// Sets `from` to the table's first position, at which the table is created again if a failover loses it.
+async fn copy_log(database: &Database, follower: &mut Follower<'_>, from: &mut Start) -> Result<()> {
     let describe_error = || format!("cannot continue the table {}", database.entry_table);
     let mut start = None;
     'resume: loop {
-        let Some(cursor) = database.open_cursor(follower.get_genesis().get_header(), start.take()).await?
+        let Some((cursor, start_position)) =
+            database.open_cursor(follower.get_genesis().get_header(), start.take()).await?
         else {
-            start = Some(find_start(follower, from).await?);
+            *from = Start::Position(start.insert(find_start(follower, *from).await?).position);
             continue;
         };
+        *from = Start::Position(start_position);
         follower.resume_after(cursor).await.with_context(describe_error)?;
         let mut needs_backfill = true;
         while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LogFollower {
     private final Client client;
     private Poll lastPoll;
-    /** Its entries count as delivered only if it completes normally. */
+    /** Its entries count as delivered only if it completes with them, and not with a value of the caller. */
     private CompletableFuture<Batch> asyncBatch;
     private CompletableFuture<Poll> asyncPoll;
 
@@ -51,8 +51,9 @@ public final class LogFollower {
             if (!asyncBatch.isDone()) {
                 throw new IllegalStateException("the follower's previous read has not completed");
             }
-            if (!asyncBatch.isCompletedExceptionally() && !asyncPoll.isCompletedExceptionally()) {
-                lastPoll = asyncPoll.getNow(lastPoll);
+            Poll poll = asyncPoll.exceptionally(error -> null).getNow(null);
+            if (poll != null && poll.batch == asyncBatch.exceptionally(error -> null).getNow(null)) {
+                lastPoll = poll;
             }
             asyncBatch = null;
         }
