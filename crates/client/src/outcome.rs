@@ -170,6 +170,8 @@ pub enum PendingCause {
     /// Proven, unlike the other causes. An envelope of another signer can still give the id an outcome.
     #[error("the envelope's signer is revoked, so only another signer can submit this id")]
     RevokedSigner,
+    #[error("the token was revoked while the operation waited to be signed")]
+    RevokedToken,
     #[error("the time of an id is in the future")]
     FutureId,
     #[error("a lookup found neither the first outcome nor proof that the id has expired")]

@@ -16,6 +16,7 @@ mod submission;
 mod task;
 pub(crate) mod trace;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,6 +107,7 @@ struct Shared {
     submissions: mpsc::UnboundedSender<Submission>,
     in_flight: Arc<Semaphore>,
     statistics: Arc<Mutex<SubmitterStatistics>>,
+    revoked_origins: Arc<Mutex<BTreeSet<u64>>>,
     is_accepting: watch::Receiver<bool>,
     signers: Arc<SignerCache>,
     runtime: Handle,
@@ -138,6 +140,7 @@ impl Submitter {
         let engine = Engine::new(&epochs, (signer, key), config, sequencer_order, read_clocks(reader));
         let (statistics, (accepting_sender, is_accepting)) =
             (engine.statistics.clone(), watch::channel(false));
+        let revoked_origins = engine.revoked_origins.clone();
         let task = EngineTask {
             engine,
             // An outcome has its own proof, and a stale `pending` only causes another lookup.
@@ -154,6 +157,7 @@ impl Submitter {
             submissions,
             in_flight: Arc::new(Semaphore::new(config.max_in_flight_operations as usize)),
             statistics,
+            revoked_origins,
             is_accepting,
             signers,
             runtime: Handle::current(),
@@ -215,6 +219,11 @@ impl Submitter {
     pub async fn wait_until_accepting(&self) {
         // The sender lives as long as this handle, unless the runtime shuts down.
         let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
+    }
+
+    /// Stops signing operations that have one of `origins`, also those that are queued. They are reported as pending.
+    pub fn set_revoked_origins(&self, origins: BTreeSet<u64>) {
+        *self.shared.revoked_origins.lock() = origins;
     }
 
     pub fn get_reader(&self) -> &Reader {

@@ -134,6 +134,13 @@ impl TokenStore {
             .fold(attestlog_types::Permissions(0), |all, grant| all | grant.get_mask())
     }
 
+    /// Returns the origins of the valid tokens.
+    pub fn list_origins(&self) -> std::collections::BTreeSet<u64> {
+        // No token has this credential, so the call checks the file.
+        self.authorize("");
+        self.state.read().grants.values().map(|grant| grant.origin).collect()
+    }
+
     fn find_grant(&self, credential: &Credential) -> Option<TokenGrant> {
         {
             let state = self.state.read();

@@ -14,6 +14,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::epoch_activation::activate_scheduled_epochs;
 use crate::permissions::report_missing_permissions;
+use crate::revocations::follow_revocations;
 use crate::{GatewayHealth, create_gateway_router};
 
 /// A readiness probe within this time shows that a load balancer sends traffic here.
@@ -74,6 +75,7 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
     }));
     let health = GatewayHealth::start(&reader, submitter.clone(), public_key);
     tokio::spawn(report_missing_permissions(health.clone(), tokens.clone()));
+    tokio::spawn(follow_revocations(submitter.clone(), tokens.clone()));
     let shutdown =
         wait_until_drained(signals, health.clone(), config.drain_delay.unwrap_or(DEFAULT_DRAIN_DELAY));
     let router = create_gateway_router(reader, submitter, health, move |token| tokens.authorize(token));

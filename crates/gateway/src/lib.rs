@@ -11,6 +11,7 @@ mod proofs;
 mod reads;
 mod renewal;
 mod request;
+mod revocations;
 mod statements;
 mod status;
 mod submit;

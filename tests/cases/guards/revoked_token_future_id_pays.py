@@ -11,8 +11,6 @@ import urllib.parse
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import create_transfer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster() as cluster:

@@ -1,6 +1,6 @@
 //! Operations that wait for credit. They are unsigned and have no retry timer, and are batched when they leave.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -107,6 +107,22 @@ impl Backlog {
             }
             !queue.is_empty()
         });
+        parts
+    }
+
+    pub fn take_unsigned_parts(&mut self, origins: &BTreeSet<u64>) -> Vec<Part> {
+        let mut parts = Vec::new();
+        self.queues.retain(|origin, queue| {
+            if origins.contains(origin) {
+                let is_signed = |waiting: &WaitingPart| matches!(waiting.content, Content::Signed(_));
+                parts.extend(
+                    queue.iter().filter(|waiting| !is_signed(waiting)).map(|waiting| waiting.part.clone()),
+                );
+                queue.retain(is_signed);
+            }
+            !queue.is_empty()
+        });
+        self.operation_count -= parts.iter().map(|part| part.range.len()).sum::<usize>();
         parts
     }
 
