@@ -49,7 +49,8 @@ impl Evidence {
         if answer.receipts.iter().map(|receipt| receipt.entries.len().max(1)).sum::<usize>() > 6 * id_count {
             return Err(ServerError::InvalidReply(format!("too many entries for {id_count} ids")));
         }
-        let [pruned_ids, unavailable_ids] = [answer.pruned, answer.unavailable].map(HashSet::from_iter);
+        let pruned_ids = HashSet::from_iter(answer.pruned);
+        let unavailable_ids = answer.unavailable.into_iter().filter(|id| !pruned_ids.contains(id)).collect();
         let mut evidence =
             Self { pruned_ids, unavailable_ids, detail: quote_text(&detail), ..Self::default() };
         for mut receipt in answer.receipts {

@@ -88,9 +88,6 @@ impl SharedState {
         let mut receipts = Vec::new();
         for (index, members) in operations.split_inclusive(|operation| !operation.linked).enumerate() {
             let (group, first_attempt) = (groups[index], first_attempts.get(&index));
-            if let Some(None) = first_attempt {
-                reply.answer.pruned.extend(members.last().map(|member| member.id));
-            }
             let group_receipts = group
                 .iter()
                 .filter_map(Outcome::get_receipt)
@@ -100,6 +97,9 @@ impl SharedState {
                 || group_receipts.clone().flat_map(iter_proven_operations).all(&can_disclose)
             {
                 receipts.extend(group_receipts);
+                if let Some(None) = first_attempt {
+                    reply.answer.pruned.extend(members.last().map(|member| member.id));
+                }
             } else {
                 reply.answer.unavailable.extend(members.iter().map(|member| member.id));
                 reply.detail = UNDISCLOSED_ENTRY_DETAIL.into();
