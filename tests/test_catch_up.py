@@ -151,6 +151,7 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
         cluster.wait_until_ready(name)
     for name in cluster.node_names:
         cluster.wait_for_status(name, lambda status: status["history_start_height"] > 1, "has pruned")
+    detached_segments = (archive / "segments").rename(archive / "detached")
     cluster.stop_node(NODE, wipe=True, settings="")
     cluster.start_node(NODE)
     cluster.wait_until_voting(NODE)
@@ -159,6 +160,8 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
     assert "invalid catch-up reply" not in cluster.read_output(NODE)
     backup = cluster.working_directory / "backup"
     assert "lacks heights 1 to" in cluster.run_failing_command("backup", NODE, "--output", backup)
+    detached_segments.rename(archive / "segments")
+    cluster.wait_for_status(NODE, lambda status: status["history_start_height"] == 1, "backfills from the archive")
 
     cluster.stop_node("verifier-0", wipe=True)
     audit = cluster.run_json("audit", "--archive", archive, "--replay")

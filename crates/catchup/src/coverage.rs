@@ -1,14 +1,25 @@
 //! Adds up the nodes' holdings, and finds the heights that too few of them store.
+//!
+//! A copy replaces another only if it lasts as long. A *keeper* is a node that keeps blocks longer than any majority of
+//! the stake does.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use attestlog_types::holdings::{Holdings, subtract_ranges};
+use attestlog_types::holdings::{Holdings, PERMANENT_LIFETIME_MS, has_overlap, subtract_ranges};
 use attestlog_types::{Committee, NodeIndex, Role};
 
 /// Heights that the verifiers prune need this many logs, or one archive, which a wipe does not touch.
 const MIN_PRUNED_COPY_COUNT: u64 = 2;
+
+/// The node whose copies the others have to replace.
+#[derive(Clone, Copy)]
+pub(crate) struct Subject {
+    /// `None` unless it is the assessing node.
+    pub own_node: Option<NodeIndex>,
+    pub lifetime_ms: u64,
+}
 
 /// What the stated holdings add up to for each height of a range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,13 +27,20 @@ pub(crate) struct Coverage {
     holding_stake: u64,
     expired_stake: u64,
     accepting_stake: u64,
-    /// Nodes of any role.
-    pub holder_count: u64,
+    /// The logs and archives of any role that hold the heights.
+    pub copy_count: u64,
+    /// The nodes that have archived the heights, or hold them and will.
     archive_count: u64,
-    /// The nodes that are meant to store the heights even after the verifiers have pruned them.
+    /// The keepers that expect the heights to last, and all keepers that hold them.
     keeper_count: u64,
-    /// The holders that `list_kept_ranges` expects to keep the heights.
     lasting_count: u64,
+    /// The following count only nodes that keep blocks as long as the subject. A replacement stores the heights, or
+    /// shows that they have expired for the subject too.
+    replacement_stake: u64,
+    expired_replacement_stake: u64,
+    replacement_count: u64,
+    observer_count: u64,
+    holding_observer_count: u64,
 }
 
 type SelectCounter = fn(&mut Coverage) -> &mut u64;
@@ -32,9 +50,13 @@ fn is_majority(committee: &Committee, stake: u64) -> bool {
 }
 
 impl Coverage {
+    pub fn is_accepted(&self, committee: &Committee) -> bool {
+        is_majority(committee, self.accepting_stake)
+    }
+
     /// Whether most of the stake holds the heights, or has accepted their loss.
     pub fn is_settled(&self, committee: &Committee) -> bool {
-        is_majority(committee, self.holding_stake) || is_majority(committee, self.accepting_stake)
+        is_majority(committee, self.holding_stake) || self.is_accepted(committee)
     }
 
     /// Expired stake is never added to holding stake: a minority without retention could then be wiped to
@@ -43,47 +65,83 @@ impl Coverage {
         is_majority(committee, self.expired_stake)
     }
 
-    pub fn has_enough_pruned_copies(&self) -> bool {
-        self.archive_count > 0 || self.holder_count >= MIN_PRUNED_COPY_COUNT
+    /// Whether the heights were discarded on purpose by every node that has stated its holdings.
+    pub fn is_discarded(&self, committee: &Committee) -> bool {
+        self.copy_count == 0
+            && (self.is_pruned(committee) || self.expired_replacement_stake > committee.get_total_stake() / 3)
     }
 
-    /// Whether the heights need no copy outside the committee. With `is_permanent`, one that is about to be pruned
-    /// does not replace such a copy.
-    pub fn is_self_sufficient(&self, committee: &Committee, is_permanent: bool) -> bool {
-        let is_held = self.holder_count > 0 && !(is_permanent && self.is_pruned(committee));
-        self.archive_count > 0
-            || is_majority(committee, self.accepting_stake)
-            || self.lasting_count >= self.keeper_count.clamp(1, MIN_PRUNED_COPY_COUNT)
-            || (self.keeper_count == 0 && is_held)
+    /// Whether the heights outlast the next wipe without the subject's copy. No minority of the stake can make it
+    /// true, so another node's archive does not count.
+    pub fn is_replaced(&self, committee: &Committee) -> bool {
+        self.is_accepted(committee)
+            || is_majority(committee, self.replacement_stake)
+            || self.holding_observer_count >= MIN_PRUNED_COPY_COUNT
     }
 
-    fn find_shortage(&self, committee: &Committee) -> Option<Shortage> {
-        let total_stake = committee.get_total_stake();
-        let can_majority_keep = is_majority(committee, total_stake - self.expired_stake);
-        let is_safe = self.is_settled(committee)
-            || (!can_majority_keep && (self.keeper_count == 0 || self.has_enough_pruned_copies()));
-        match self.holder_count + self.archive_count {
-            _ if is_safe => None,
-            0 => Some(Shortage::NoCopy),
-            _ if can_majority_keep => {
-                Some(Shortage::Minority { holding_stake: self.holding_stake, total_stake })
-            }
-            _ => Some(Shortage::SingleCopy),
-        }
+    /// Whether the subject may leave the cluster with its copy of the heights.
+    pub fn is_handed_over(&self, committee: &Committee) -> bool {
+        self.is_replaced(committee)
+            || self.archive_count > 0
+            || self.replacement_count >= self.observer_count.clamp(1, MIN_PRUNED_COPY_COUNT)
+    }
+
+    /// Whether an observer is meant to keep the heights as long as the subject.
+    pub fn has_observer(&self) -> bool {
+        self.observer_count > 0
+    }
+
+    fn can_majority_keep(&self, committee: &Committee) -> bool {
+        is_majority(committee, committee.get_total_stake() - self.expired_stake)
+    }
+
+    /// `needs_keepers` tells whether the heights must be safe without the copies that a majority will prune.
+    fn find_shortage(&self, committee: &Committee, is_lacked: bool, needs_keepers: bool) -> Option<Shortage> {
+        let is_kept = self.archive_count > 0 || self.lasting_count >= MIN_PRUNED_COPY_COUNT;
+        let shortage = if self.is_accepted(committee) {
+            return None;
+        } else if self.can_majority_keep(committee) && !self.is_settled(committee) {
+            Shortage::Minority { holding_stake: self.holding_stake, total_stake: committee.get_total_stake() }
+        } else if is_lacked && !self.is_replaced(committee) {
+            Shortage::OwnCopy
+        } else if needs_keepers && self.keeper_count > 0 && !is_kept {
+            Shortage::SingleCopy
+        } else {
+            return None;
+        };
+        Some(if self.copy_count == 0 { Shortage::NoCopy } else { shortage })
     }
 }
 
-/// Whether the node never discards a block: it has no retention, or archives what it prunes.
-pub(crate) fn is_permanent_keeper(stated: &Holdings) -> bool {
-    !stated.has_retention || !stated.archived_ranges.is_empty()
+/// Returns how long each member keeps a block. A silent one may keep it for ever. One of an earlier release counts
+/// with the shortest stated retention.
+fn list_lifetimes(
+    committee: &Committee,
+    holdings: &BTreeMap<NodeIndex, Holdings>,
+) -> BTreeMap<NodeIndex, u64> {
+    let stated_lifetimes = holdings.values().filter_map(Holdings::find_lifetime_ms);
+    let shortest_ms = stated_lifetimes.filter(|it| *it < PERMANENT_LIFETIME_MS).min().unwrap_or(0);
+    let get_lifetime_ms = |stated: &Holdings| stated.find_lifetime_ms().unwrap_or(shortest_ms);
+    let nodes = committee.get_nodes().chain(holdings.keys().copied());
+    nodes.map(|node| (node, holdings.get(&node).map_or(PERMANENT_LIFETIME_MS, get_lifetime_ms))).collect()
 }
 
-/// Returns the held heights that a node with `role` is meant to store after the verifiers have pruned them.
-pub(crate) fn list_kept_ranges(role: Option<Role>, stated: &Holdings) -> Vec<RangeInclusive<u64>> {
-    match role {
-        _ if is_permanent_keeper(stated) => stated.held_ranges.clone(),
-        Some(Role::Observer) => subtract_ranges(stated.held_ranges.clone(), [1..=stated.expired_height]),
-        _ => Vec::new(),
+/// Returns the longest time for which more than half of the stake keeps a block.
+fn compute_majority_lifetime_ms(committee: &Committee, lifetimes: &BTreeMap<NodeIndex, u64>) -> u64 {
+    let mut stakes = Vec::from_iter(lifetimes.iter().map(|(node, it)| (*it, committee.get_stake(*node))));
+    stakes.sort_unstable();
+    let mut keeping_stake = 0;
+    let completes_majority = |(_, stake): &(u64, u64)| {
+        keeping_stake += stake;
+        is_majority(committee, keeping_stake)
+    };
+    stakes.into_iter().rfind(completes_majority).map_or(0, |(lifetime_ms, _)| lifetime_ms)
+}
+
+impl Subject {
+    pub fn from_own_node(own_node: Option<NodeIndex>, holdings: &BTreeMap<NodeIndex, Holdings>) -> Self {
+        let lifetime_ms = own_node.and_then(|node| holdings.get(&node)?.find_lifetime_ms());
+        Self { own_node, lifetime_ms: lifetime_ms.unwrap_or(0) }
     }
 }
 
@@ -105,13 +163,12 @@ pub(crate) fn extend_current_holdings(
 
 /// Splits the heights from 1 to `last_height` into ranges of equal coverage.
 ///
-/// The keepers are the observers, which count until they state otherwise, and `own_node` if it has no
-/// retention. Other nodes do not count, so that a lying verifier cannot report a shortage. `holdings` must be
-/// well formed.
+/// Only observers and the assessing node count in `keeper_count`, so that a lying verifier cannot report a shortage.
+/// `holdings` must be well formed.
 pub(crate) fn compute_coverage(
     committee: &Committee,
     holdings: &BTreeMap<NodeIndex, Holdings>,
-    own_node: Option<NodeIndex>,
+    subject: Subject,
     last_height: u64,
 ) -> Vec<(RangeInclusive<u64>, Coverage)> {
     let mut changes: BTreeMap<u64, Vec<(SelectCounter, i128)>> = BTreeMap::from([(1, Vec::new())]);
@@ -121,22 +178,42 @@ pub(crate) fn compute_coverage(
             changes.entry(range.end() + 1).or_default().push((select, -i128::from(amount)));
         }
     };
-    for (&node, stated) in holdings {
-        let stake = committee.get_stake(node);
+    let (lifetimes, nothing) = (list_lifetimes(committee, holdings), Holdings::default());
+    let majority_lifetime_ms = compute_majority_lifetime_ms(committee, &lifetimes);
+    // Such a majority may have configured its archives only afterwards.
+    let pruning_nodes = holdings.iter().filter(|(_, stated)| stated.expired_height > 0);
+    let pruning_stake: u64 = pruning_nodes.map(|(node, _)| committee.get_stake(*node)).sum();
+    let has_majority_pruned = !is_majority(committee, committee.get_total_stake() - pruning_stake);
+    for (node, lifetime_ms) in lifetimes {
+        let (stated, stake) = (holdings.get(&node).unwrap_or(&nothing), committee.get_stake(node));
+        let is_observer = committee.find_role(node) == Some(Role::Observer);
+        let (expired, unexpired) = ([1..=stated.expired_height], [stated.expired_height + 1..=last_height]);
+        let stored = subtract_ranges([&stated.held_ranges[..], &stated.archived_ranges].concat(), []);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
-        add_ranges(&stated.held_ranges, |sum| &mut sum.holder_count, 1);
-        add_ranges(&list_kept_ranges(committee.find_role(node), stated), |sum| &mut sum.lasting_count, 1);
-        add_ranges(&stated.archived_ranges, |sum| &mut sum.archive_count, 1);
+        add_ranges(&stored, |sum| &mut sum.copy_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
-        add_ranges(&[1..=stated.expired_height], |sum| &mut sum.expired_stake, stake);
-    }
-    for node in committee.get_nodes() {
-        let stated = holdings.get(&node);
-        if committee.get_node(node).role == Role::Observer
-            || (own_node == Some(node) && stated.is_some_and(|stated| !stated.has_retention))
-        {
-            let first_height = stated.map_or(0, |stated| stated.expired_height) + 1;
-            add_ranges(&[first_height..=last_height], |sum| &mut sum.keeper_count, 1);
+        add_ranges(&expired, |sum| &mut sum.expired_stake, stake);
+        let is_permanent = lifetime_ms == PERMANENT_LIFETIME_MS;
+        if is_permanent && (stated.has_retention || !stated.archived_ranges.is_empty()) {
+            add_ranges(&stored, |sum| &mut sum.archive_count, 1);
+        }
+        if lifetime_ms > majority_lifetime_ms || (is_permanent && has_majority_pruned) {
+            add_ranges(&stated.held_ranges, |sum| &mut sum.lasting_count, 1);
+            if is_observer || subject.own_node == Some(node) {
+                add_ranges(&unexpired, |sum| &mut sum.keeper_count, 1);
+            }
+        }
+        if lifetime_ms >= subject.lifetime_ms {
+            // An archive lacks what its node pruned before the archive was configured.
+            let discarded = if is_permanent { &[][..] } else { &expired };
+            let replaced = subtract_ranges([&stored, discarded].concat(), []);
+            add_ranges(&replaced, |sum| &mut sum.replacement_stake, stake);
+            add_ranges(discarded, |sum| &mut sum.expired_replacement_stake, stake);
+            add_ranges(&replaced, |sum| &mut sum.replacement_count, 1);
+            if is_observer {
+                add_ranges(&unexpired, |sum| &mut sum.observer_count, 1);
+                add_ranges(&stated.held_ranges, |sum| &mut sum.holding_observer_count, 1);
+            }
         }
     }
     let (mut coverage, mut ranges) = (Coverage::default(), Vec::new());
@@ -153,8 +230,10 @@ pub(crate) fn compute_coverage(
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
-    /// The verifiers prune the heights, and one log holds them.
+    /// The verifiers prune the heights, now or later, and at most one keeper's log holds them.
     SingleCopy,
+    /// The assessing node lacks the heights, and too few other copies last as long as its own would.
+    OwnCopy,
     Minority {
         holding_stake: u64,
         total_stake: u64,
@@ -175,8 +254,13 @@ impl fmt::Display for RangeAtRisk {
         match self.shortage {
             Shortage::SingleCopy => write!(
                 formatter,
-                "the verifiers prune heights {first} to {last}, and only one reachable node holds them; they need \
-                 a second observer or an archive"
+                "the verifiers prune heights {first} to {last}, after which only one reachable node holds them, or none; \
+                 they need a second observer or an archive"
+            ),
+            Shortage::OwnCopy => write!(
+                formatter,
+                "this node lacks heights {first} to {last}, and too few others keep them as long; empty no disk \
+                 until the backfill ends"
             ),
             Shortage::Minority { holding_stake, total_stake } => write!(
                 formatter,
@@ -217,10 +301,17 @@ pub fn list_ranges_at_risk(
 ) -> Vec<RangeAtRisk> {
     let own = own_node.and_then(|node| holdings.get(&node));
     let accepted_losses = own.map(|own| own.accepted_losses.clone()).unwrap_or_default();
+    let lacked_ranges = own.map(Holdings::list_lacked_ranges).unwrap_or_default();
     extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
+    let coverage =
+        compute_coverage(committee, &holdings, Subject::from_own_node(own_node, &holdings), last_height);
+    // Expired heights show a lack of keepers. Until there are any, the others have to.
+    let has_expired = coverage.iter().any(|(_, coverage)| !coverage.can_majority_keep(committee));
     let mut ranges: Vec<RangeAtRisk> = Vec::new();
-    for (heights, coverage) in compute_coverage(committee, &holdings, own_node, last_height) {
-        let Some(shortage) = coverage.find_shortage(committee) else { continue };
+    for (heights, coverage) in coverage {
+        let needs_keepers = !has_expired || !coverage.can_majority_keep(committee);
+        let is_lacked = has_overlap(&lacked_ranges, &heights);
+        let Some(shortage) = coverage.find_shortage(committee, is_lacked, needs_keepers) else { continue };
         for heights in subtract_ranges([heights], accepted_losses.clone()) {
             match ranges.last_mut() {
                 Some(last) if last.shortage == shortage && last.heights.end() + 1 == *heights.start() => {

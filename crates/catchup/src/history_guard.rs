@@ -15,7 +15,7 @@ use attestlog_types::{Committee, NodeIndex, Role};
 use borsh::BorshSerialize;
 
 use crate::Output;
-use crate::coverage::{Coverage, RangeAtRisk, compute_coverage, list_ranges_at_risk};
+use crate::coverage::{Coverage, RangeAtRisk, Subject, compute_coverage, list_ranges_at_risk};
 use crate::readiness::HoldingsSurvey;
 use crate::statements::{HoldingStatement, StatementPoll};
 
@@ -29,6 +29,8 @@ pub(crate) struct HistoryGuard {
     poll: StatementPoll,
     /// `Action::CheckHistory` has no answer yet.
     is_checking: bool,
+    /// See `HoldingsSurvey::is_own_gap_safe`.
+    is_own_gap_safe: bool,
     first_round_end_us: Option<u64>,
     next_assessment_us: u64,
     /// `None` while unknown.
@@ -43,6 +45,7 @@ impl HistoryGuard {
         Self {
             poll: StatementPoll::new(committee, seed),
             is_checking: false,
+            is_own_gap_safe: false,
             first_round_end_us: None,
             next_assessment_us: 0,
             ranges_at_risk: None,
@@ -75,12 +78,12 @@ impl HistoryGuard {
     /// Call it when the node's final height jumps, which the last assessment does not cover.
     pub fn reset_assessment(&mut self) {
         (self.ranges_at_risk, self.survey, self.next_assessment_us) = (None, None, 0);
+        self.is_own_gap_safe = false;
     }
 
     /// Returns the peers that state that they hold any of `heights`, in ascending order.
     pub fn list_holders(&self, heights: &RangeInclusive<u64>) -> Vec<NodeIndex> {
-        let holders =
-            self.poll.iter_holdings().filter(|(_, stated)| has_overlap(&stated.held_ranges, heights));
+        let holders = self.poll.iter_holdings().filter(|(_, stated)| stated.stores_any(heights));
         holders.map(|(peer, _)| peer).collect()
     }
 
@@ -129,33 +132,45 @@ impl HistoryGuard {
             (membership.epochs.get_latest(), replica.node, replica.chain.get_reader().read_holdings());
         let holdings: BTreeMap<NodeIndex, Holdings> =
             self.poll.iter_holdings().chain([(node, &own)]).map(|(peer, it)| (peer, it.clone())).collect();
-        let is_round_complete = committee.get_nodes().all(|peer| holdings.contains_key(&peer))
-            || self.first_round_end_us.is_some_and(|end_us| now_us >= end_us);
+        let has_all_statements = committee.get_nodes().all(|peer| holdings.contains_key(&peer));
+        let is_round_complete =
+            has_all_statements || self.first_round_end_us.is_some_and(|end_us| now_us >= end_us);
         let lacked_ranges = own.list_lacked_ranges();
+        let subject = Subject::from_own_node(Some(node), &holdings);
+        let mut lacked = compute_coverage(committee, &holdings, subject, own.durable_height);
+        lacked.retain(|(heights, _)| has_overlap(&lacked_ranges, heights));
 
-        // Pruned heights never delay a vote. Another role without retention may be one of their last keepers,
-        // so it waits while a peer can supply them.
-        let awaits_pruned = |heights: &RangeInclusive<u64>, coverage: &Coverage| {
-            let is_keeper = replica.role != Role::Verifier && !own.has_retention;
-            let has_source =
-                (coverage.holder_count > 0 || !is_round_complete) && !is_unavailable(*heights.end());
-            is_keeper && has_source && !coverage.has_enough_pruned_copies()
-        };
-        let blocks_gate = |(heights, coverage): &(RangeInclusive<u64>, Coverage)| {
-            has_overlap(&lacked_ranges, heights)
-                && !coverage.is_settled(committee)
-                && (!coverage.is_pruned(committee) || awaits_pruned(heights, coverage))
-        };
-        if self.is_checking
-            && !compute_coverage(committee, &holdings, None, own.durable_height).iter().any(blocks_gate)
+        // A wipe erases the pruned height. After `retention` was raised, no held block has expired to restore it.
+        if let Some(gap) = lacked_ranges.first().filter(|gap| *gap.start() == own.expired_height + 1)
+            && own.has_retention
+            && has_all_statements
+            && is_unavailable(*gap.end())
+            && lacked.iter().all(|(heights, it)| heights.start() > gap.end() || it.is_discarded(committee))
         {
+            replica.chain.get_reader().record_discarded_height(*gap.end());
+        }
+
+        // A verifier's vote does not wait for lasting copies. Another role may be one of the last keepers, so it
+        // waits while a peer can supply the heights.
+        let blocks_gate = |(heights, coverage): &(RangeInclusive<u64>, Coverage)| {
+            let has_source =
+                (coverage.copy_count > 0 || !is_round_complete) && !is_unavailable(*heights.end());
+            !(coverage.is_settled(committee) || coverage.is_pruned(committee))
+                || (replica.role != Role::Verifier && has_source && !coverage.is_replaced(committee))
+        };
+        lacked.retain(blocks_gate);
+        self.is_own_gap_safe |= lacked.iter().all(|(_, it)| has_all_statements && it.copy_count == 0);
+        if self.is_checking && lacked.is_empty() {
             self.is_checking = false;
             outputs.push(Output::HistoryChecked);
         }
 
         let current_us = own.final_timestamp_us.saturating_sub(self.poll.get_validity_us() + MAX_LAG_US);
-        self.survey = is_round_complete
-            .then(|| Arc::new(HoldingsSurvey::new(holdings.clone(), own.durable_height, current_us)));
+        self.survey = is_round_complete.then(|| {
+            let mut survey = HoldingsSurvey::new(holdings.clone(), own.durable_height, current_us);
+            survey.is_own_gap_safe = self.is_own_gap_safe;
+            Arc::new(survey)
+        });
         let ranges = list_ranges_at_risk(committee, holdings, Some(node), own.durable_height, current_us);
         self.is_backfill_urgent = self.is_checking
             || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));

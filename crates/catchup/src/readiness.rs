@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use attestlog_replica::Replica;
 use attestlog_types::epoch::{EpochConfig, Readiness};
-use attestlog_types::holdings::{Holdings, subtract_ranges};
+use attestlog_types::holdings::{Holdings, PERMANENT_LIFETIME_MS, subtract_ranges};
 use attestlog_types::protocol_version::{get_latest_version, get_supported_versions};
 use attestlog_types::{Committee, NodeIndex, PublicKey, Role, SigningKey};
 
-use crate::coverage::{compute_coverage, extend_current_holdings, is_permanent_keeper, list_kept_ranges};
+use crate::coverage::{Coverage, Subject, compute_coverage, extend_current_holdings};
 
 /// From the node's status.
 pub struct MemberHealth {
@@ -21,9 +21,15 @@ pub struct MemberHealth {
 }
 
 /// Which of the heights up to `last_height` each reachable node holds.
+#[derive(Clone)]
 pub struct HoldingsSurvey {
     holdings: BTreeMap<NodeIndex, Holdings>,
     last_height: u64,
+    /// By node, how long it keeps a block. The caller may add the last statements of nodes that are silent now.
+    pub lifetimes_ms: BTreeMap<NodeIndex, u64>,
+    /// Since the surveying node's start and its last state sync, the blocks that it lacks have met the conditions of
+    /// the history gate, or every member has stated that it lacks them too.
+    pub is_own_gap_safe: bool,
 }
 
 impl HoldingsSurvey {
@@ -34,34 +40,45 @@ impl HoldingsSurvey {
         current_timestamp_us: u64,
     ) -> Self {
         extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
-        Self { holdings, last_height }
+        let lifetimes_ms =
+            holdings.iter().filter_map(|(node, it)| Some((*node, it.find_lifetime_ms()?))).collect();
+        Self { holdings, last_height, lifetimes_ms, is_own_gap_safe: false }
     }
 
-    /// Fails while a node that `scheduled` removes from `current` keeps heights that the others do not yet keep.
+    /// Fails while a node that `scheduled` removes from `current` keeps heights that the others do not keep as long.
     ///
-    /// An observer that does not answer is assumed to keep every height, because it may only be restarting.
+    /// A silent node may only be restarting, so it is assumed to hold every height for its last stated lifetime. An
+    /// observer that never stated one keeps them for ever. Any other such node is left to the members that know it.
     pub fn check_handover(&self, current: &Committee, scheduled: &Arc<EpochConfig>) -> Result<(), String> {
         let next = Committee::new(scheduled.clone(), *current.get_base_header());
         let mut remaining = self.holdings.clone();
         remaining.retain(|node, _| next.is_member(*node));
-        let coverage = compute_coverage(&next, &remaining, None, self.last_height);
         for (node, member) in current.iter_members().filter(|(node, _)| !next.is_member(*node)) {
-            let (kept_ranges, is_permanent) = match self.holdings.get(&node) {
-                Some(stated) => {
-                    let ranges = list_kept_ranges(Some(member.role), stated);
-                    ([ranges, stated.archived_ranges.clone()].concat(), is_permanent_keeper(stated))
-                }
-                None if member.role == Role::Observer => (vec![1..=self.last_height], true),
-                None => continue,
+            let stated = self.holdings.get(&node);
+            let default_ms =
+                (stated.is_none() && member.role == Role::Observer).then_some(PERMANENT_LIFETIME_MS);
+            let lifetime_ms = self.lifetimes_ms.get(&node).copied().or(default_ms).or(stated.map(|_| 0));
+            let Some(lifetime_ms) = lifetime_ms else { continue };
+            let kept_ranges = stated.map_or(vec![1..=self.last_height], |stated| {
+                let expired = (lifetime_ms < PERMANENT_LIFETIME_MS).then_some(0..=stated.expired_height);
+                let retained = subtract_ranges(stated.held_ranges.clone(), expired);
+                let outside = [0..=0, self.last_height + 1..=u64::MAX];
+                subtract_ranges([retained, stated.archived_ranges.clone()].concat(), outside)
+            });
+            let Some(first_height) = kept_ranges.first().map(|range| *range.start()) else { continue };
+            let subject = Subject { own_node: None, lifetime_ms };
+            let coverage = compute_coverage(&next, &remaining, subject, self.last_height);
+            // The log grows after the operator has given up the node's blocks, so that also covers the newer ones.
+            let has_consent =
+                coverage.iter().any(|(heights, it)| heights.contains(&first_height) && it.is_accepted(&next));
+            let is_safe = |it: &Coverage| {
+                it.is_handed_over(&next) || (has_consent && it.copy_count > 0 && !it.has_observer())
             };
-            let safe_ranges = coverage.iter().filter(|(_, it)| it.is_self_sufficient(&next, is_permanent));
-            let excluded = safe_ranges
-                .map(|(heights, _)| heights.clone())
-                .chain([0..=0, self.last_height + 1..=u64::MAX]);
-            let ranges = subtract_ranges(kept_ranges, excluded);
+            let safe_ranges = coverage.iter().filter(|(_, it)| is_safe(it));
+            let ranges = subtract_ranges(kept_ranges, safe_ranges.map(|(heights, _)| heights.clone()));
             if let Some((first, last)) = ranges.first().zip(ranges.last()) {
                 // Without an observer, the range grows as the others prune, so a narrower consent would never suffice.
-                let has_observer = next.get_observers().next().is_some();
+                let has_observer = coverage.last().is_some_and(|(_, it)| it.has_observer());
                 let last_height = if has_observer { *last.end() } else { self.last_height };
                 return Err(describe_dependency(&member.name, *first.start()..=last_height));
             }
@@ -173,6 +190,21 @@ mod tests {
         let mut edits = Vec::from_iter((0..5).map(|node| (node, Some(hold_from(1, Some(0))))));
         edits.push(backfill_to(7, 90));
         assert!(check_change(&LEAVING, 1, &edits).is_err());
+    }
+
+    #[test]
+    fn last_keeper_does_not_leave_before_the_first_pruning() {
+        let retain = |lifetime_ms| Some(Holdings { lifetime_ms: Some(lifetime_ms), ..hold_from(1, Some(0)) });
+        let others = Vec::from_iter((0..7).map(|node| (node, retain(90))));
+        for (node, lifetime_ms) in
+            [(0, 700), (4, PERMANENT_LIFETIME_MS), (5, 700), (5, PERMANENT_LIFETIME_MS)]
+        {
+            let mut edits = [&others[..], &[(node, retain(lifetime_ms))]].concat();
+            assert!(check_change(&[node], 0, &edits).unwrap_err().starts_with("heights 1 to 100 "));
+            assert_eq!(check_change(&[1], 0, &edits), Ok(()));
+            edits.push((2, retain(lifetime_ms)));
+            assert_eq!(check_change(&[node], 0, &edits), Ok(()));
+        }
     }
 
     #[test]

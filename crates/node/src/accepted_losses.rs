@@ -14,8 +14,11 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub fn watch_accepted_losses(shared: &Arc<Shared>, directory: &ClusterDirectory, name: &str) -> Result<()> {
     let (directory, name) = (directory.clone(), name.to_owned());
     let apply_losses = move |shared: &Shared| {
-        let losses = directory.load_accepted_losses(&name);
-        losses.map(|losses| shared.replica.chain.get_reader().set_accepted_losses(losses))
+        let reader = shared.replica.chain.get_reader();
+        // After a failed read, the next poll compares again.
+        let find_height =
+            |height, timestamp_us| reader.find_last_common_height(height, timestamp_us).unwrap_or(height);
+        directory.load_accepted_losses(&name, find_height).map(|losses| reader.set_accepted_losses(losses))
     };
     apply_losses(shared)?;
     Ok(shared.spawn_thread("losses", move |shared| {

@@ -1,5 +1,8 @@
 //! Threads for work that no vote waits for.
 
+mod directory_watch;
+mod peer_lifetimes;
+
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -18,6 +21,8 @@ const CHUNK_DELAY: Duration = Duration::from_millis(10);
 const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
 
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
+    directory_watch::watch_data_directory(shared)?;
+    peer_lifetimes::record_peer_lifetimes(shared)?;
     shared.spawn_thread("maintenance", move |_| {
         // Sealing then waits for the end of a sequencer's term.
         lower_thread_priority();

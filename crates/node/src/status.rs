@@ -31,6 +31,8 @@ pub struct StatusBoard {
     /// False while unknown.
     pub is_history_safe: bool,
     pub holdings_survey: Option<std::sync::Arc<attestlog_catchup::HoldingsSurvey>>,
+    /// The last `Holdings::lifetime_ms` that each node has stated.
+    pub peer_lifetimes_ms: std::collections::BTreeMap<attestlog_types::NodeIndex, u64>,
     pub finality_latency_us: u64,
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.
@@ -71,7 +73,7 @@ impl Shared {
         });
         NodeStatus {
             name: committee.get_node(replica.node).name.clone(),
-            ready,
+            ready: ready && !self.has_unsafe_gap(&board),
             voting: ready && board.core.is_some_and(|core| core.voting),
             head: ready.then_some(head),
             epoch: committee.epoch,
@@ -88,6 +90,13 @@ impl Shared {
             finality_latency_us: board.finality_latency_us,
             vote_heights: board.vote_heights.clone(),
         }
+    }
+
+    /// An old copy of a data directory looks intact, and so passes no history gate. Its node votes, but an operator
+    /// must not take it for one that has its blocks again.
+    fn has_unsafe_gap(&self, board: &StatusBoard) -> bool {
+        board.holdings_survey.as_ref().is_none_or(|survey| !survey.is_own_gap_safe)
+            && self.replica.chain.get_reader().count_missing_blocks() > 0
     }
 
     /// Refreshes the gauges that nothing updates between scrapes.

@@ -38,9 +38,11 @@ pub struct Snapshotter {
 }
 
 impl Snapshotter {
-    /// A snapshot is due when a restart would replay `interval_entries`, counting `BLOCK_COST` for each block.
+    /// A snapshot is due when a restart would replay `interval_entries`, counting `BLOCK_COST` for each block. It is also
+    /// due when the newest one is missing or unreadable.
     pub fn new(replica: Arc<Replica>, store: SnapshotStore, interval_entries: u64) -> Self {
-        let base = *replica.genesis.get_header();
+        let latest = store.open_latest(replica.chain.get_head().height).ok().flatten();
+        let base = latest.map_or(*replica.genesis.get_header(), |snapshot| *snapshot.get_header());
         Self { replica, store, interval_entries, base, partial: None, scrub_step_count: 0 }
     }
 
@@ -54,7 +56,7 @@ impl Snapshotter {
             let latest = self.store.open_latest(self.replica.chain.get_head().height)?;
             self.base = latest.map_or(self.base, |snapshot| *snapshot.get_header());
         }
-        if self.is_due() {
+        if self.is_due() || (self.base.height > 0 && !self.store.has_readable_snapshot(self.base.height)?) {
             self.partial = self.begin_snapshot()?;
         } else {
             self.scrub_chunk();

@@ -3,27 +3,42 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use attestlog_types::holdings::{Holdings, MAX_HOLDING_RANGES, count_heights, has_overlap, subtract_ranges};
+use attestlog_types::Certificate;
+use attestlog_types::holdings::{
+    Holdings, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, has_overlap, subtract_ranges,
+};
 use attestlog_types::record::DiskCondition;
+use bytes::Bytes;
 
 use crate::catalog::HeldRange;
 use crate::config::RetentionConfig;
 use crate::error::StorageError;
 use crate::log::LogState;
+use crate::maintenance::ArchiveSegments;
 use crate::reader::LogReader;
 
 /// What the node's configuration and its operator say about old blocks.
 #[derive(Default)]
 pub(crate) struct HistoryPolicy {
     max_age: Option<Duration>,
-    archived_ranges: Vec<RangeInclusive<u64>>,
-    accepted_losses: Vec<RangeInclusive<u64>>,
+    archive: Option<ArchiveSegments>,
+    /// The blocks of `archive` that belong to this log.
+    archived_ranges: Vec<HeldRange>,
+    pub accepted_losses: Vec<RangeInclusive<u64>>,
+    /// See [`LogReader::record_discarded_height`].
+    pub discarded_height: Option<u64>,
 }
 
 impl HistoryPolicy {
-    pub fn add_archived_ranges(&mut self, ranges: &[HeldRange]) {
-        let added = ranges.iter().map(HeldRange::get_heights);
-        self.archived_ranges = subtract_ranges(self.archived_ranges.drain(..).chain(added), []);
+    pub fn set_archive(&mut self, archive: ArchiveSegments, confirmed_ranges: Vec<HeldRange>) {
+        (self.archive, self.archived_ranges) = (Some(archive), confirmed_ranges);
+    }
+
+    fn get_lifetime_ms(&self) -> u64 {
+        let max_age = self.max_age.filter(|_| self.archive.is_none());
+        max_age.map_or(PERMANENT_LIFETIME_MS, |age| {
+            age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64
+        })
     }
 }
 
@@ -43,9 +58,16 @@ impl LogState {
     }
 
     /// Returns the timestamp before which blocks have expired, or `None` without retention.
-    fn compute_expiry_us(&self) -> Option<u64> {
+    pub fn compute_expiry_us(&self) -> Option<u64> {
         let max_age_us = u64::try_from(self.policy.max_age?.as_micros()).unwrap_or(u64::MAX);
         Some(self.chain.get_tip().header.timestamp_us.saturating_sub(max_age_us))
+    }
+
+    /// Returns the heights that need no backfill, because they would only be archived again.
+    pub fn list_expired_archived_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let expiry_us = self.compute_expiry_us().unwrap_or(0);
+        let ranges = self.policy.archived_ranges.iter().filter(|range| range.last_timestamp_us < expiry_us);
+        ranges.map(HeldRange::get_heights).collect()
     }
 
     /// Returns the heights that were pruned, precede an expired range, or were accepted as lost. A new or wiped node
@@ -55,7 +77,8 @@ impl LogState {
         let expired_range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us);
         let expired_height = expired_range.map_or(0, |range| range.first_height.saturating_sub(1));
         let old_heights = 0..=self.pruned_height.max(expired_height);
-        subtract_ranges(self.policy.accepted_losses.iter().cloned().chain([old_heights]), [])
+        let given_up = self.policy.accepted_losses.iter().cloned().chain([old_heights]);
+        subtract_ranges(given_up.chain(self.list_expired_archived_ranges()), [])
     }
 }
 
@@ -78,10 +101,13 @@ impl LogReader {
             durable_height: state.durable_height,
             final_timestamp_us: state.chain.get_tip().header.timestamp_us,
             held_ranges: limit_ranges(subtract_ranges(ranges.iter().map(HeldRange::get_heights), excluded)),
-            archived_ranges: limit_ranges(state.policy.archived_ranges.clone()),
+            archived_ranges: limit_ranges(
+                state.policy.archived_ranges.iter().map(HeldRange::get_heights).collect(),
+            ),
             accepted_losses: limit_ranges(state.policy.accepted_losses.clone()),
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
+            lifetime_ms: Some(state.policy.get_lifetime_ms()),
         };
         if state.fork_height.is_some() {
             (holdings.held_ranges, holdings.archived_ranges) = Default::default();
@@ -97,6 +123,41 @@ impl LogReader {
     fn find_expired_height(&self, ranges: &[HeldRange], expiry_us: u64) -> Option<u64> {
         let range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us)?;
         Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
+    }
+
+    /// Returns the archived blocks from `last_height` down, with their kept certificates, up to the first that is
+    /// absent or unreadable.
+    pub fn iter_archived_blocks(
+        &self,
+        last_height: u64,
+    ) -> impl Iterator<Item = (Bytes, Option<Certificate>)> {
+        let policy = &self.log.state.read().policy;
+        let is_confirmed =
+            policy.archived_ranges.iter().any(|range| range.get_heights().contains(&last_height));
+        let (archive, mut height) = (policy.archive.clone().filter(|_| is_confirmed), last_height);
+        let read_frame = move || {
+            let blocks = archive.as_ref()?.read_frame(height).ok()?;
+            height -= blocks.len() as u64;
+            Some(blocks.into_iter().rev())
+        };
+        std::iter::from_fn(read_frame).flatten()
+    }
+
+    /// Records that the other nodes have discarded the blocks up to `height` on purpose, and that no copy exists.
+    /// Maintenance then counts them as pruned. Call it only with retention.
+    pub fn record_discarded_height(&self, height: u64) {
+        self.log.state.write().policy.discarded_height = Some(height);
+    }
+
+    /// Returns the highest height up to `last_height` that may belong to a log which had reached `last_height` by
+    /// `timestamp_us`. It is lower only if this log has a later block at or below `last_height`, and so is another one.
+    pub fn find_last_common_height(&self, last_height: u64, timestamp_us: u64) -> Result<u64, StorageError> {
+        let later_height = self.find_height_by_time(timestamp_us.saturating_add(1))?;
+        let Some(later_height) = later_height.filter(|height| *height <= last_height) else {
+            return Ok(last_height);
+        };
+        let range = self.get_ranges().into_iter().rfind(|range| range.first_height < later_height);
+        Ok(range.map_or(0, |range| range.last_height.min(later_height - 1)))
     }
 
     /// Counts the final blocks that are missing or damaged, except those of `is_permanent_absence`.

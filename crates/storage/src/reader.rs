@@ -65,7 +65,7 @@ impl LogReader {
         let gaps = state.compute_gaps(&self.log.genesis).into_iter();
         let clipped =
             gaps.map(|(heights, _)| (state.pruned_height + 1).max(*heights.start())..=*heights.end());
-        clipped.filter(|heights| !heights.is_empty()).collect()
+        attestlog_types::holdings::subtract_ranges(clipped, state.list_expired_archived_ranges())
     }
 
     /// Returns the heights that reads or the scrubber found damaged, and that are not repaired yet.

@@ -1,6 +1,6 @@
 //! Snapshots of the ledger's state: one file each, with one section for each chunk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::sync::Arc;
 
@@ -68,6 +68,8 @@ pub struct SnapshotStore {
     kept_count: usize,
     /// Makes the names of temporary files unique.
     begun_count: Arc<Mutex<u64>>,
+    /// The snapshots whose latest scrub failed. Their files may be intact, and the only copy of the state.
+    unreadable_heights: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 impl crate::LogReader {
@@ -80,7 +82,8 @@ impl crate::LogReader {
 impl SnapshotStore {
     pub(crate) fn new(log: Arc<Log>, kept_count: usize) -> Self {
         let directory = log.directory.join(SNAPSHOT_DIRECTORY);
-        Self { log, directory, kept_count: kept_count.max(1), begun_count: Arc::default() }
+        let (begun_count, unreadable_heights) = Default::default();
+        Self { log, directory, kept_count: kept_count.max(1), begun_count, unreadable_heights }
     }
 
     /// Begins a snapshot of the state after the final block `header`.
@@ -130,6 +133,7 @@ impl SnapshotStore {
         for height in self.list_heights()?.into_iter().rev().filter(|height| *height <= max_height) {
             match self.open(height) {
                 Err(error) if error.is_damage() => tracing::error!("skipping a snapshot: {error}"),
+                Ok(Some(snapshot)) if self.is_of_other_log(snapshot.get_header()) => {}
                 Ok(None) => {}
                 result => return result,
             }
@@ -137,20 +141,45 @@ impl SnapshotStore {
         Ok(None)
     }
 
+    /// An interrupted state sync can leave a snapshot of a log that a restore has replaced since.
+    fn is_of_other_log(&self, header: &Header) -> bool {
+        crate::LogReader { log: self.log.clone() }.read_header(header.height).is_ok_and(|own| own != *header)
+    }
+
     /// Removes a snapshot, for example one with a damaged chunk.
     pub fn remove(&self, height: u64) -> Result<()> {
-        self.directory.remove_file(&format_file_name(height))
+        self.directory.remove_file(&format_file_name(height))?;
+        self.unreadable_heights.lock().remove(&height);
+        Ok(())
+    }
+
+    /// Returns whether a snapshot exists at `min_height` or above that has not failed its latest scrub.
+    pub fn has_readable_snapshot(&self, min_height: u64) -> Result<bool> {
+        Ok(self.list_readable_heights()?.last().is_some_and(|height| *height >= min_height))
+    }
+
+    pub(crate) fn set_readable(&self, height: u64, is_readable: bool) {
+        let mut heights = self.unreadable_heights.lock();
+        match is_readable {
+            true => heights.remove(&height),
+            false => heights.insert(height),
+        };
+    }
+
+    fn list_readable_heights(&self) -> Result<Vec<u64>> {
+        let mut heights = self.list_heights()?;
+        heights.retain(|height| !self.unreadable_heights.lock().contains(height));
+        Ok(heights)
     }
 
     /// Keeps the newest `kept_count`, and the newest one that recovery could use after a crash now.
     fn remove_old_snapshots(&self) -> Result<()> {
         let durable_height = self.log.state.read().durable_height;
         let heights = self.list_heights()?;
-        let usable_height = heights.iter().rfind(|height| **height <= durable_height);
-        let old_heights = heights.iter().rev().skip(self.kept_count);
-        old_heights
-            .filter(|height| Some(*height) != usable_height)
-            .try_for_each(|height| self.remove(*height))
+        let find_newest = |heights: &[u64]| heights.iter().copied().rfind(|height| *height <= durable_height);
+        let usable_height = find_newest(&self.list_readable_heights()?).or(find_newest(&heights));
+        let old_heights = heights.into_iter().rev().skip(self.kept_count);
+        old_heights.filter(|height| Some(*height) != usable_height).try_for_each(|height| self.remove(height))
     }
 
     fn get_cluster_id(&self) -> Hash {
@@ -202,6 +231,7 @@ impl SnapshotWriter {
         }
         let footer = SnapshotFooter { header, manifest, chunks };
         file.commit(&format_file_name(header.height), &footer)?;
+        store.set_readable(header.height, true);
         store.remove_old_snapshots()
     }
 

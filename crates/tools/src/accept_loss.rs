@@ -1,12 +1,15 @@
 //! `attestlog accept-loss`: records that the operator gives up on blocks that no node holds.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
-use attestlog_types::holdings::has_overlap;
+use attestlog_types::NodeIndex;
+use attestlog_types::holdings::{Holdings, has_overlap};
 use clap::Args;
 use serde::Serialize;
 
@@ -24,7 +27,7 @@ pub struct AcceptLossArguments {
     /// A node that accepts the loss. May be repeated [default: every node whose key is in --dir].
     #[arg(long = "node", value_name = "NAME")]
     nodes: Vec<String>,
-    /// Do not ask the nodes whether the blocks are final and lost. Use it if a node is gone for good, or
+    /// Do not check that the blocks are final and lost. Use it if a node is gone for good, or
     /// reports blocks that it does not deliver.
     #[arg(long)]
     force: bool,
@@ -65,17 +68,38 @@ pub async fn run_accept_loss(arguments: &AcceptLossArguments) -> Result<()> {
     for name in &nodes {
         ensure!(is_local(name), "{path} holds no key of a node named {name:?}");
     }
+    let reader = Reader::from_directory(&directory);
+    let holdings = match &reader {
+        Ok(reader) => read_all_holdings(reader).await,
+        Err(_) => BTreeMap::new(),
+    };
     if !arguments.force {
-        let check = async { check_loss(&Reader::from_directory(&directory)?, &arguments.heights).await };
-        check.await.context("the loss was not accepted (--force skips this check)")?;
+        let check = reader.and_then(|reader| check_loss(&reader, &holdings, &arguments.heights));
+        check.context("the loss was not accepted (--force skips this check)")?;
     }
-    nodes.iter().try_for_each(|name| directory.add_accepted_loss(name, arguments.heights.clone()))?;
+    let timestamp_us = find_final_timestamp_us(&holdings, *arguments.heights.end())?;
+    nodes
+        .iter()
+        .try_for_each(|name| directory.add_accepted_loss(name, arguments.heights.clone(), timestamp_us))?;
     let (first_height, last_height) = arguments.heights.clone().into_inner();
     arguments.output.print_report(&AcceptedLoss { first_height, last_height, nodes })
 }
 
-async fn check_loss(reader: &Reader, heights: &RangeInclusive<u64>) -> Result<()> {
-    let (holdings, committee) = (read_all_holdings(reader).await, reader.get_committee());
+/// Returns the median time of the nodes that have reached `last_height`, or without any, this machine's time.
+fn find_final_timestamp_us(holdings: &BTreeMap<NodeIndex, Holdings>, last_height: u64) -> Result<u64> {
+    let reaching = holdings.values().filter(|stated| stated.durable_height >= last_height);
+    let mut timestamps_us: Vec<_> = reaching.map(|stated| stated.final_timestamp_us).collect();
+    timestamps_us.sort_unstable();
+    let now_us = UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    Ok(timestamps_us.get(timestamps_us.len() / 2).copied().unwrap_or(now_us))
+}
+
+fn check_loss(
+    reader: &Reader,
+    holdings: &BTreeMap<NodeIndex, Holdings>,
+    heights: &RangeInclusive<u64>,
+) -> Result<()> {
+    let committee = reader.get_committee();
     let (first_height, last_height) = (heights.start(), heights.end());
     for node in committee.get_nodes() {
         let name = &committee.get_node(node).name;

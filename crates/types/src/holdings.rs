@@ -1,14 +1,20 @@
 //! Which final blocks a node stores, as it tells its peers and clients.
 
+use std::io::{Read, Write};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most ranges in each list of [`Holdings`].
 pub const MAX_HOLDING_RANGES: usize = 256;
+/// The `lifetime_ms` of a node that never discards a block.
+pub const PERMANENT_LIFETIME_MS: u64 = 1 << 62;
+/// Earlier releases reject a further field, and ignore heights above the log. So `lifetime_ms` is encoded as a last
+/// range of `accepted_losses`, whose only height is this plus the value.
+const LIFETIME_BASE_HEIGHT: u64 = 1 << 63;
 
 /// Each list ascends, and its ranges are disjoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
@@ -23,9 +29,57 @@ pub struct Holdings {
     pub has_retention: bool,
     /// The blocks up to this height are older than the node's retention, whether or not it has pruned them yet.
     pub expired_height: u64,
+    /// How long the node keeps a block, in its log or its archive. Releases up to 0.2.0 do not state it.
+    pub lifetime_ms: Option<u64>,
+}
+
+impl BorshSerialize for Holdings {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let mut losses = self.accepted_losses.clone();
+        if let Some(lifetime_ms) = self.lifetime_ms {
+            let height = LIFETIME_BASE_HEIGHT + lifetime_ms.min(PERMANENT_LIFETIME_MS);
+            losses.truncate(MAX_HOLDING_RANGES - 1);
+            losses.push(height..=height);
+        }
+        let ranges = (&self.held_ranges, &self.archived_ranges, losses);
+        (self.durable_height, self.final_timestamp_us, ranges, self.has_retention, self.expired_height)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Holdings {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (durable_height, final_timestamp_us, ranges, has_retention, expired_height) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (held_ranges, archived_ranges, mut accepted_losses): (_, _, Vec<RangeInclusive<u64>>) = ranges;
+        let heights = LIFETIME_BASE_HEIGHT..=LIFETIME_BASE_HEIGHT + PERMANENT_LIFETIME_MS;
+        let lifetime = accepted_losses.pop_if(|it| it.start() == it.end() && heights.contains(it.start()));
+        Ok(Self {
+            durable_height,
+            final_timestamp_us,
+            held_ranges,
+            archived_ranges,
+            accepted_losses,
+            has_retention,
+            expired_height,
+            lifetime_ms: lifetime.map(|range| range.start() - LIFETIME_BASE_HEIGHT),
+        })
+    }
 }
 
 impl Holdings {
+    /// Returns `lifetime_ms`, or what the other fields imply about it.
+    pub fn find_lifetime_ms(&self) -> Option<u64> {
+        let is_permanent =
+            (!self.has_retention && self.expired_height == 0) || !self.archived_ranges.is_empty();
+        self.lifetime_ms.or(is_permanent.then_some(PERMANENT_LIFETIME_MS))
+    }
+
+    /// Returns whether the node's log or archive holds any of `heights`.
+    pub fn stores_any(&self, heights: &RangeInclusive<u64>) -> bool {
+        has_overlap(&self.held_ranges, heights) || has_overlap(&self.archived_ranges, heights)
+    }
+
     /// Also ensures that the height after each range does not overflow.
     pub fn is_well_formed(&self) -> bool {
         let is_list_well_formed = |ranges: &Vec<RangeInclusive<u64>>| {
@@ -41,7 +95,8 @@ impl Holdings {
 
     /// Returns the heights up to `durable_height` that the node should hold, and does not.
     pub fn list_lacked_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let excluded = self.held_ranges.iter().chain(&self.accepted_losses).cloned();
+        let excluded =
+            self.held_ranges.iter().chain(&self.archived_ranges).chain(&self.accepted_losses).cloned();
         subtract_ranges([self.expired_height + 1..=self.durable_height], excluded)
     }
 }
@@ -80,6 +135,19 @@ mod tests {
         };
         assert_eq!(holdings.list_lacked_ranges(), [11..=29, 40..=49, 60..=89]);
         assert_eq!(Holdings::default().list_lacked_ranges(), []);
+    }
+
+    #[test]
+    fn lifetime_fits_in_the_encoding_of_earlier_releases() {
+        type Ranges = Vec<RangeInclusive<u64>>;
+        for lifetime_ms in [None, Some(0), Some(90_000), Some(PERMANENT_LIFETIME_MS)] {
+            let holdings =
+                Holdings { accepted_losses: vec![1..=i64::MAX as u64], lifetime_ms, ..Holdings::default() };
+            let bytes = borsh::to_vec(&holdings).unwrap();
+            assert_eq!(borsh::from_slice::<Holdings>(&bytes).unwrap(), holdings);
+            let fields: (u64, u64, Ranges, Ranges, Ranges, bool, u64) = borsh::from_slice(&bytes).unwrap();
+            assert!(Holdings { accepted_losses: fields.4, ..Holdings::default() }.is_well_formed());
+        }
     }
 
     #[test]

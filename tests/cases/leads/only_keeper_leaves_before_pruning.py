@@ -7,8 +7,6 @@ from case_support import IS_CONTROL, run_case
 from leads_support import create_cluster
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster(observer_count=1, options=SHORT_WINDOW_OPTIONS) as cluster:

@@ -11,7 +11,6 @@ from case_support import IS_CONTROL, poll_until, run_case
 from leads_support import create_cluster
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 # The scrubber pauses this long between passes. A pass over a large state lasts far longer than the pause.
 SCRUB_INTERVAL_SECONDS = 60

@@ -9,8 +9,6 @@ import re
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def list_ranges(directory):
     return sorted(tuple(map(int, re.findall(r"\d+", path.name)[:2])) for path in directory.glob("segments/*.segment"))

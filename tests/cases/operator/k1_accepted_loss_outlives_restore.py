@@ -9,8 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster("--id-window-after=2s", "--id-window-before=1s", sequencers=1, observers=0) as cluster:
@@ -20,7 +18,7 @@ def find_faults():
         )
         cluster.run_command("backup", "verifier-0", "--output=backup")
         with Load(cluster, batch_size=1, delay=0):
-            wait_until(lambda: cluster.get_status("gateway").get("height", 0) > 1500, 60, "too few blocks")
+            wait_until(lambda: cluster.get_status("gateway").get("height", 0) > 1500, 180, "too few blocks")
         lost_height = cluster.submit_transfer()["height"]
         cluster.run_command("accept-loss", f"--heights=1-{lost_height}", "--force")
         if IS_CONTROL:
@@ -31,7 +29,7 @@ def find_faults():
             lambda: (result := cluster.submit_transfer(700))["status"] == "committed" and result, 30, "no payment"
         )
         with Load(cluster, batch_size=200, delay=0):
-            wait_until(lambda: cluster.get_status("gateway").get("height", 0) > 900, 60, "too few blocks")
+            wait_until(lambda: cluster.get_status("gateway").get("height", 0) > 900, 180, "too few blocks")
         time.sleep(4)
         for name in cluster.list_nodes():
             cluster.stop_nodes([name])

@@ -6,8 +6,6 @@ Trigger: the backup's source has pruned, and the verifiers have no `retention`. 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster("--id-window-after=4s", "--id-window-before=1s") as cluster:

@@ -9,7 +9,6 @@ import re
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 TUNING = "[tuning]\nsnapshot_interval_entries = 5000\n"
 
 

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 KEEPER = "verifier-4"
 
 

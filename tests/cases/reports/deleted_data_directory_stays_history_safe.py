@@ -12,7 +12,6 @@ import time
 from case_support import IS_CONTROL, create_id, wait_until
 from reports_support import create_cluster, run_isolated_case
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root", "ip"]
 DETECTION_SECONDS = 5
 

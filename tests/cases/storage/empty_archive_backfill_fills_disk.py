@@ -11,7 +11,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root"]
 NODE = "verifier-0"
 CLONE_NEWNS = 0x20000

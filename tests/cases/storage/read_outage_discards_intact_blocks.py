@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 OBSERVER = "observer-0"
 

@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 # Both rates are a hundredth of their defaults, at which 90 days of peak load take several days to backfill.
 OBSERVER_SETTINGS = "[tuning]\nmax_replay_entries = 10000\nbackfill_bytes_per_second = 200000\n"
 SERVING_RATE = "serve_bytes_per_second = 400000\n"

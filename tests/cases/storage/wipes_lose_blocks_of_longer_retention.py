@@ -7,7 +7,6 @@ With `--control` those two have no `retention`.
 from case_support import IS_CONTROL, poll_until, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 KEEPERS = ["verifier-0", "verifier-1"]
 # A hundredth of the default rate, at which seven years take months to backfill.
 KEEPER_TUNING = "[tuning]\nmax_replay_entries = 10000\nbackfill_bytes_per_second = 200000\n"

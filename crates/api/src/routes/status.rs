@@ -145,7 +145,7 @@ impl Status {
             latest_protocol_version: status.latest_protocol_version,
             ready: status.ready,
             voting: status.voting,
-            head: status.head.filter(|_| status.ready).map(Head::from).unwrap_or_default(),
+            head: status.head.filter(|_| status.ready || status.voting).map(Head::from).unwrap_or_default(),
             time: Time(status.clock_us),
             view: status.view,
             sequencer: sequencer.map(|node| node.name.clone()).unwrap_or_default(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use attestlog_catchup::{
     HoldingStatement, RangeAtRisk, Shortage, SyncReply, SyncRequest, list_ranges_at_risk,
 };
-use attestlog_types::holdings::Holdings;
+use attestlog_types::holdings::{Holdings, PERMANENT_LIFETIME_MS};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{GenesisNode, NodeIndex, Role};
 
@@ -153,4 +153,56 @@ fn ranges_at_risk_depend_on_stake_until_they_are_pruned_and_then_on_copies() {
     // No node is meant to keep them.
     holdings.extend([(5, hold_from(21, 20)), (6, hold_from(21, 20))]);
     assert_eq!(assess(&holdings), []);
+}
+
+/// Nodes 0 to 4 are verifiers with the stakes 3, 3, 2, 1 and 1, and nodes from 6 on are observers. Each has a
+/// lifetime, a first held height and an expired height.
+fn list_shortages(own_node: NodeIndex, nodes: &[(u64, u64, u64)]) -> Vec<Shortage> {
+    let cluster = TestCluster::with_changes(&[3, 3, 2, 1, 1], 1, 1, |genesis| {
+        for name in (6..nodes.len()).map(|node| format!("observer-{node}")) {
+            let public_key = derive_test_key(&name).get_public_key();
+            genesis.nodes.push(GenesisNode { name, role: Role::Observer, stake: 0, public_key });
+        }
+    });
+    let holdings = nodes.iter().map(|&(lifetime_ms, first_height, expired_height)| Holdings {
+        durable_height: 100,
+        held_ranges: vec![first_height..=100],
+        has_retention: lifetime_ms < PERMANENT_LIFETIME_MS,
+        expired_height,
+        lifetime_ms: Some(lifetime_ms),
+        ..Holdings::default()
+    });
+    let committee = cluster.genesis.get_first_committee();
+    let ranges = list_ranges_at_risk(committee, (0..).zip(holdings).collect(), Some(own_node), 100, u64::MAX);
+    ranges.into_iter().map(|range| range.shortage).collect()
+}
+
+#[test]
+fn copy_replaces_only_one_that_lasts_no_longer() {
+    for short in [(90, 1, 0), (90, 41, 60)] {
+        assert_eq!(list_shortages(4, &[short, short, short, short, (90, 95, 0), short]), []);
+        for lifetime_ms in [700, PERMANENT_LIFETIME_MS] {
+            let (keeper, wiped) = ((lifetime_ms, 1, 0), (lifetime_ms, 95, 0));
+            assert_eq!(list_shortages(4, &[short, short, short, keeper, keeper, short]), []);
+            assert_eq!(list_shortages(4, &[short, short, short, keeper, wiped, short]), [Shortage::OwnCopy]);
+            assert_eq!(
+                list_shortages(3, &[short, short, short, keeper, wiped, short]),
+                [Shortage::SingleCopy]
+            );
+            let assess = |node, observers: &[_]| list_shortages(node, &[&[short; 6], observers].concat());
+            assert_eq!(assess(0, &[short]), []);
+            assert_eq!(assess(0, &[keeper, wiped]), [Shortage::SingleCopy]);
+            assert_eq!(assess(7, &[keeper, wiped]), [Shortage::OwnCopy]);
+            assert_eq!(assess(8, &[keeper, keeper, wiped]), []);
+        }
+    }
+}
+
+#[test]
+fn liar_and_pruning_minority_do_not_make_a_wiped_keeper_safe() {
+    let (pruning, keeper) = ((90, 41, 60), (PERMANENT_LIFETIME_MS, 1, 0));
+    for liar in [pruning, keeper, (PERMANENT_LIFETIME_MS, 1, 60), (90, 1, 60)] {
+        let nodes = [liar, pruning, pruning, keeper, (PERMANENT_LIFETIME_MS, 95, 0), pruning];
+        assert_ne!(list_shortages(4, &nodes), [], "{liar:?}");
+    }
 }

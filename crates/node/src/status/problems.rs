@@ -24,6 +24,11 @@ impl Shared {
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
         });
         problems.extend(board.core.and_then(find_quarantine_problem));
+        if board.core.is_some_and(|core| core.ready) && self.has_unsafe_gap(board) {
+            let message =
+                "this node lacks blocks that too few reachable nodes hold; it votes and answers meanwhile";
+            problems.push(HealthProblem::new(ProblemKind::AwaitingHistory, message));
+        }
         if let Some(usage) = &board.capacity_usage {
             problems.extend(Resource::ALL.into_iter().filter_map(|it| find_capacity_problem(usage, it)));
         }

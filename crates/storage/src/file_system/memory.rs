@@ -54,6 +54,7 @@ struct Disk {
     planned_fault: Option<(u64, Fault)>,
     fails_next_sync: bool,
     capacity_bytes: Option<u64>,
+    fails_reads: bool,
 }
 
 /// An in-memory [`FileSystem`]. Clones share one disk; see [`MemoryFileSystem::copy_disk`].
@@ -114,6 +115,11 @@ impl MemoryFileSystem {
     /// reaches the disk, even if a later sync succeeds.
     pub fn fail_next_sync(&self) {
         self.disk.lock().fails_next_sync = true;
+    }
+
+    /// Makes every read of a file return `EIO`, without changing any byte.
+    pub fn set_read_failure(&self, fails_reads: bool) {
+        self.disk.lock().fails_reads = fails_reads;
     }
 
     /// Fails writes that would grow the files beyond `capacity_bytes` in total.
@@ -337,7 +343,10 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.check_alignment(buffer, offset)?;
-        let _disk = self.lock_disk()?;
+        let disk = self.lock_disk()?;
+        if disk.fails_reads {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         let content = self.inode.lock();
         let available = content.current.get(offset as usize..).unwrap_or_default();
         let length = available.len().min(buffer.len());

@@ -1,8 +1,10 @@
 //! Background work on a store, in bounded steps that a thread of the caller runs.
 
+mod archive_directory;
 mod import;
 mod merge;
 mod prune;
+mod quarantine;
 mod repair;
 mod scrub;
 mod scrub_snapshots;
@@ -12,6 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use archive_directory::ArchiveSegments;
 use attestlog_types::{Certificate, EncodedBlock};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -32,6 +35,12 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 
 /// A task that failed waits this long, so that for example a full archive disk cannot starve sealing.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// A scrubber waits this long after damage, so that it does not condemn every file during an outage of the disk.
+const DAMAGE_PAUSE: Duration = Duration::from_millis(500);
+
+/// Expired blocks pass through the data directory to the archive in parts of this size, two at a time.
+const ARCHIVED_PART_BYTES: usize = 7 << 20;
 
 /// Pre-zeroes, seals, merges, scrubs, repairs and prunes. Clones share one lock, which the journal
 /// writer and the readers never take.
@@ -69,6 +78,11 @@ fn compute_delay(byte_count: u64, bytes_per_second: u64) -> Duration {
     Duration::from_micros(byte_count.saturating_mul(1_000_000) / bytes_per_second.max(1))
 }
 
+/// Returns the pause between listings of a directory of `file_count` files.
+fn compute_listing_interval(file_count: usize) -> Duration {
+    Duration::from_micros(100 * file_count as u64).max(Duration::from_secs(1))
+}
+
 /// The time until a task runs next. Only the pauses that `run_step` returns count as time, so rates
 /// stay below their limits without a clock.
 struct Timer {
@@ -100,12 +114,17 @@ struct Tasks {
     scrubber: scrub::Scrubber,
     snapshot_scrubber: scrub_snapshots::SnapshotScrubber,
     pruner: prune::Pruner,
+    quarantine: quarantine::QuarantineReader,
     zero_timer: Timer,
     repair_timer: Timer,
     merge_timer: Timer,
     scrub_timer: Timer,
     snapshot_scrub_timer: Timer,
     prune_timer: Timer,
+    quarantine_timer: Timer,
+    listing_timer: Timer,
+    archive_listing_timer: Timer,
+    archive_scrub_timer: Timer,
 }
 
 impl Maintenance {
@@ -120,19 +139,24 @@ impl Maintenance {
         config: StorageConfig,
     ) -> Result<Self> {
         let (log, config) = (reader.log.clone(), Arc::new(config));
-        let context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
+        let mut context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
         let tasks = Tasks {
             sealer: seal::Sealer::new(&context),
             merger: merge::Merger::default(),
             scrubber: scrub::Scrubber::default(),
             snapshot_scrubber: scrub_snapshots::SnapshotScrubber::default(),
-            pruner: prune::Pruner::new(&context)?,
+            pruner: prune::Pruner::new(&mut context)?,
+            quarantine: quarantine::QuarantineReader::default(),
             zero_timer: Timer::new("preparing journal files"),
             repair_timer: Timer::new("repair"),
             merge_timer: Timer::new("merging"),
             scrub_timer: Timer { remaining: context.config.scrub_interval, ..Timer::new("scrubbing") },
             snapshot_scrub_timer: Timer::new("scrubbing snapshots"),
             prune_timer: Timer::new("pruning"),
+            quarantine_timer: Timer::new("listing quarantined segments"),
+            listing_timer: Timer::new("listing segments"),
+            archive_listing_timer: Timer::new("listing the archive"),
+            archive_scrub_timer: Timer::new("scrubbing the archive"),
             context,
         };
         Ok(Self { reader, tasks: Arc::new(Mutex::new(tasks)) })
@@ -159,11 +183,21 @@ impl Maintenance {
         let has_backlog = matches!(sealing, Ok(true));
         let repair = || repair::salvage_damaged_segments(context).map(|()| IDLE_PAUSE);
         // `and` evaluates its argument, so every task runs. Pruning can free the space that the others lack.
-        let mut result = (zeroing.and(sealing.map(drop)))
-            .and(tasks.repair_timer.run_if_due(reader, repair))
-            .and(tasks.prune_timer.run_if_due(reader, || tasks.pruner.run_step(context)));
+        let mut result =
+            (zeroing.and(sealing.map(drop)))
+                .and(tasks.repair_timer.run_if_due(reader, repair))
+                .and(tasks.prune_timer.run_if_due(reader, || tasks.pruner.run_step(context)))
+                .and(tasks.listing_timer.run_if_due(reader, || scrub::check_segment_files(context)))
+                .and(tasks.quarantine_timer.run_if_due(reader, || {
+                    tasks.quarantine.run_step(context, tasks.sealer.get_open_range())
+                }));
+        let archive = &mut tasks.pruner.archive;
+        let list_archive = || Ok(archive.as_mut().map_or(Duration::MAX, |it| it.check_files(context)));
+        result = result.and(tasks.archive_listing_timer.run_if_due(reader, list_archive));
         if !has_backlog {
+            let scrub_archive = || Ok(archive.as_mut().map_or(Duration::MAX, |it| it.scrub_section(context)));
             result = result
+                .and(tasks.archive_scrub_timer.run_if_due(reader, scrub_archive))
                 .and(tasks.merge_timer.run_if_due(reader, || tasks.merger.run_step(context)))
                 .and(tasks.scrub_timer.run_if_due(reader, || tasks.scrubber.run_step(context)))
                 .and(
@@ -179,6 +213,10 @@ impl Maintenance {
             &mut tasks.scrub_timer,
             &mut tasks.snapshot_scrub_timer,
             &mut tasks.prune_timer,
+            &mut tasks.quarantine_timer,
+            &mut tasks.listing_timer,
+            &mut tasks.archive_listing_timer,
+            &mut tasks.archive_scrub_timer,
         ];
         let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);
         let pause = match result {
@@ -214,12 +252,25 @@ impl Maintenance {
         blocks.last().map_or(Ok(()), |last| self.reader.log.raise_version(last.get_header()))?;
         let tasks = &mut *self.tasks.lock();
         repair::salvage_damaged_segments(&tasks.context)?;
-        import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates, pool)
+        let byte_count: usize = blocks.iter().map(|block| block.as_bytes().len()).sum();
+        let is_archived = blocks
+            .last()
+            .is_some_and(|last| tasks.pruner.is_due_for_archive(&tasks.context, last.get_header()));
+        let part_count = if is_archived { byte_count.div_ceil(ARCHIVED_PART_BYTES) } else { 1 };
+        for part in blocks.rchunks(blocks.len().div_ceil(part_count).max(1)) {
+            tasks
+                .pruner
+                .drain_segments_above(&mut tasks.context, part[part.len() - 1].get_header().height)?;
+            let (sealing_range, pool) = (tasks.sealer.get_open_range(), pool.filter(|_| !is_archived));
+            import::store_history(&tasks.context, sealing_range, part, certificates, pool)?;
+        }
+        Ok(())
     }
 
     /// Records that no peer provides the block at `height`. Pruning then stops waiting for that gap.
     pub fn record_unavailable_height(&self, height: u64) {
-        self.tasks.lock().pruner.record_unavailable_height(height);
+        let tasks = &mut *self.tasks.lock();
+        tasks.pruner.record_unavailable_height(&tasks.context, height);
     }
 
     /// See [`LogReader::list_damaged_ranges`].

@@ -1,65 +1,67 @@
 //! Retention: removes the oldest segments, after copying them to the archive directory if there is one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use attestlog_types::TransferId;
+use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::{Header, TransferId};
 
+use super::archive_directory::ArchiveDirectory;
 use super::{Context, compute_delay};
-use crate::catalog::{SEGMENT_DIRECTORY, Segment, list_segments, list_uncovered_heights};
+use crate::catalog::{HeldRange, Segment};
 use crate::config::RetentionConfig;
-use crate::epochs::{read_epochs, write_proof};
 use crate::error::{Result, StorageError, format_heights};
-use crate::file_system::{Directory, DirectoryLock};
-use crate::manifest::{CertifiedHeader, Condition, Manifest};
+use crate::manifest::{Condition, Manifest};
 use crate::segment::SectionCursor;
 
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
-/// Pruning waits for unavailable blocks during `max_age` divided by this, because a peer that holds them may return.
+/// The backfill of an archive's hole is retried during `max_age` divided by this, because a holder may return.
 const GRACE_DIVISOR: u32 = 10;
+/// Twice the files that one import writes.
+const MAX_DRAINED_SEGMENTS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Pruner {
+    pub archive: Option<ArchiveDirectory>,
     copy: Option<(Segment, SectionCursor)>,
-    /// Heights that the backfill could not get from any peer.
-    unavailable_heights: BTreeSet<u64>,
-    _archive_lock: Option<DirectoryLock>,
+    /// Heights that the backfill could not get from any peer, with the log's time at the first failure.
+    unavailable_heights: BTreeMap<u64, u64>,
 }
 
 impl Pruner {
-    /// Refuses an archive directory that is in use, is a data directory, or belongs to another cluster.
-    pub fn new(context: &Context) -> Result<Self> {
+    pub fn new(context: &mut Context) -> Result<Self> {
         let path =
             context.config.retention.as_ref().and_then(|retention| retention.archive_directory.as_ref());
-        let Some(archive) = path.map(|path| context.log.directory.with_path(path)) else {
-            return Ok(Self::default());
-        };
-        archive.join(SEGMENT_DIRECTORY).create()?;
-        let lock = archive.lock()?;
-        match Manifest::read(&archive, context.log.genesis.get_cluster_id()) {
-            Err(error) if !error.is_damage() => Err(error),
-            Ok(Some(manifest)) if manifest.durable_sequence > 0 => {
-                Err(StorageError::NotEmpty { path: archive.path })
-            }
-            _ => {
-                let archived = list_segments(&archive.join(SEGMENT_DIRECTORY))?;
-                context.log.state.write().policy.add_archived_ranges(&archived.current);
-                Ok(Self { _archive_lock: Some(lock), ..Self::default() })
-            }
+        let archive = path.map(|path| ArchiveDirectory::open(context, path)).transpose()?;
+        // The pruned height may be that of a backup's source, whose blocks never reached this archive.
+        if let Some(complete_height) = archive.as_ref().map(ArchiveDirectory::get_complete_height)
+            && complete_height < context.manifest.pruned_height
+            && (complete_height > 0 || context.manifest.initial_condition == Condition::Restored)
+        {
+            context.manifest.pruned_height = complete_height;
+            context.log.state.write().pruned_height = complete_height;
         }
+        Ok(Self { archive, ..Self::default() })
     }
 
-    pub fn record_unavailable_height(&mut self, height: u64) {
-        self.unavailable_heights.insert(height);
+    pub fn record_unavailable_height(&mut self, context: &Context, height: u64) {
+        self.unavailable_heights.entry(height).or_insert(context.reader.get_final_header().timestamp_us);
     }
 
     /// Copies one section or removes one segment, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &mut Context) -> Result<Duration> {
-        let Some(retention) = context.config.retention.clone() else { return Ok(Duration::MAX) };
+        let discarded_height = context.log.state.write().policy.discarded_height.take();
+        if let Some(pruned_height) =
+            discarded_height.filter(|height| *height > context.manifest.pruned_height)
+        {
+            context.write_manifest(Manifest { pruned_height, ..context.manifest.clone() })?;
+            context.log.state.write().pruned_height = pruned_height;
+        }
         let (segment, cursor) = match self.copy.take() {
             Some((segment, cursor)) => (segment, Some(cursor)),
-            None => match self.select_segment(context, &retention)? {
+            None => match self.select_segment(context)? {
                 Some(segment) => (segment, None),
                 None => return Ok(SEARCH_INTERVAL),
             },
@@ -67,71 +69,96 @@ impl Pruner {
         if !context.log.state.read().catalog.contains(&segment) {
             return Ok(Duration::ZERO);
         }
-        if let Some(path) = &retention.archive_directory {
-            let archive = context.log.directory.with_path(path);
-            match context.log.try_segment(segment, || copy_section(context, &archive, segment, cursor)) {
-                Ok(Some(Some((byte_count, cursor)))) => {
+        let is_above_hole =
+            self.list_holes(context).first().is_some_and(|hole| *hole.start() < segment.range.first_height);
+        let mut pruned_height = if is_above_hole { 0 } else { segment.range.last_height };
+        if let Some(archive) = &mut self.archive {
+            match context.log.try_segment(segment, || copy_section(context, archive, segment, cursor)) {
+                Ok(Some(Ok(Some((byte_count, cursor))))) => {
                     self.copy = Some((segment, cursor));
                     return Ok(compute_delay(byte_count, context.config.background_bytes_per_second));
                 }
-                Ok(Some(None)) => extend_archive(context, &archive, segment)?,
+                Ok(Some(result)) => result.and_then(|_| archive.add_segment(context, segment.range))?,
                 Err(error) if !error.is_damage() => return Err(error),
                 _ => return Ok(SEARCH_INTERVAL),
             }
-            context.log.state.write().policy.add_archived_ranges(&[segment.range]);
+            if !is_above_hole {
+                pruned_height = find_archived_end(context, archive, pruned_height);
+                archive.seal_up_to(context, pruned_height)?;
+            }
         }
-        remove_segment(context, segment)?;
+        remove_segment(context, segment, pruned_height)?;
         Ok(Duration::ZERO)
     }
 
-    /// Returns the segment to remove next. Removing it ends the backfill of all lower heights, so it waits
-    /// for those that the archive lacks, for as long as a peer may provide them.
-    fn select_segment(&mut self, context: &Context, retention: &RetentionConfig) -> Result<Option<Segment>> {
-        let expired = find_expired_segment(context, retention)?;
-        let first_height = context.manifest.pruned_height + 1;
-        self.unavailable_heights
-            .retain(|height| *height >= first_height && !context.log.state.read().holds_block(*height));
-        let mut waiting_cause = None;
-        if let (Some((segment, age)), Some(path)) = (expired, &retention.archive_directory)
-            && segment.range.first_height > first_height
-        {
-            let archived = list_segments(&context.log.directory.with_path(path).join(SEGMENT_DIRECTORY))?;
-            let last_height = segment.range.first_height - 1;
-            let holes = list_uncovered_heights(first_height..=last_height, &archived.current);
-            let cause = format!(
-                "neither this node nor the archive {} holds {}",
-                path.display(),
-                format_heights(&holes)
-            );
-            let is_abandoned = self.unavailable_heights.contains(&last_height)
-                && age > retention.max_age.saturating_add(retention.max_age / GRACE_DIVISOR);
-            match (holes.is_empty(), is_abandoned) {
-                (true, _) => {}
-                (false, true) => {
-                    tracing::warn!("{cause}, and no peer provides them; pruning continues above them")
-                }
-                (false, false) => waiting_cause = Some(format!("{cause}; waiting for the backfill")),
+    pub fn is_due_for_archive(&self, context: &Context, header: &Header) -> bool {
+        self.archive.is_some() && Some(header.timestamp_us) < context.log.state.read().compute_expiry_us()
+    }
+
+    /// Archives expired segments above `height` without pacing. A backfill of older blocks calls it first, so that it
+    /// cannot outrun the archive and fill the data disk.
+    pub fn drain_segments_above(&mut self, context: &mut Context, height: u64) -> Result<()> {
+        for _ in 0..MAX_DRAINED_SEGMENTS {
+            if self.archive.is_none()
+                || self.select_segment(context)?.is_none_or(|it| it.range.first_height <= height)
+            {
+                break;
             }
+            while self.run_step(context).map(|_| self.copy.is_some())? {}
         }
-        let selected = expired.filter(|_| waiting_cause.is_none()).map(|(segment, _)| segment);
-        context.reader.set_maintenance_problem("archiving", waiting_cause);
-        Ok(selected)
+        Ok(())
+    }
+
+    /// Returns the segment to remove next. The one above a hole stays, because the backfill verifies by its hash.
+    fn select_segment(&mut self, context: &Context) -> Result<Option<Segment>> {
+        let Some(retention) = &context.config.retention else { return Ok(None) };
+        self.unavailable_heights.retain(|height, _| {
+            *height > context.manifest.pruned_height && !context.log.state.read().holds_block(*height)
+        });
+        let (expired, mut holes) = (list_expired_segments(context, retention)?, self.list_holes(context));
+        holes.retain(|hole| expired.last().is_some_and(|segment| *hole.end() < segment.range.first_height));
+        let cause = self.archive.as_ref().filter(|_| !holes.is_empty()).map(|archive| {
+            let (path, heights) = (archive.directory.path.display(), format_heights(&holes));
+            format!("neither this node nor the archive {path} holds {heights}; waiting for the backfill")
+        });
+        context.reader.set_maintenance_problem("archiving", cause);
+        Ok(expired
+            .into_iter()
+            .find(|segment| holes.iter().all(|hole| hole.end() + 1 != segment.range.first_height)))
+    }
+
+    /// Returns the unpruned heights that the log and the archive both lack, for as long as a peer may provide them.
+    fn list_holes(&self, context: &Context) -> Vec<RangeInclusive<u64>> {
+        let (Some(archive), Some(retention)) = (&self.archive, &context.config.retention) else {
+            return Vec::new();
+        };
+        let now_us = context.reader.get_final_header().timestamp_us;
+        let accepted_losses = context.log.state.read().policy.accepted_losses.clone();
+        let excluded = archive.list_runs().into_iter().map(|run| run.get_heights()).chain(accepted_losses);
+        let mut holes = subtract_ranges(context.reader.list_missing_ranges(), excluded);
+        holes.retain(|hole| {
+            let waited_us =
+                self.unavailable_heights.get(hole.end()).map(|time_us| now_us.saturating_sub(*time_us));
+            waited_us
+                .is_none_or(|waited_us| Duration::from_micros(waited_us) < retention.max_age / GRACE_DIVISOR)
+        });
+        holes
     }
 }
 
-/// Returns the oldest segment and its age, if it has expired and no snapshot needs it.
-fn find_expired_segment(
-    context: &Context,
-    retention: &RetentionConfig,
-) -> Result<Option<(Segment, Duration)>> {
+/// Returns the segments that have expired and that no snapshot needs, oldest first.
+fn list_expired_segments(context: &Context, retention: &RetentionConfig) -> Result<Vec<Segment>> {
     let state = context.log.state.read();
-    let &[segment, next_segment, ..] = state.catalog.get_segments() else { return Ok(None) };
     let (tip, durable_height) = (state.chain.get_tip().header, state.durable_height);
-    let age = Duration::from_micros(tip.timestamp_us.saturating_sub(segment.range.last_timestamp_us));
-    let is_sealed = segment.range.last_height <= state.chain.get_sealed().header.height;
+    let has_expired = |range: HeldRange| {
+        Duration::from_micros(tip.timestamp_us.saturating_sub(range.last_timestamp_us)) > retention.max_age
+            && range.last_height <= state.chain.get_sealed().header.height
+    };
+    let pairs = state.catalog.get_segments().windows(2).map(|pair| (pair[0], pair[1]));
+    let pairs: Vec<_> = pairs.take_while(|(segment, _)| has_expired(segment.range)).collect();
     drop(state);
-    if age <= retention.max_age || !is_sealed {
-        return Ok(None);
+    if pairs.is_empty() {
+        return Ok(Vec::new());
     }
     // Recovery falls back to the oldest snapshot. It needs the blocks above it and its id window.
     let oldest_height =
@@ -139,53 +166,51 @@ fn find_expired_segment(
     let Some(snapshot) =
         oldest_height.map(|height| context.snapshots.open_latest(height)).transpose()?.flatten()
     else {
-        return Ok(None);
+        return Ok(Vec::new());
     };
     let genesis = &context.log.genesis;
     let oldest_id_ms = *genesis.get_admitted_id_times(snapshot.get_header().timestamp_us).start();
     let window_start_us = *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start();
     // Only a block at or before the window's start proves to recovery that the window is whole.
-    Ok((next_segment.range.first_timestamp_us <= window_start_us).then_some((segment, age)))
+    let unneeded = pairs.into_iter().take_while(|(_, next)| next.range.first_timestamp_us <= window_start_us);
+    Ok(unneeded.map(|(segment, _)| segment).collect())
 }
 
-/// Returns the section's length and the cursor, or `None` once the copy is durable.
+/// Returns the section's length and the cursor, or `None` once the copy is durable. The inner error is the archive's,
+/// which is no damage to `segment`.
 fn copy_section(
     context: &Context,
-    archive: &Directory,
+    archive: &ArchiveDirectory,
     segment: Segment,
     cursor: Option<SectionCursor>,
-) -> Result<Option<(u64, SectionCursor)>> {
-    let open = || {
-        let cluster_id = context.log.genesis.get_cluster_id();
-        let destination = archive.join(SEGMENT_DIRECTORY);
-        SectionCursor::open(&context.log.segment_directory, segment.range, cluster_id, Some(&destination))
-    };
-    let mut cursor = cursor.map_or_else(open, Ok)?;
-    Ok(cursor.advance()?.map(|byte_count| (byte_count, cursor)))
-}
-
-/// Moves the archive's final height to the end of `segment`, if a certificate is there to end it.
-fn extend_archive(context: &Context, archive: &Directory, segment: Segment) -> Result<()> {
-    let height = segment.range.last_height;
-    let Some(certificate) = context.reader.read_certificate(height)? else { return Ok(()) };
-    let cluster_id = context.log.genesis.get_cluster_id();
-    let archived_epoch = read_epochs(archive, context.log.genesis.clone()).get_latest().epoch;
-    context
-        .reader
-        .get_epochs()
-        .get_proofs(archived_epoch)
-        .iter()
-        .try_for_each(|proof| write_proof(archive, proof))?;
-    let archived = Manifest::read(archive, cluster_id).ok().flatten().and_then(|manifest| manifest.sealed);
-    if archived.is_some_and(|archived| archived.header.height >= height) {
-        return Ok(());
+) -> Result<Result<Option<(u64, SectionCursor)>>> {
+    if cursor.is_none()
+        && let Err(error) = archive.compare_with_log(context)
+    {
+        return Ok(Err(error));
     }
-    let sealed = Some(CertifiedHeader { header: context.reader.read_header(height)?, certificate });
-    Manifest { sealed, ..Manifest::new(Condition::Restored) }.write(archive, cluster_id)
+    let (source, destination) = (&context.log.segment_directory, &archive.segments.directory);
+    let open = || {
+        SectionCursor::open(source, segment.range, context.log.genesis.get_cluster_id(), Some(destination))
+    };
+    let advance = |mut cursor: SectionCursor| Ok(cursor.advance()?.map(|byte_count| (byte_count, cursor)));
+    let result = cursor.map_or_else(open, Ok).and_then(advance);
+    match &result {
+        Err(StorageError::Io { path, .. }) if path.starts_with(&destination.path) => Ok(result),
+        _ => result.map(Ok),
+    }
 }
 
-fn remove_segment(context: &mut Context, segment: Segment) -> Result<()> {
-    let pruned_height = context.manifest.pruned_height.max(segment.range.last_height);
+/// Returns the last of the heights from `height` on that only the archive holds.
+fn find_archived_end(context: &Context, archive: &ArchiveDirectory, height: u64) -> u64 {
+    let run = archive.list_runs().into_iter().find(|run| run.get_heights().contains(&height));
+    let state = context.log.state.read();
+    let next = state.catalog.get_segments_from(|range| range.last_height > height).first();
+    run.zip(next).map_or(height, |(run, next)| run.last_height.min(next.range.first_height - 1).max(height))
+}
+
+fn remove_segment(context: &mut Context, segment: Segment, pruned_height: u64) -> Result<()> {
+    let pruned_height = context.manifest.pruned_height.max(pruned_height);
     let manifest = Manifest { pruned_height, ..context.manifest.clone() };
     // The manifest comes first, or a crash would make the backfill fetch the segment again. On a full disk
     // it has no room before the removal.

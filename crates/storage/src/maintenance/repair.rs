@@ -3,11 +3,10 @@
 
 use super::Context;
 use super::merge::copy_frame;
+use super::quarantine::QUARANTINE_SUFFIX;
 use crate::catalog::Segment;
 use crate::error::Result;
 use crate::segment::SegmentWriter;
-
-const QUARANTINE_SUFFIX: &str = ".damaged";
 
 pub(super) fn salvage_damaged_segments(context: &Context) -> Result<()> {
     let segments = context.log.state.read().damaged_segments.clone();
@@ -24,7 +23,7 @@ fn salvage_segment(context: &Context, segment: Segment) -> Result<()> {
     if pieces == [segment.range] {
         return Ok(());
     }
-    // The file is kept, in case that no peer has the lost blocks any more.
+    // The file is kept, in case that no peer has the lost blocks any more. `quarantine` reads it again.
     let (directory, name) = (&context.log.segment_directory, segment.range.format_file_name());
     match directory.rename_file(&name, &format!("{name}{QUARANTINE_SUFFIX}")) {
         Err(error) if error.is_file_missing() => Ok(()),

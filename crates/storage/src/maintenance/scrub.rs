@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Context, compute_delay};
+use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
 use crate::catalog::Segment;
 use crate::error::Result;
 use crate::segment::SectionCursor;
@@ -37,7 +37,8 @@ impl Scrubber {
                 Ok(compute_delay(byte_count, context.config.scrub_bytes_per_second))
             }
             Err(error) if !error.is_damage() => Err(error),
-            _ => Ok(Duration::ZERO),
+            Err(_) => Ok(DAMAGE_PAUSE),
+            Ok(None) => Ok(Duration::ZERO),
         }
     }
 
@@ -53,4 +54,19 @@ impl Scrubber {
         self.covered_height = Some(segment.map_or(0, |segment| segment.range.last_height));
         segment
     }
+}
+
+/// Marks the segments whose files have disappeared as damaged, long before a pass would reach them. Returns the delay
+/// until the next call.
+pub(super) fn check_segment_files(context: &Context) -> Result<Duration> {
+    let log = &context.log;
+    let segments = log.state.read().catalog.get_segments().to_vec();
+    let names = log.segment_directory.list_files()?;
+    for &segment in segments.iter().filter(|it| names.binary_search(&it.range.format_file_name()).is_err()) {
+        let open =
+            || SectionCursor::open(&log.segment_directory, segment.range, log.genesis.get_cluster_id(), None);
+        // The log records the damage.
+        let _ = log.try_segment(segment, open);
+    }
+    Ok(compute_listing_interval(names.len()))
 }

@@ -43,7 +43,17 @@ fn name_heights(range: HeldRange) -> impl Fn(StorageError) -> StorageError {
 
 impl SegmentFile {
     pub fn open(directory: &Directory, range: HeldRange, mode: OpenMode, cluster_id: Hash) -> Result<Self> {
-        let opened = ContainerReader::open(directory, &range.format_file_name(), mode, cluster_id);
+        Self::open_named(directory, &range.format_file_name(), range, mode, cluster_id)
+    }
+
+    pub fn open_named(
+        directory: &Directory,
+        name: &str,
+        range: HeldRange,
+        mode: OpenMode,
+        cluster_id: Hash,
+    ) -> Result<Self> {
+        let opened = ContainerReader::open(directory, name, mode, cluster_id);
         let (reader, footer): (_, SegmentFooter) = opened.map_err(name_heights(range))?;
         if footer.frames.iter().any(|frame| frame.range.last_height > range.last_height)
             || coalesce_ranges(footer.frames.iter().map(|frame| frame.range)) != [range]
@@ -57,6 +67,10 @@ impl SegmentFile {
 
     pub fn get_frame_count(&self) -> usize {
         self.footer.frames.len()
+    }
+
+    pub fn get_frame_range(&self, frame_index: usize) -> HeldRange {
+        self.footer.frames[frame_index].range
     }
 
     /// Returns the index of the first frame whose range satisfies the monotonic `predicate`, which

@@ -1,0 +1,259 @@
+//! A node's archive directory: which of its segments are readable and belong to the node's log.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::{Certificate, Hash, Header};
+use bytes::Bytes;
+
+use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
+use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, coalesce_ranges, list_segments};
+use crate::epochs::{read_epochs, write_proof};
+use crate::error::{Result, StorageError, format_heights};
+use crate::file_system::{Directory, DirectoryLock, OpenMode};
+use crate::manifest::{CertifiedHeader, Condition, Manifest};
+use crate::segment::{FrameHeaders, SectionCursor, SegmentFile};
+
+/// The readable segment files of an archive, in ascending order.
+#[derive(Clone)]
+pub(crate) struct ArchiveSegments {
+    pub directory: Directory,
+    cluster_id: Hash,
+    ranges: Arc<Vec<HeldRange>>,
+}
+
+impl ArchiveSegments {
+    /// Returns the file, the index and the headers of the frame that holds `height`.
+    fn open_frame(&self, height: u64) -> Result<(SegmentFile, usize, FrameHeaders)> {
+        let range = self.ranges.get(self.ranges.partition_point(|range| range.last_height < height));
+        let range =
+            range.filter(|range| range.first_height <= height).ok_or(StorageError::NotHeld { height })?;
+        let file = SegmentFile::open(&self.directory, *range, OpenMode::Read, self.cluster_id)?;
+        let index = file.find_frame(|frame| frame.last_height >= height);
+        let headers = file.read_headers(index)?;
+        Ok((file, index, headers))
+    }
+
+    fn read_header(&self, height: u64) -> Result<(Header, Option<Certificate>)> {
+        let (_, _, frame) = self.open_frame(height)?;
+        Ok((frame.headers[frame.get_index(height)], frame.find_certificate(height).cloned()))
+    }
+
+    /// Returns the blocks of one frame up to `last_height`, with their kept certificates.
+    pub fn read_frame(&self, last_height: u64) -> Result<Vec<(Bytes, Option<Certificate>)>> {
+        let (file, index, frame) = self.open_frame(last_height)?;
+        let heights = frame.headers[0].height..=last_height;
+        let certificates = heights.map(|height| frame.find_certificate(height).cloned());
+        Ok(file.read_bodies(index, &frame)?.into_iter().zip(certificates).collect())
+    }
+}
+
+pub(super) struct ArchiveDirectory {
+    pub directory: Directory,
+    pub segments: ArchiveSegments,
+    /// The manifest's height. It never passes a hole that a backfill may still fill.
+    sealed_height: u64,
+    /// Every height whose file was listed since the start.
+    listed_heights: Vec<RangeInclusive<u64>>,
+    /// By first and last height, why the latest scrub of a segment failed.
+    failures: BTreeMap<(u64, u64), String>,
+    /// The current pass of the scrubber has covered this height.
+    scrubbed_height: u64,
+    scrubbed_segment: Option<(HeldRange, SectionCursor)>,
+    selection_count: usize,
+    /// The segments that failed and whose files still exist.
+    unreadable_ranges: Vec<HeldRange>,
+    _lock: DirectoryLock,
+}
+
+impl ArchiveDirectory {
+    /// Refuses a directory that is in use, is a data directory, or belongs to another cluster.
+    pub fn open(context: &Context, path: &std::path::Path) -> Result<Self> {
+        let directory = context.log.directory.with_path(path).with_timeout()?;
+        let cluster_id = context.log.genesis.get_cluster_id();
+        let segments = ArchiveSegments {
+            directory: directory.join(SEGMENT_DIRECTORY),
+            cluster_id,
+            ranges: Arc::default(),
+        };
+        segments.directory.create()?;
+        let lock = directory.lock()?;
+        let sealed = match Manifest::read(&directory, cluster_id) {
+            Err(error) if !error.is_damage() => return Err(error),
+            Ok(Some(manifest)) if manifest.durable_sequence > 0 => {
+                return Err(StorageError::NotEmpty { path: directory.path });
+            }
+            result => result.ok().flatten().and_then(|manifest| manifest.sealed),
+        };
+        let sealed_height = sealed.map_or(0, |sealed| sealed.header.height);
+        let mut archive = Self {
+            directory,
+            segments,
+            sealed_height,
+            listed_heights: Vec::new(),
+            failures: BTreeMap::new(),
+            // A node that restarts more often than a pass takes would otherwise never reach the later segments.
+            scrubbed_height: context.config.seed[1] % (sealed_height + 1),
+            scrubbed_segment: None,
+            selection_count: 0,
+            unreadable_ranges: Vec::new(),
+            _lock: lock,
+        };
+        archive.list_files()?;
+        // The first `check_files` reports a failure.
+        let _ = archive.compare_with_log(context);
+        Ok(archive)
+    }
+
+    /// Returns the last height of the consecutive blocks that continue the manifest's.
+    pub fn get_complete_height(&self) -> u64 {
+        let run =
+            self.list_runs().into_iter().find(|run| run.get_heights().contains(&(self.sealed_height + 1)));
+        run.map_or(self.sealed_height, |run| run.last_height)
+    }
+
+    /// Returns the readable heights, also those that `compare_with_log` cannot confirm.
+    pub fn list_runs(&self) -> Vec<HeldRange> {
+        coalesce_ranges(self.segments.ranges.iter().copied())
+    }
+
+    /// Renews the node's claims from a listing, and returns the delay until the next one.
+    pub fn check_files(&mut self, context: &Context) -> Duration {
+        let result = self.list_files().and(self.compare_with_log(context));
+        let present = self.segments.ranges.iter().chain(&self.unreadable_ranges).map(HeldRange::get_heights);
+        let lost_heights = subtract_ranges(self.listed_heights.clone(), present);
+        let loss = (!lost_heights.is_empty()).then(|| {
+            format!(
+                "the files of {} have disappeared from {}",
+                format_heights(&lost_heights),
+                self.directory.path.display()
+            )
+        });
+        let cause =
+            result.err().map(|error| error.to_string()).or(loss).or(self.failures.values().next().cloned());
+        context.reader.set_maintenance_problem("verifying the archive", cause);
+        compute_listing_interval(self.segments.ranges.len())
+    }
+
+    fn list_files(&mut self) -> Result<()> {
+        self.segments.ranges = Arc::default();
+        let mut ranges = list_segments(&self.segments.directory)?.current;
+        let runs = coalesce_ranges(ranges.iter().copied());
+        self.listed_heights =
+            subtract_ranges(self.listed_heights.drain(..).chain(runs.iter().map(HeldRange::get_heights)), []);
+        let get_key = |range: &HeldRange| range.get_heights().into_inner();
+        self.unreadable_ranges =
+            ranges.extract_if(.., |range| self.failures.contains_key(&get_key(range))).collect();
+        self.failures.retain(|key, _| self.unreadable_ranges.binary_search_by_key(key, get_key).is_ok());
+        self.segments.ranges = Arc::new(ranges);
+        Ok(())
+    }
+
+    /// Records a durable copy of a segment of the log.
+    pub fn add_segment(&mut self, context: &Context, added: HeldRange) -> Result<()> {
+        self.failures.remove(&added.get_heights().into_inner());
+        let contains = |outer: &HeldRange, inner: &HeldRange| {
+            outer.first_height <= inner.first_height && inner.last_height <= outer.last_height
+        };
+        if !self.segments.ranges.iter().any(|range| contains(range, &added)) {
+            let ranges = Arc::make_mut(&mut self.segments.ranges);
+            ranges.retain(|range| !contains(&added, range));
+            ranges.insert(ranges.partition_point(|range| range.first_height < added.first_height), added);
+        }
+        self.compare_with_log(context)
+    }
+
+    /// Makes the node claim the archived blocks that a hash links to its log. Fails, and claims none, if the archive
+    /// holds a block of another log.
+    pub fn compare_with_log(&self, context: &Context) -> Result<()> {
+        let result = self.list_confirmed_runs(context);
+        let confirmed = result.as_ref().cloned().unwrap_or_default();
+        context.log.state.write().policy.set_archive(self.segments.clone(), confirmed);
+        result.map(drop)
+    }
+
+    fn list_confirmed_runs(&self, context: &Context) -> Result<Vec<HeldRange>> {
+        let (held_ranges, mut confirmed) = (context.reader.get_ranges(), Vec::<HeldRange>::new());
+        for mut run in self.list_runs().into_iter().rev() {
+            let held = held_ranges.iter().rfind(|held| held.first_height <= run.last_height + 1);
+            let height = held.map_or(0, |held| held.last_height.min(run.last_height + 1));
+            // The log's own damage is reported elsewhere.
+            let own = (height >= run.first_height).then(|| context.reader.read_header(height).ok()).flatten();
+            if let Some(own) = own {
+                let (archived, _) = self.segments.read_header(height.min(run.last_height))?;
+                let own_hash =
+                    if own.height == archived.height { own.compute_hash() } else { own.parent_hash };
+                if own_hash != archived.compute_hash() {
+                    return Err(StorageError::ForeignArchive {
+                        path: self.directory.path.clone(),
+                        height: archived.height,
+                    });
+                }
+                run.extend_to(&HeldRange::from_header(&archived));
+            } else if confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height) {
+                // No hash crosses a hole. Below the manifest's height, pruning has accepted it as part of one log.
+                continue;
+            }
+            confirmed.push(run);
+        }
+        confirmed.reverse();
+        Ok(confirmed)
+    }
+
+    /// Moves the archive's final height to `height`, if a certificate is there to end it.
+    pub fn seal_up_to(&mut self, context: &Context, height: u64) -> Result<()> {
+        if height <= self.sealed_height {
+            return Ok(());
+        }
+        let (header, Some(certificate)) = self.segments.read_header(height)? else { return Ok(()) };
+        let archived_epoch = read_epochs(&self.directory, context.log.genesis.clone()).get_latest().epoch;
+        let epochs = context.reader.get_epochs();
+        epochs.get_proofs(archived_epoch).iter().try_for_each(|proof| write_proof(&self.directory, proof))?;
+        let sealed = Some(CertifiedHeader { header, certificate });
+        Manifest { sealed, ..Manifest::new(Condition::Restored) }
+            .write(&self.directory, self.segments.cluster_id)?;
+        self.sealed_height = height;
+        Ok(())
+    }
+
+    /// Verifies one section, and returns the delay until the next step.
+    pub fn scrub_section(&mut self, context: &Context) -> Duration {
+        let (range, cursor) = match self.scrubbed_segment.take() {
+            Some((range, cursor)) => (range, Ok(cursor)),
+            None => match self.select_scrubbed_range() {
+                Some(range) => (
+                    range,
+                    SectionCursor::open(&self.segments.directory, range, self.segments.cluster_id, None),
+                ),
+                None => return context.config.scrub_interval,
+            },
+        };
+        let key = range.get_heights().into_inner();
+        match cursor.and_then(|mut cursor| Ok(cursor.advance()?.map(|byte_count| (byte_count, cursor)))) {
+            Ok(Some((byte_count, cursor))) => {
+                self.scrubbed_segment = Some((range, cursor));
+                return compute_delay(byte_count, context.config.scrub_bytes_per_second);
+            }
+            Ok(None) => self.failures.remove(&key),
+            Err(error) => self.failures.insert(key, error.to_string()),
+        };
+        if self.failures.contains_key(&key) { DAMAGE_PAUSE } else { Duration::ZERO }
+    }
+
+    /// Alternates between the pass and the segments that failed, because a pass can take weeks. Returns `None` at the
+    /// end of a pass.
+    fn select_scrubbed_range(&mut self) -> Option<HeldRange> {
+        self.selection_count += 1;
+        if self.selection_count.is_multiple_of(2) && !self.unreadable_ranges.is_empty() {
+            return Some(self.unreadable_ranges[self.selection_count / 2 % self.unreadable_ranges.len()]);
+        }
+        let ranges = &self.segments.ranges;
+        let range =
+            ranges.get(ranges.partition_point(|range| range.last_height <= self.scrubbed_height)).copied();
+        self.scrubbed_height = range.map_or(0, |range| range.last_height);
+        range
+    }
+}

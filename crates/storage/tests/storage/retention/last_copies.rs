@@ -1,0 +1,173 @@
+//! A node states only the copies that it has checked, and discards none because of a read error.
+
+use attestlog_types::holdings::count_heights;
+use attestlog_types::record::Record;
+
+use super::*;
+
+fn create_archiving_store() -> (Disk, Store) {
+    let disk = create_pruning_disk(Some("/archive"));
+    let store = disk.open_store().unwrap();
+    write_snapshot(&store, 150).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    assert!(store.reader.get_pruned_height() > 50);
+    (disk, store)
+}
+
+fn list_archived_files(disk: &Disk) -> Vec<PathBuf> {
+    let paths = disk.file_system.list_all_files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.starts_with("/archive/segments")).collect()
+}
+
+fn join_problems(store: &Store) -> String {
+    store.reader.list_maintenance_problems().join("; ")
+}
+
+#[test]
+fn read_outage_removes_no_snapshot_and_no_block() {
+    for restarts in [false, true] {
+        let disk = Disk::new_sealed(200);
+        let mut store = disk.open_store().unwrap();
+        [150, 200].into_iter().for_each(|height| write_snapshot(&store, height).unwrap());
+        disk.file_system.set_read_failure(true);
+        (0..2_000).for_each(|_| drop(store.maintenance.run_step()));
+        assert_eq!(store.reader.read_holdings().held_ranges, []);
+        assert!(!store.snapshots.has_readable_snapshot(0).unwrap());
+        assert!(join_problems(&store).contains(".snapshot") && join_problems(&store).contains(".damaged"));
+        disk.file_system.set_read_failure(false);
+        if restarts {
+            store = disk.restart(store, CrashMode::DropUnsynced);
+        }
+        run_maintenance(&store, 5_000).unwrap();
+        assert_eq!(store.snapshots.list_heights().unwrap(), [150, 200]);
+        assert_holds_blocks(&store.reader, 1..=200);
+        assert_finds_ids(&store.reader, 1..=200);
+        assert_eq!((join_problems(&store), disk.list_files(".damaged")), (String::new(), Vec::new()));
+    }
+}
+
+#[test]
+fn deleted_segment_leaves_the_holdings_before_a_scrub() {
+    let mut disk = Disk::new_sealed(200);
+    disk.config.scrub_interval = Duration::MAX;
+    let store = disk.open_store().unwrap();
+    disk.file_system.remove_file(&disk.list_files(".segment")[0]).unwrap();
+    run_maintenance(&store, 50).unwrap();
+    assert!(!store.reader.read_holdings().stores_any(&(1..=1)));
+}
+
+#[test]
+fn deleted_or_damaged_archive_file_is_reported_and_not_stated_until_it_returns() {
+    for is_deleted in [false, true] {
+        let (disk, store) = create_archiving_store();
+        let path = &list_archived_files(&disk)[0];
+        let content = disk.read_file(path);
+        match is_deleted {
+            true => disk.file_system.remove_file(path).unwrap(),
+            false => disk.file_system.flip_bit(path, 9).unwrap(),
+        }
+        run_maintenance(&store, 2_000).unwrap();
+        assert!(!store.reader.read_holdings().stores_any(&(1..=1)));
+        assert!(join_problems(&store).contains("/archive"), "{}", join_problems(&store));
+        disk.file_system.replace_file(path, content);
+        run_maintenance(&store, 2_000).unwrap();
+        assert_eq!(store.reader.read_holdings().archived_ranges, [1..=store.reader.get_pruned_height()]);
+        assert_eq!(join_problems(&store), "");
+    }
+}
+
+#[test]
+fn archived_blocks_are_read_from_any_height_down() {
+    let (_disk, store) = create_archiving_store();
+    for last_height in 0..=store.reader.get_pruned_height() {
+        let blocks = store.reader.iter_archived_blocks(last_height).map(|(bytes, _)| bytes);
+        assert!(blocks.eq((1..=last_height).rev().map(|height| get_block(height).as_bytes().clone())));
+    }
+    assert_eq!(store.reader.iter_archived_blocks(u64::MAX).count(), 0);
+}
+
+#[test]
+fn archive_of_a_replaced_log_is_neither_stated_nor_extended() {
+    let (disk, store) = create_archiving_store();
+    let archived_files = list_archived_files(&disk);
+    drop(store);
+    wipe_data_directory(&disk);
+    let mut store = disk.open_store().unwrap();
+    grow_log(&mut store, 1..=20).unwrap();
+    assert!(!store.reader.read_holdings().stores_any(&(21..=200)));
+    let mut header = get_header(20);
+    for _ in 21..=300 {
+        let block = build_block(&header, 1);
+        header = *block.get_header();
+        store
+            .writer
+            .append(&[Record::Block(block), Record::Finality(CLUSTER.certify_header(&header))])
+            .unwrap();
+        store.writer.sync().unwrap();
+    }
+    let (manifest, chunks) = create_state(100);
+    let mut snapshot = store.snapshots.begin(header, manifest).unwrap();
+    snapshot.add_chunk(&chunks[0]).and_then(|()| snapshot.commit()).unwrap();
+    (0..3_000).for_each(|_| drop(store.maintenance.run_step()));
+    assert!(
+        join_problems(&store).contains("pruning cannot proceed: the archive /archive holds another block")
+    );
+    assert_eq!((store.reader.get_pruned_height(), list_archived_files(&disk)), (0, archived_files));
+    assert_eq!(store.reader.read_holdings().archived_ranges, []);
+}
+
+#[test]
+fn backfill_of_an_empty_archive_passes_through_the_data_directory() {
+    let disk = create_pruning_disk(Some("/archive"));
+    wipe_data_directory(&disk);
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(300)]).unwrap();
+    grow_log(&mut store, 301..=400).unwrap();
+    write_snapshot(&store, 400).unwrap();
+    for last_height in (1..=30).rev().map(|index| 10 * index) {
+        assert_eq!(store.reader.list_missing_ranges(), [1..=last_height]);
+        store.reader.read_header(last_height + 1).expect("the backfill needs the child's hash");
+        import_blocks(&store, last_height - 9..=last_height).unwrap();
+        assert!(count_heights(&store.reader.read_holdings().held_ranges) <= 120);
+        store = disk.restart(store, CrashMode::DropUnsynced);
+    }
+    run_maintenance(&store, 2_000).unwrap();
+    let archive = disk.open_archive("/archive").unwrap();
+    assert!(
+        archive.get_final_height() > 300 && archive.get_final_height() == store.reader.get_pruned_height()
+    );
+    assert_holds_blocks(&archive, 1..=archive.get_final_height());
+}
+
+#[test]
+fn restored_node_backfills_what_its_archive_lacks() {
+    let (mut disk, store) = create_archiving_store();
+    let (archived_height, retention) = (store.reader.get_pruned_height(), disk.config.retention.clone());
+    drop(store);
+    disk.config.retention.as_mut().unwrap().archive_directory = None;
+    let mut store = disk.open_store().unwrap();
+    grow_log(&mut store, 201..=400).unwrap();
+    [399, 400].into_iter().for_each(|height| write_snapshot(&store, height).unwrap());
+    run_maintenance(&store, 2_000).unwrap();
+    let first_height = disk.copy_log(DATA_DIRECTORY, "/backup").unwrap().first_height;
+    drop(store);
+    wipe_data_directory(&disk);
+    disk.copy_log("/backup", DATA_DIRECTORY).unwrap();
+    disk.config.retention = retention;
+    assert_eq!(
+        disk.open_store().unwrap().reader.list_missing_ranges(),
+        [archived_height + 1..=first_height - 1]
+    );
+}
+
+#[test]
+fn accepted_loss_ends_below_the_first_later_block() {
+    let store = archive_and_wipe(&create_pruning_disk(None));
+    [1..=50, 120..=200].into_iter().for_each(|heights| import_blocks(&store, heights).unwrap());
+    for (last_height, final_height, expected) in
+        [(119, 119, 119), (150, 180, 150), (150, 130, 130), (150, 80, 50), (100, 30, 30)]
+    {
+        let timestamp_us = get_header(final_height).timestamp_us;
+        assert_eq!(store.reader.find_last_common_height(last_height, timestamp_us).unwrap(), expected);
+    }
+}
