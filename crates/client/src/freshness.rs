@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{FreshnessError, NodeError};
-use query_order::QueryOrder;
+use query_order::{QueryOrder, take_replacements};
 
 /// Limits one caller to at most 10,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
 const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(96);
@@ -227,7 +227,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                     unanswered.retain(|other| *other != verifier);
                     match reply {
                         Ok(height) => reports.push((verifier, height)),
-                        Err(_) => queries.extend(others.next().map(query_verifier)),
+                        Err(_) => queries.extend(take_replacements(committee, verifier, &mut others).map(query_verifier)),
                     }
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, committee.get_stake(verifier), reply);

@@ -45,6 +45,20 @@ impl QueryOrder {
     }
 }
 
+/// Takes verifiers from `others` until they hold the stake of `failed`, so that those asked remain a quorum.
+pub(super) fn take_replacements(
+    committee: &Committee,
+    failed: NodeIndex,
+    others: &mut impl Iterator<Item = NodeIndex>,
+) -> impl Iterator<Item = NodeIndex> {
+    let mut missing_stake = committee.get_stake(failed);
+    std::iter::from_fn(move || {
+        let verifier = if missing_stake > 0 { others.next()? } else { return None };
+        missing_stake = missing_stake.saturating_sub(committee.get_stake(verifier));
+        Some(verifier)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use attestlog_types::testing::TestCluster;
