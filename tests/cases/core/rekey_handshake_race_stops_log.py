@@ -15,7 +15,6 @@ import time
 from case_support import BASE_PORT, IS_CONTROL, poll_until, run_case, wait_until
 from core_support import LOOPBACK, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 VERIFIER, SEQUENCER = "verifier-2", "sequencer-0"
 REKEYED_VERIFIER = "verifier-1" if IS_CONTROL else VERIFIER
 RESUME_TIMEOUT_SECONDS = 30

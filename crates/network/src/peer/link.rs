@@ -31,8 +31,8 @@ const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 pub(super) struct Link {
     pub queue: FrameQueue,
     pub is_connected: AtomicBool,
-    /// The newest accepted connection that the link's task has not adopted yet.
-    offered_stream: Mutex<Option<Box<SecureStream>>>,
+    /// The newest accepted connection that the link's task has not adopted yet, and the key that this node presented.
+    offered_stream: Mutex<Option<Box<(SecureStream, PublicKey)>>>,
     stream_offered: Notify,
 }
 
@@ -46,8 +46,8 @@ impl Link {
         }
     }
 
-    pub fn offer_stream(&self, stream: SecureStream) {
-        *self.offered_stream.lock() = Some(Box::new(stream));
+    pub fn offer_stream(&self, stream: SecureStream, own_key: PublicKey) {
+        *self.offered_stream.lock() = Some(Box::new((stream, own_key)));
         self.stream_offered.notify_one();
     }
 }
@@ -103,18 +103,15 @@ impl LinkTask<'_> {
             biased;
             Ok(()) = self.membership.changed() => self.apply_membership(),
             () = wait_for_offer(self.mesh, self.link, self.peer, self.lane) => {
-                let stream = self.link.offered_stream.lock().take();
-                if let Some(stream) = stream {
-                    self.adopt_stream(*stream);
+                let offer = self.link.offered_stream.lock().take();
+                if let Some((stream, own_key)) = offer.map(|offer| *offer) {
+                    self.adopt_stream(stream, own_key);
                 }
             }
             result = wait_if_present(&mut self.dial) => {
                 self.dial = None;
                 match result.unwrap_or_else(|error| Err(ConnectError::Io(error.into()))) {
-                    Ok((stream, own_key)) => {
-                        self.must_redial = own_key != self.own_key;
-                        self.adopt_stream(stream);
-                    }
+                    Ok((stream, own_key)) => self.adopt_stream(stream, own_key),
                     Err(error) => self.handle_dial_failure(&error),
                 }
             }
@@ -146,7 +143,8 @@ impl LinkTask<'_> {
         connection.remote_key.is_some_and(|key| self.mesh.get_roster().admits_key(self.peer, &key))
     }
 
-    fn adopt_stream(&mut self, stream: SecureStream) {
+    /// `own_key` is the key that this node presented, which may have changed during the handshake.
+    fn adopt_stream(&mut self, stream: SecureStream, own_key: PublicKey) {
         let connection = Connection::new(stream, self.mesh, &self.link.queue, self.peer, self.lane);
         // The key may have been retired since its handshake.
         if !self.is_admitted(&connection) {
@@ -157,6 +155,7 @@ impl LinkTask<'_> {
         if is_retired(&connection) && self.current.as_ref().is_some_and(|current| !is_retired(current)) {
             return;
         }
+        self.must_redial = own_key != self.own_key;
         self.previous = self.current.replace(connection).inspect(Connection::stop_sending);
         self.mesh.charge_usage(self.peer, self.lane, Usage::from_time(HANDSHAKE_COST));
         self.redial_delay = MIN_REDIAL_DELAY;

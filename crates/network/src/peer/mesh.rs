@@ -260,10 +260,14 @@ impl Mesh {
             };
             Ok((self.session, admitted.ok_or(Rejection::UnknownNode(key))?))
         };
-        let acceptor = self.membership.borrow().identity.acceptor.clone();
+        let (acceptor, own_key) = {
+            let identity = &self.membership.borrow().identity;
+            (identity.acceptor.clone(), identity.public_key)
+        };
         match accept_connection(socket, &acceptor, self.cluster_id, admit).await? {
             (stream, Admitted::Link(peer, lane)) => {
-                self.peers[peer].links[lane as usize].offer_stream(self.prepare_stream(stream, peer, lane)?);
+                self.peers[peer].links[lane as usize]
+                    .offer_stream(self.prepare_stream(stream, peer, lane)?, own_key);
                 Ok(())
             }
             (stream, Admitted::EpochProofs(proofs)) => send_proofs(&self, stream, proofs).await,
