@@ -24,7 +24,6 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls;
-use tokio_rustls::rustls::pki_types::pem;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -55,7 +54,9 @@ pub enum BindError {
     #[error("tls_certificate and tls_private_key must be set together")]
     IncompleteTlsConfig,
     #[error("cannot read PEM file {}: {cause}", path.display())]
-    Pem { path: PathBuf, cause: pem::Error },
+    Pem { path: PathBuf, cause: String },
+    #[error("cannot read tls_private_key: {0}")]
+    PrivateKey(String),
     #[error("tls_certificate and tls_private_key are not usable: {0}")]
     Tls(rustls::Error),
     #[error("cannot listen for SIGHUP: {0}")]

@@ -12,7 +12,9 @@ use std::time::Duration;
 use attestlog_types::health::DROPPED_LOG_LINE_COUNT;
 use clap::ValueEnum;
 use tracing::level_filters::LevelFilter;
+use tracing::{Level, Metadata};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
@@ -42,11 +44,25 @@ pub fn initialize_logging(format: LogFormat) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| QueueWriter);
     match format {
-        LogFormat::Text => {
-            builder.with_ansi(io::stderr().is_terminal()).finish().with(LogLimit::new()).init()
-        }
-        LogFormat::Json => builder.json().flatten_event(true).finish().with(LogLimit::new()).init(),
+        LogFormat::Text => builder
+            .with_ansi(io::stderr().is_terminal())
+            .finish()
+            .with(filter_fn(is_loggable))
+            .with(LogLimit::new())
+            .init(),
+        LogFormat::Json => builder
+            .json()
+            .flatten_event(true)
+            .finish()
+            .with(filter_fn(is_loggable))
+            .with(LogLimit::new())
+            .init(),
     }
+}
+
+/// The HTTP library traces the bytes of each request, with its bearer token.
+fn is_loggable(metadata: &Metadata) -> bool {
+    *metadata.level() != Level::TRACE || !metadata.target().starts_with("ureq")
 }
 
 /// Queues `line`, with its newline, for standard error.

@@ -8,8 +8,6 @@ import os
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster() as cluster:

@@ -1,14 +1,15 @@
 //! The HTTP server's certificate, which SIGHUP reloads.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use attestlog_config::HttpConfig;
+use attestlog_config::files::read_secret;
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{self, ServerConfig};
 
@@ -55,13 +56,25 @@ impl TlsFiles {
     fn load_acceptor(&self) -> Result<TlsAcceptor, BindError> {
         let certificates = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
-            .map_err(|cause| BindError::Pem { path: self.certificate.clone(), cause })?;
-        let private_key = PrivateKeyDer::from_pem_file(&self.private_key)
-            .map_err(|cause| BindError::Pem { path: self.private_key.clone(), cause })?;
+            .map_err(|error| convert_pem_error(&self.certificate, error))?;
+        let key_text =
+            read_secret(&self.private_key).map_err(|error| BindError::PrivateKey(format!("{error:#}")))?;
+        let private_key = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
+            .map_err(|error| convert_pem_error(&self.private_key, error))?;
         let config = ServerConfig::builder_with_provider(attestlog_network::create_tls_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, private_key))
             .map_err(BindError::Tls)?;
         Ok(TlsAcceptor::from(Arc::new(config)))
     }
+}
+
+/// The parser's own messages quote lines of the file, and either file can hold the private key.
+fn convert_pem_error(path: &Path, error: pem::Error) -> BindError {
+    let cause = match error {
+        pem::Error::Io(error) => error.to_string(),
+        pem::Error::NoItemsFound => "it has no section of the expected type".to_owned(),
+        _ => "a section is malformed; its BEGIN and END markers each need their own line".to_owned(),
+    };
+    BindError::Pem { path: path.to_owned(), cause }
 }

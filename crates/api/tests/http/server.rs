@@ -53,7 +53,7 @@ async fn configured_certificate_enables_tls() {
     let (certificate, private_key) =
         (directory.path().join("certificate.pem"), directory.path().join("key.pem"));
     std::fs::write(&certificate, identity.cert.pem()).unwrap();
-    std::fs::write(&private_key, identity.signing_key.serialize_pem()).unwrap();
+    attestlog_config::files::write_secret(&private_key, &identity.signing_key.serialize_pem()).unwrap();
     let config = HttpConfig {
         tls_certificate: Some(certificate),
         tls_private_key: Some(private_key),
