@@ -55,6 +55,8 @@ pub(super) struct DivergenceState {
     last_mismatch_us: Option<u64>,
     /// On a sequencer: the latest dissent of each verifier.
     dissents: BTreeMap<NodeIndex, Dissent>,
+    /// The epoch in which the dissents were signed.
+    epoch: u64,
     /// The dissents on the investigated block that a later one has replaced. Its report still needs them.
     replaced_dissents: BTreeMap<NodeIndex, Dissent>,
     investigation: Option<Investigation>,
@@ -92,6 +94,15 @@ impl DivergenceState {
             self.investigation.as_mut().filter(|current| get_block_id(&current.block) == id)
         {
             investigation.trace = TraceState::Finished(trace);
+        }
+    }
+
+    /// Under the next epoch's stakes, a past minority could count as a blocking set.
+    fn discard_earlier_epoch(&mut self, context: &Context) {
+        if std::mem::replace(&mut self.epoch, context.committee.epoch) != context.committee.epoch {
+            self.dissents.clear();
+            self.replaced_dissents.clear();
+            self.investigation = None;
         }
     }
 
@@ -221,6 +232,7 @@ impl DivergenceState {
         from: NodeIndex,
         dissent: Dissent,
     ) {
+        self.discard_earlier_epoch(context);
         let id = get_dissented_block(&dissent);
         let is_known = self.dissents.get(&from).is_some_and(|known| get_dissented_block(known) == id);
         if !is_known && dissent.verify(&context.committee, from).is_err() {
@@ -258,6 +270,7 @@ impl DivergenceState {
         protocol: &mut ProtocolState,
         equivocation: &EquivocationDetector,
     ) {
+        self.discard_earlier_epoch(context);
         let Some(mut investigation) = self.investigation.take() else { return };
         let (id, parent) = (get_block_id(&investigation.block), get_parent_id(&investigation.block));
         match investigation.trace {

@@ -1,0 +1,63 @@
+"""An epoch change turns a past minority dissent into a quarantine. `--control` omits the dissent."""
+
+import json
+import os
+import time
+
+import record_support
+from case_support import IS_CONTROL, run_case, wait_until
+from record_support import build_transfer, create_cluster
+
+DISSENTER, SEQUENCERS = "verifier-0", ("sequencer-0", "sequencer-1")
+
+
+def restart_dissenter(cluster, binary):
+    cluster.kill_processes([DISSENTER])
+    normal_binary, record_support.BINARY = record_support.BINARY, binary
+    cluster.start_processes([DISSENTER])
+    record_support.BINARY = normal_binary
+    cluster.wait_for_ready(cluster.servers)
+
+
+def list_report_causes(cluster, name):
+    return [report.get("cause") for report in cluster.send_request(name, "/v1/reports")[1]["reports"]]
+
+
+def list_problem_kinds(cluster, name):
+    return [problem["kind"] for problem in cluster.send_request(name, "/v1/status")[1].get("problems", [])]
+
+
+def find_faults():
+    with create_cluster("--stakes=3,3,2,2") as cluster:
+        cluster.start_all()
+        faults = {} if IS_CONTROL else {"execution": {"source": "clock", "affects_plain_path": True, "code": 77}}
+        (cluster.directory / "nodes" / DISSENTER / "faults.json").write_text(json.dumps(faults))
+        restart_dissenter(cluster, os.environ["ATTESTLOG_FAULT_BIN"])
+        cluster.submit_operations([build_transfer(cluster.generate_id(), code=77)])
+        if not IS_CONTROL:
+            wait_until(
+                lambda: all(list_report_causes(cluster, name) for name in SEQUENCERS), 10, "the dissent is reported"
+            )
+        restart_dissenter(cluster, record_support.BINARY)
+        wait_until(
+            lambda: not any(list_problem_kinds(cluster, name) for name in cluster.servers),
+            60,
+            "no server has a problem",
+        )
+
+        # Every process now runs the normal binary, and no execution differs.
+        proposal_path, approval_path = cluster.directory / "proposal.json", cluster.directory / "approval.json"
+        cluster.run_command("epoch", "propose", f"--stake={DISSENTER}=4", "--output", proposal_path)
+        cluster.run_command("epoch", "approve", proposal_path, "--output", approval_path)
+        cluster.run_command("epoch", "submit", proposal_path, approval_path)
+        time.sleep(3)
+        faults = []
+        for name in SEQUENCERS:
+            kinds, causes = list_problem_kinds(cluster, name), list_report_causes(cluster, name)
+            status_code = cluster.send_request(name, "/health/ready")[0]
+            if status_code != 200 or "quarantine" in kinds or "blocking_dissent" in causes:
+                faults.append(f"{name}: /health/ready is {status_code}, problems are {kinds}, reports are {causes}")
+        return faults
+
+
+run_case(find_faults)
