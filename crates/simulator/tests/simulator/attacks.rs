@@ -328,3 +328,18 @@ fn timers_of_301_verifiers_keep_the_bounds() {
         assert!(outcome.max_us <= max_us, "{attack:?} achieved {outcome:?}");
     }
 }
+
+/// Known issue: the honest leader carries over eight large blocks of a liar, and executes them twice.
+#[test]
+#[should_panic(expected = "the slowest payment exceeds the bound")]
+fn three_liars_keep_the_bound_with_a_block_interval_of_200_ms() {
+    let strategy = "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 proposal_targets=blocking_set \
+        omits_bodies=yes lock_delay=never finality_delay=never handover_delay=never certificate_targets=blocking_set \
+        reply_delay=never false_term_ending=yes false_proposals=yes heartbeat_interval=90 pong_delay=190 \
+        padding=continuous victim_ratio=256 refusal=exceeds_credit overdue_delay=480 receipt_delay=never \
+        credit_claim=unlimited false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=supersets \
+        verifier_behavior=ExtremeValues vote_delay=never timeout_delay=never false_relays=yes";
+    let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, strategy) };
+    let max_us = attack.run().unwrap().max_us;
+    assert!(max_us < RESUME_TIMEOUT_US, "the slowest payment exceeds the bound: {max_us} µs");
+}
