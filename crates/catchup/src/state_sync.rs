@@ -116,7 +116,12 @@ impl StateSync {
         peer: NodeIndex,
         (request, reply): (SyncRequest, SyncReply),
     ) {
+        let head = resources.replica.chain.get_head();
         match (&mut self.phase, request) {
+            // A higher head with an earlier timestamp is of a log that a restore has replaced.
+            (Phase::Searching { .. }, SyncRequest::Head)
+                if matches!(&reply, SyncReply::Head { header, .. }
+                if header.height > head.height && header.timestamp_us <= head.timestamp_us) => {}
             (Phase::Searching { search, .. }, _) => {
                 if let Err(reason) =
                     search.handle_reply(&resources.replica.get_membership().epochs, peer, reply)

@@ -139,6 +139,8 @@ pub enum Message {
     },
     /// Consecutive proofs. It answers a request, or any message of an ended epoch (E5).
     EpochProofs(Vec<Arc<EpochProof>>),
+    /// The sender's final header, if it is old or shows that the recipient's is of a replaced log.
+    FinalHead(Box<FinalityProof>),
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.

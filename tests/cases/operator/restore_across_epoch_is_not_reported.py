@@ -10,11 +10,15 @@ from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import start_cluster
 
 
-def find_faults():
+def change_limit(cluster):
+    cluster.change_epoch("--limit=max_holds=9000000")
+
+
+def find_faults(change_epoch=change_limit):
     with start_cluster() as cluster:
         cluster.run_command("backup", "observer-0", "--output=backup")
         if not IS_CONTROL:
-            cluster.change_epoch("--limit=max_holds=9000000")
+            change_epoch(cluster)
         cluster.submit_transfer(500)
         feed_path = cluster.root / "feed.jsonl"
         feed = subprocess.Popen(

@@ -232,7 +232,7 @@ impl Core {
                 self.replay.record_unavailable(from, from_height, final_height, context.clock.get_now_us());
             }
             // The driver answers these.
-            Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
+            Message::EpochProofsRequest { .. } | Message::EpochProofs(_) | Message::FinalHead(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us, is_nearest } => {
                 self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
