@@ -69,7 +69,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
     let mut store = retry_while_locked(|| {
-        open_store(file_system.clone(), &data_directory, genesis.clone(), create_storage_config(&config))
+        let config = create_storage_config(&config).with_watermark_in(&directory.get_node_directory(name));
+        open_store(file_system.clone(), &data_directory, genesis.clone(), config)
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
