@@ -15,14 +15,15 @@ with the block below, and an import accepted any valid certificate.
 - Without an answer, `segments/unconfirmed` hides the blocks below the gap until a link, a blocking set or an accepted loss confirms them. The catalog
   does the hiding, so reads, holdings, archives and backups need no check of their own.
 - Every import compares both of its ends with the stored blocks, and so does the sealer where a segment already has the height. Imported segments that
-  mismatch are renamed and fetched again. An anchor below a lost range needs a blocking set or an accepted loss.
+  mismatch are renamed and fetched again. An anchor below a lost range needs a blocking set, all holders or an accepted loss.
 - A node that has seen a fork states no holdings and serves no catch-up request.
 
 **Rejected.** Repairing such a node automatically would hide a real fork, and replay already stops it. Requiring a link to the head would hide
 everything below a lost range. Polling with the existing `Blocks` request made a state sync download a whole block from every verifier.
 
 **Cost.** One new peer message, which earlier releases drop, so a state sync among them takes up to 500 ms longer. Blocks that nobody can confirm stay
-hidden until `accept-loss`, and so does the backfill of a single copy below a lost range. A node that has not yet noticed its fork still states its
+hidden until `accept-loss`. A liar that is the only holder below a lost range can still supply replaced blocks there;
+refusing single holders left the last copy unreplicated. A node that has not yet noticed its fork still states its
 holdings for that moment, and counts as one of the faulty third. Directories that an earlier release has joined are found only by `attestlog audit`.
 
 **Tests.** `crates/catchup/tests/catch_up/replaced_log.rs`, and the cases `state_sync_hides_fork`, `restore_of_replaced_log_backup` and

@@ -2,8 +2,8 @@
 //!
 //! A backfill checks each block against the hash in its child. Below a lost block only a certificate can do that.
 //! A replaced log has certificates too, and retired keys can certify anything. So the block must be a known boundary,
-//! or be served by a blocking set of the latest committee. Below an accepted loss, a certificate of the latest epoch
-//! suffices.
+//! or be served by a blocking set of the latest committee. A certificate of the latest epoch also suffices below an
+//! accepted loss, or if every holder serves its block: a last copy must be replicated without an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,12 +24,14 @@ struct Anchor {
 }
 
 impl Anchor {
-    fn is_trusted(&self, epochs: &EpochChain, is_loss_accepted: bool) -> bool {
+    fn is_trusted(&self, epochs: &EpochChain, holder_count: usize, is_loss_accepted: bool) -> bool {
+        let is_unanimous = self.confirming_peers.as_ref().is_some_and(|peers| peers.len() == holder_count);
         let committee = epochs.get_latest();
         let stake = self.confirming_peers.iter().flatten().map(|peer| committee.get_stake(*peer)).sum();
         let is_epoch_ended = epochs.get_proof(self.header.epoch).is_some();
         committee.is_blocking(stake)
-            || ((is_epoch_ended || is_loss_accepted) && epochs.check_anchor(&self.header).is_ok())
+            || ((is_epoch_ended || is_loss_accepted || is_unanimous)
+                && epochs.check_anchor(&self.header).is_ok())
     }
 }
 
@@ -118,8 +120,10 @@ impl AnchorSearch {
         if !self.awaited_peers.is_empty() && requests.get_now_us() < self.deadline_us {
             return false;
         }
-        while let Some(mut entry) =
-            self.anchors.last_entry().filter(|entry| !entry.get().is_trusted(epochs, self.is_loss_accepted))
+        while let Some(mut entry) = self
+            .anchors
+            .last_entry()
+            .filter(|entry| !entry.get().is_trusted(epochs, self.holders.len(), self.is_loss_accepted))
         {
             if entry.get_mut().confirming_peers.replace(BTreeSet::new()).is_none() {
                 let height = entry.key().0;

@@ -68,8 +68,8 @@ impl StateAssembly {
         let chunk_indexes = manifest.list_chunk_indexes();
         let writer = resources.snapshots.begin(target.header, manifest.clone())?;
         let mut builder = Box::new(memory.into_builder(resources, manifest)?);
-        // The newest snapshot may be that of an interrupted state sync.
-        if let Some(snapshot) = resources.snapshots.open_latest(u64::MAX)? {
+        // The newest snapshot may be that of an interrupted state sync. An unreadable one only saves no download.
+        if let Ok(Some(snapshot)) = resources.snapshots.open_latest(u64::MAX) {
             copy_matching_chunks(&snapshot, &mut builder, &resources.ledger_config);
         }
         let missing_chunks = BTreeSet::from_iter(builder.get_missing_chunks());

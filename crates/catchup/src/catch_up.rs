@@ -5,7 +5,7 @@ mod confirmation;
 use std::sync::Arc;
 
 use attestlog_consensus::{Input, StateSyncReason};
-use attestlog_ledger::{LedgerConfig, ReadError, StateError};
+use attestlog_ledger::{Ledger, LedgerConfig, ReadError, StateError};
 use attestlog_replica::{RecoveryError, Replica};
 use attestlog_storage::{Maintenance, SnapshotStore, StorageError};
 use attestlog_types::NodeIndex;
@@ -41,7 +41,12 @@ pub struct Resources {
     pub snapshots: SnapshotStore,
     pub maintenance: Maintenance,
     pub ledger_config: LedgerConfig,
+    /// Replaces a damaged state if no peer offers one.
+    pub state_loader: Option<StateLoader>,
 }
+
+/// Recovers the state of the final block from the node's own disk.
+pub type StateLoader = Box<dyn Fn(&Resources) -> Result<Ledger, RecoveryError> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUpConfig {

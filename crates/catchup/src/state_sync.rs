@@ -15,7 +15,7 @@ use crate::assembly::{StateAssembly, StateMemory};
 use crate::catch_up::{BlockConfirmer, CatchUpError, Resources};
 use crate::progress::ProgressMeter;
 use crate::requests::Requests;
-use crate::target::{SearchStatus, TargetSearch};
+use crate::target::{SearchStatus, Target, TargetSearch};
 use crate::window::{StepStatus, WindowDownload};
 use crate::{Output, SyncReply, SyncRequest};
 
@@ -24,6 +24,8 @@ const RETRY_DELAY_US: u64 = 500_000;
 /// A target that only a few peers hold is replaced after this long, because they may all be faulty and slow
 /// on purpose. The time doubles with each replacement, so that a few honest peers still suffice.
 const FEW_SOURCES_TIMEOUT_US: u64 = 1_500_000;
+/// Without any offer, the node tries its own disk once in this many attempts.
+const RELOAD_FAILURE_COUNT: usize = 4;
 
 enum Phase {
     Paused {
@@ -165,9 +167,33 @@ impl StateSync {
             }
             status => status,
         };
-        status
-            .inspect_err(|error| self.schedule_retry(error, requests))
-            .is_ok_and(|status| matches!(status, StepStatus::Runnable))
+        let has_no_offer = matches!(status, Err(CatchUpError::NoTarget { .. }));
+        let status = status.inspect_err(|error| self.schedule_retry(error, requests));
+        if has_no_offer && self.failure_count.is_multiple_of(RELOAD_FAILURE_COUNT) {
+            self.reload_state(resources, requests.get_now_us());
+        }
+        matches!(status, Ok(StepStatus::Runnable))
+    }
+
+    /// A fault that all nodes share, such as a read outage, leaves no peer with a state although every disk is intact.
+    fn reload_state(&mut self, resources: &Resources, now_us: u64) {
+        let (chain, header) = (&resources.replica.chain, resources.replica.chain.get_head());
+        let is_sufficient =
+            self.min_height <= header.height && chain.get_reader().get_final_header() == header;
+        let Some(load_state) = resources.state_loader.as_ref().filter(|_| is_sufficient) else { return };
+        let Ok(Some(certificate)) = chain.get_reader().read_certificate(header.height) else { return };
+        // Two states must never coexist.
+        self.phase = Phase::INITIAL;
+        match load_state(resources) {
+            Ok(ledger) => {
+                tracing::info!(height = header.height, "no peer offers a state; loaded the one on disk");
+                let target = Target { header, certificate, candidates: Vec::new(), sources: BTreeSet::new() };
+                let mut window = WindowDownload::new(Box::new(target), Box::new(ledger), now_us);
+                window.restored_ranges.push(1..=header.height);
+                self.phase = Phase::Window(window);
+            }
+            Err(error) => tracing::warn!(%error, "cannot load the state from disk"),
+        }
     }
 
     fn poll_phase(

@@ -40,6 +40,8 @@ pub(crate) struct Cluster {
     token: String,
     /// What each node granted to `token` in its last handshake.
     pub token_scopes: RwLock<HashMap<NodeIndex, Scopes>>,
+    /// The oldest block that each node has last stated, unless its log begins at height 1.
+    pub oldest_headers: parking_lot::Mutex<HashMap<NodeIndex, Header>>,
     verifier: FinalityVerifier,
     /// The floor height that the caller has restored. Verified proofs raise the floor height above it.
     floor_height: AtomicU64,
@@ -69,6 +71,7 @@ impl Cluster {
             addresses,
             token,
             token_scopes: Default::default(),
+            oldest_headers: Default::default(),
             verifier: Default::default(),
             floor_height: AtomicU64::new(0),
             latest_finality: watch::Sender::new(None),

@@ -22,6 +22,7 @@ mod batcher;
 mod blocks;
 mod collector;
 mod connector;
+mod continuity;
 mod epochs;
 mod error;
 mod evidence;
@@ -118,6 +119,7 @@ struct Shared {
 struct Trust {
     verifier: Arc<ProofVerifier>,
     verified_height: AtomicU64,
+    continuity: continuity::LogContinuity,
     epoch_confirmer: epochs::EpochConfirmer,
     signer: Option<(SignerIndex, SigningKey)>,
     key_namespace: String,
@@ -155,6 +157,7 @@ impl Client {
         let trust = Arc::new(Trust {
             verifier: ProofVerifier::new(epochs).into(),
             verified_height: config.verified_height.into(),
+            continuity: Default::default(),
             epoch_confirmer: Default::default(),
             signer: config.signer,
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),

@@ -46,7 +46,7 @@ pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
     AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader, VerifiedManifest,
 };
-pub use renewal::{RenewalError, renew_receipt};
+pub use renewal::{RenewalError, check_receipt_in_log, renew_receipt};
 pub use stored_operations::{deserialize_operations, serialize_operations};
 pub use submitter::keyed::request::find_first_position;
 pub use submitter::trace::{ClientTrace, ReplyTrace, SendTrace};

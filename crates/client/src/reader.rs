@@ -14,6 +14,7 @@ mod fresh;
 mod history;
 mod lookup;
 mod renewal;
+mod retention;
 mod state;
 mod time;
 

@@ -3,7 +3,7 @@
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::renewal::RenewedHeader;
 use attestlog_types::stored_proof::StoredProof;
-use attestlog_types::{RangeReceipt, VerifyError};
+use attestlog_types::{Header, RangeReceipt, VerifyError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RenewalError<E> {
@@ -28,4 +28,20 @@ pub async fn renew_receipt<E, F: Future<Output = Result<RenewedHeader, E>>>(
     }
     let renewed = renew_header(stored.get_height()).await.map_err(RenewalError::Source)?;
     Ok(stored.replace_finality(renewed.into()).map_err(RenewalError::Invalid)?.encode())
+}
+
+/// Fails if the log has another block than `receipt`, whose certificate stays valid after a restore has dropped that
+/// block. `read_header` takes a height and returns its verified header, or `None` if it is pruned.
+pub async fn check_receipt_in_log<E, F: Future<Output = Result<Option<Header>, RenewalError<E>>>>(
+    receipt: &[u8],
+    read_header: impl FnOnce(u64) -> F,
+) -> Result<(), RenewalError<E>> {
+    let stored = StoredProof::<RangeReceipt>::decode(receipt).map_err(RenewalError::Malformed)?;
+    let height = stored.get_height();
+    match read_header(height).await? {
+        Some(header) if header != stored.proof.finality.header => {
+            Err(RenewalError::Invalid(VerifyError::NotInLog { height }))
+        }
+        _ => Ok(()),
+    }
 }

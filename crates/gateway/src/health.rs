@@ -55,6 +55,7 @@ impl GatewayHealth {
             start_time: Instant::now(),
             state: Mutex::default(),
         });
+        tokio::spawn(health.reader.clone().follow_retention());
         tokio::spawn(health.clone().follow_head());
         tokio::spawn(health.clone().follow_ledger_problems());
         tokio::spawn(health.clone().follow_signer());

@@ -10,7 +10,7 @@ use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
 use attestlog_consensus::Input;
 use attestlog_driver::{Driver, NodeSettings, StateProbe};
-use attestlog_ledger::{LedgerConfig, StateError, check_address_space};
+use attestlog_ledger::{Ledger, LedgerConfig, StateError, check_address_space};
 use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
 use attestlog_storage::{
@@ -138,11 +138,15 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
             tracing::info!("the state on disk is too old to be worth loading");
         }
     }
+    let loader_directory = directory.clone();
     let resources = Resources {
         replica: shared.replica.clone(),
         snapshots: store.snapshots,
         maintenance: store.maintenance,
         ledger_config,
+        state_loader: Some(Box::new(move |Resources { replica, ledger_config, snapshots, .. }| {
+            recover_state(replica, &loader_directory, ledger_config, snapshots)
+        })),
     };
     CatchUpThread {
         catch_up: CatchUp::new(resources, settings.catch_up),
@@ -221,14 +225,12 @@ fn create_ledger_config(thread_count: usize, data_directory: &Path) -> Result<Le
     })
 }
 
-/// Leaves the ledger empty if the disk cannot provide it. The core then downloads a state.
-fn load_state(
-    shared: &Shared,
+fn recover_state(
+    replica: &Replica,
     directory: &ClusterDirectory,
     config: &LedgerConfig,
     snapshots: &SnapshotStore,
-) {
-    let (replica, start) = (&shared.replica, Instant::now());
+) -> Result<Ledger, RecoveryError> {
     let read_genesis_accounts = || {
         // An error ends the accounts early, which fails the check against the genesis.
         let log_error =
@@ -237,13 +239,18 @@ fn load_state(
             .read_genesis_accounts(&replica.genesis)?
             .map_while(move |account| account.inspect_err(log_error).ok()))
     };
-    match recover_ledger(
-        &replica.genesis,
-        config,
-        replica.chain.get_reader(),
-        snapshots,
-        read_genesis_accounts,
-    ) {
+    recover_ledger(&replica.genesis, config, replica.chain.get_reader(), snapshots, read_genesis_accounts)
+}
+
+/// Leaves the ledger empty if the disk cannot provide it. The core then downloads a state.
+fn load_state(
+    shared: &Shared,
+    directory: &ClusterDirectory,
+    config: &LedgerConfig,
+    snapshots: &SnapshotStore,
+) {
+    let (replica, start) = (&shared.replica, Instant::now());
+    match recover_state(replica, directory, config, snapshots) {
         Ok(ledger) => {
             tracing::info!(accounts = ledger.get_account_count(), duration = ?start.elapsed(), "loaded the state");
             *replica.ledger.write() = Some(ledger);

@@ -280,6 +280,15 @@ impl Replica {
             StorageError::NotHeld { height } if self.chain.get_reader().is_permanent_absence(&error) => {
                 QueryError::Pruned(format!("retention has pruned height {height}, or its loss was accepted"))
             }
+            StorageError::NotHeld { height }
+                if self
+                    .chain
+                    .get_reader()
+                    .get_unconfirmed_block()
+                    .is_some_and(|(last_height, _)| height <= last_height) =>
+            {
+                QueryError::Unavailable(format!("the stored block at height {height} is not confirmed yet"))
+            }
             // A node whose retention was removed looks for the pruned blocks, although no peer may have them.
             StorageError::NotHeld { height } => QueryError::Pruned(format!(
                 "height {height} is missing: an earlier retention has pruned it, or it is not backfilled yet"

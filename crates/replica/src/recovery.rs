@@ -34,15 +34,17 @@ pub fn recover_ledger<I: IntoIterator<Item: Into<AccountState>>>(
     read_genesis_accounts: impl FnOnce() -> Result<I, Box<dyn Error + Send + Sync>>,
 ) -> Result<Ledger, RecoveryError> {
     let pool = config.thread_pool.as_deref();
-    let mut max_height = reader.get_final_height();
-    while let Some(snapshot) = snapshots.open_latest(max_height)? {
-        let height = snapshot.get_header().height;
-        match load_snapshot(genesis, config, &snapshot).and_then(|ledger| replay_log(ledger, reader, pool)) {
-            Ok(ledger) => return Ok(ledger),
+    let heights = snapshots.list_heights()?.into_iter().rev();
+    for height in heights.filter(|height| *height <= reader.get_final_height()) {
+        let recover_from_snapshot = || {
+            let snapshot = snapshots.open_latest(height)?.filter(|it| it.get_header().height == height);
+            snapshot.map(|it| replay_log(load_snapshot(genesis, config, &it)?, reader, pool)).transpose()
+        };
+        match recover_from_snapshot() {
+            Ok(Some(ledger)) => return Ok(ledger),
+            Ok(None) => {}
             Err(error) => tracing::warn!(height, %error, "cannot recover from the snapshot"),
         }
-        let Some(lower_height) = height.checked_sub(1) else { break };
-        max_height = lower_height;
     }
     // A gap would fail the replay, but only after the accounts had been loaded.
     if let Some(gap) = reader.list_missing_ranges().first() {

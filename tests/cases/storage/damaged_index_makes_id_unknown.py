@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster, flip_bit
 
-IS_EXPECTED_TO_FAIL = True
 TRAILER_BYTES = 52
 
 

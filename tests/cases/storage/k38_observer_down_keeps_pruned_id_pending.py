@@ -3,10 +3,10 @@
 `--control` leaves the observer running.
 """
 
+import time
+
 from case_support import IS_CONTROL, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
-
-IS_EXPECTED_TO_FAIL = True
 
 
 def find_faults():
@@ -15,7 +15,11 @@ def find_faults():
             cluster.write_settings(name, PRUNING_SETTINGS)
         cluster.start_all()
         payment = cluster.commit_transfer()
-        cluster.wait_until_pruned(cluster.nodes, payment["height"])
+        # The id could lie in any block of its window.
+        time.sleep(6)
+        cluster.wait_until_pruned(cluster.nodes, cluster.commit_transfer()["height"])
+        # No interface shows the gateway's poll of the nodes' oldest blocks, which runs every 2 s.
+        time.sleep(6)
         if not IS_CONTROL:
             cluster.stop_process("observer-1")
         statuses = []

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, create_hex_id, poll_until, run_case
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 # Two full runs of 32,768 keys are in the file.
 KEY_COUNT = 70_000

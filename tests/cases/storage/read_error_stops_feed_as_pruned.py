@@ -11,7 +11,6 @@ import time
 from case_support import BINARY, IS_CONTROL, run_case, wait_until
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 OBSERVER = "observer-0"
 

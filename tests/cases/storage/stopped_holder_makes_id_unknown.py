@@ -8,7 +8,6 @@ import signal
 from case_support import IS_CONTROL, run_case, wait_until
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 HOLDER = "verifier-0"
 
 

@@ -9,7 +9,6 @@ import errno
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from storage_support import FREQUENT_SNAPSHOTS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 NODE = "verifier-0"
 TIMEOUT_SECONDS = 60

@@ -39,7 +39,13 @@ impl Node {
     pub fn create_catch_up(&self, config: CatchUpConfig, ledger_config: LedgerConfig) -> CatchUp {
         let (snapshots, maintenance) = (self.store.snapshots.clone(), self.store.maintenance.clone());
         CatchUp::new(
-            Resources { replica: self.replica.clone(), snapshots, maintenance, ledger_config },
+            Resources {
+                replica: self.replica.clone(),
+                snapshots,
+                maintenance,
+                ledger_config,
+                state_loader: None,
+            },
             config,
         )
     }

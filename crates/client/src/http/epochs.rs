@@ -56,6 +56,7 @@ impl Server {
             }
             result => result?,
         }
+        self.trust.continuity.record_header(&proof.header);
         self.trust.raise_verified_height(proof.header.height);
         Ok(())
     }

@@ -128,6 +128,7 @@ impl Client {
             collector.detail = Some(failures.join("; "));
             reports.extend(collector.into_reports());
         }
+        self.check_expired_outcomes(&reports, deadline).await?;
         Ok(reports)
     }
 }

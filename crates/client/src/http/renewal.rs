@@ -7,7 +7,7 @@ use attestlog_types::wire::{Answer, Query};
 use super::error::ServerError;
 use super::server::Server;
 use super::{Client, ClientError};
-use crate::{RenewalError, renew_receipt};
+use crate::{RenewalError, check_receipt_in_log, renew_receipt};
 
 impl Server {
     async fn fetch_renewal(&self, height: u64) -> Result<RenewedHeader, ServerError> {
@@ -32,7 +32,14 @@ impl Server {
     ) -> Result<Result<Vec<u8>, ClientError>, ServerError> {
         self.fetch_epochs(is_fresh).await?;
         let epochs = self.trust.verifier.get_epochs();
-        match renew_receipt(&epochs, receipt, |height| self.fetch_renewal(height)).await {
+        let mut result = renew_receipt(&epochs, receipt, |height| self.fetch_renewal(height)).await;
+        if result.as_ref().is_ok_and(|renewed| renewed == receipt) {
+            let read_header = |height| async move {
+                self.fetch_retained_header(height).await.map_err(RenewalError::Source)
+            };
+            result = check_receipt_in_log(receipt, read_header).await.and(result);
+        }
+        match result {
             Err(RenewalError::Source(error)) => Err(error),
             // The server may have withheld epoch proofs.
             Err(RenewalError::Invalid(error @ VerifyError::UnknownEpoch { .. })) => {

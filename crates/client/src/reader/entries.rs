@@ -120,7 +120,11 @@ impl Reader {
             Ok(receipt) => Ok(Some(
                 (0..receipt.entries.len()).map(|index| Receipt::new(receipt.clone(), index)).collect(),
             )),
-            Err(ReadError::Unconfirmed) if self.is_exhaustive(&self.get_committee(), &pruned_nodes) => {
+            Err(ReadError::Unconfirmed)
+                if self.is_lacked_everywhere(&self.get_committee(), &pruned_nodes, |oldest| {
+                    oldest.first_position > position
+                }) =>
+            {
                 Ok(None)
             }
             Err(error) => Err(error),

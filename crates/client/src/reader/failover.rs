@@ -290,6 +290,7 @@ impl<'a> Attempt<'a> {
             }
             Err(NodeError::Query(QueryError::Pruned(message))) => {
                 self.pruned_stake += stake;
+                self.possible_holder_count -= 1;
                 // Other nodes may retain more, so this ends the read only once all of them have answered.
                 if self.reader.is_confirmed(self.committee, self.pruned_stake) {
                     self.pruned_message.get_or_insert(message.clone());
@@ -311,9 +312,7 @@ impl<'a> Attempt<'a> {
             tracing::warn!("{}", self.reader.make_node_error(node, error.clone()));
         }
         // A node that lacks old data is still good for other reads.
-        if matches!(error, NodeError::Query(QueryError::Unavailable(_))) {
-            self.possible_holder_count -= 1;
-        } else {
+        if !matches!(error, NodeError::Query(QueryError::Unavailable(_))) {
             self.reader.get_connection(node).demote_node();
         }
         if error.is_transient() {

@@ -50,6 +50,8 @@ struct Evidence {
     pruned_stake: u64,
     /// Whether any node, with or without stake, says so.
     is_reported_pruned: bool,
+    /// The nodes that could not search the id's part of the log, for a reason that may pass.
+    failed_nodes: Vec<NodeIndex>,
 }
 
 /// The replies to one query.
@@ -75,9 +77,8 @@ impl Reader {
             while !self.confirm_absences(&mut survey).await {
                 survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
             }
-            let is_exhaustive = self.is_exhaustive(&survey.committee, &survey.answered_nodes);
             for (id, index) in members {
-                results[*index] = self.evaluate_evidence(id, &survey, is_exhaustive);
+                results[*index] = self.evaluate_evidence(id, &survey);
             }
         }
         Ok(results)
@@ -170,25 +171,24 @@ impl Reader {
         Ok(())
     }
 
-    /// Returns whether the nodes that may still hold old blocks have answered: every observer, and a quorum. A
-    /// lookup that is not conclusive asks all nodes.
-    pub(super) fn is_exhaustive(&self, committee: &Committee, answered_nodes: &HashSet<NodeIndex>) -> bool {
-        let stake = answered_nodes.iter().map(|node| committee.get_stake(*node)).sum();
-        self.pinned_node.is_some()
-            || (committee.is_quorum(stake)
-                && committee.get_observers().all(|node| answered_nodes.contains(&node)))
-    }
-
-    fn evaluate_evidence(&self, id: &TransferId, survey: &Survey, is_exhaustive: bool) -> LookupResult {
+    fn evaluate_evidence(&self, id: &TransferId, survey: &Survey) -> LookupResult {
         let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
         let is_pruned = evidence.is_reported_pruned && self.is_confirmed(committee, evidence.pruned_stake);
+        let is_lacked_everywhere = || {
+            let mut lacking_nodes = survey.answered_nodes.clone();
+            lacking_nodes.retain(|node| !evidence.failed_nodes.contains(node));
+            let window_end_us = *self.get_genesis().get_id_window_us(id).end();
+            self.is_lacked_everywhere(committee, &lacking_nodes, |oldest| oldest.timestamp_us > window_end_us)
+        };
         match &evidence.receipt {
             Some(receipt) => LookupResult::Found(receipt.clone()),
             None if committee.is_blocking(evidence.absent_stake) => {
                 UnknownReason::for_absent_id(self.get_genesis(), id)
                     .map_or(LookupResult::Expired, LookupResult::Unknown)
             }
-            None if is_pruned && is_exhaustive => LookupResult::Unknown(UnknownReason::HistoryPruned),
+            None if is_pruned && is_lacked_everywhere() => {
+                LookupResult::Unknown(UnknownReason::HistoryPruned)
+            }
             None if evidence.is_reported_absent
                 && self.is_confirmed(committee, evidence.absent_stake + evidence.pending_stake) =>
             {
@@ -288,6 +288,8 @@ impl Reader {
             } else if pruned_ids.contains(id) {
                 evidence.pruned_stake += stake;
                 evidence.is_reported_pruned = true;
+            } else {
+                evidence.failed_nodes.push(node);
             }
         }
         Ok(())

@@ -69,6 +69,7 @@ impl NodeRuntime {
         );
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
         let resources = Resources {
+            state_loader: None,
             replica: replica.clone(),
             snapshots: store.snapshots.clone(),
             maintenance: store.maintenance.clone(),
