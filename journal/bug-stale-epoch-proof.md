@@ -6,7 +6,7 @@
 
 **Cause.** A valid proof was stored before it was compared with the final log.
 
-**Fix.** A node ignores a proof that contradicts its final header, unless verifiers with a third of the stake send it. Heights alone miss a boundary that the resumed log has not reached, so timestamps are compared too. The test of that variant showed that the gateway adopted the proof as well; it now applies the same comparison.
+**Fix.** A node ignores a proof that contradicts its final header, unless verifiers with a third of the stake send it. Heights alone miss a boundary that the resumed log has not reached, so timestamps are compared too. The test of that variant showed that the gateway adopted the proof as well; it now applies the same comparison. A stale verifier or sequencer also sent the boundary's certificate, which made the others amnesiac, so a node withholds that certificate until its handshake has confirmed the epoch.
 
 **Limit.** A gateway still adopts such a proof if it changes the verifiers, and then stops. It sees the same messages as when retired keys have forged its head, where ignoring the proof would give wrong answers.
 

@@ -47,7 +47,8 @@ def resume_log(cluster):
     cluster.run_command("cluster", "up")
 
 
-def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(cluster):
+@pytest.mark.parametrize("stale_node", [OBSERVER, "sequencer-1", "verifier-3"])
+def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(cluster, stale_node):
     while commit_transfer(cluster)["height"] < 600:
         pass
     proposal, approval = (cluster.working_directory / name for name in ["proposal.json", "approval.json"])
@@ -63,15 +64,15 @@ def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(
     resume_log(cluster)
     commit_transfer(cluster)
 
-    cluster.kill_nodes(OBSERVER, VERIFIERS[0])
-    shutil.rmtree(cluster.get_data_directory(OBSERVER))
+    cluster.kill_nodes(stale_node, VERIFIERS[0])
+    shutil.rmtree(cluster.get_data_directory(stale_node))
     proof_path.write_bytes(replaced_proofs)
-    for name in [OBSERVER, VERIFIERS[0]]:
+    for name in [stale_node, VERIFIERS[0]]:
         cluster.run_command("cluster", "start", name)
     wait_until(lambda: "ignoring a peer's epoch proof" in cluster.read_output("sequencer-0"), "the proof arrives")
     wait_until(lambda: (cluster.get_status(VERIFIERS[0]) or {}).get("voting"), "the restarted verifier votes")
     commit_transfer(cluster)
-    assert [cluster.fetch_status(name)["epoch"] for name in NODES if name != OBSERVER] == [0] * 6
+    assert [cluster.fetch_status(name)["epoch"] for name in NODES if name != stale_node] == [0] * 6
 
 
 def test_log_resumes_from_an_archive_that_is_ahead_of_the_backup(cluster):
