@@ -124,6 +124,6 @@ impl Client {
                 None => denials.ask_server(server, request.is_fresh).await.map(|()| None),
             }
         };
-        self.shared.readers.run_read(self.create_deadline(), read).await
+        self.run_checked_read(read).await
     }
 }

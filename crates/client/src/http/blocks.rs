@@ -60,7 +60,7 @@ impl Client {
         let read = |server, _| {
             Server::fetch_header(Arc::as_ref(server), min_height, self.is_fresh(), BlockSelector::Latest)
         };
-        self.shared.readers.run_read(self.create_deadline(), read).await
+        self.run_checked_read(read).await
     }
 
     /// Waits until the block at `height` is final. The genesis, at height 0, is no block.

@@ -4,7 +4,7 @@
 //! balancers. But a restore leaves a pause between block times. So a read checks the header before each pause again.
 
 use std::cmp::Reverse;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use attestlog_types::Header;
@@ -56,7 +56,7 @@ impl LogContinuity {
         state.latest = Some((*header, Instant::now()));
     }
 
-    pub fn check_log_unchanged(&self) -> Result<(), ClientError> {
+    fn check_log_unchanged(&self) -> Result<(), ClientError> {
         let Some(height) = self.lock_state().replaced_height else { return Ok(()) };
         let cause = ReadError::LogChanged(LogChange::Replaced { height });
         Err(ClientError::LogDiverged(format!(
@@ -64,7 +64,7 @@ impl LogContinuity {
         )))
     }
 
-    pub fn find_unchecked_header(&self) -> Option<Header> {
+    fn find_unchecked_header(&self) -> Option<Header> {
         self.lock_state().unchecked.first().map(|(header, _)| *header)
     }
 }
@@ -86,7 +86,7 @@ impl Server {
     }
 
     /// Compares the unchecked headers with this server's log.
-    pub(super) async fn check_earlier_headers(&self) -> Result<(), ServerError> {
+    async fn check_earlier_headers(&self) -> Result<(), ServerError> {
         let continuity = &self.trust.continuity;
         while let Some(known) = continuity.find_unchecked_header() {
             if let Some(header) = self.fetch_retained_header(known.height).await?.filter(|it| *it != known) {
@@ -103,6 +103,28 @@ impl Server {
 }
 
 impl Client {
+    /// Runs a read of the current state, which must reflect every verified header. A follower compares its cursor instead.
+    pub(super) async fn run_checked_read<'a, T, F: Future<Output = Result<T, ServerError>>>(
+        &'a self,
+        read: impl Fn(&'a Arc<Server>, Duration) -> F,
+    ) -> Result<T, ClientError> {
+        let continuity = &self.shared.trust.continuity;
+        continuity.check_log_unchanged()?;
+        let read_and_check = |server: &'a Arc<Server>, duration| {
+            let reply = read(server, duration);
+            async move {
+                let value = reply.await?;
+                // Boxed, since it is rare and would enlarge the future of every read.
+                if continuity.find_unchecked_header().is_some() {
+                    Box::pin(server.check_earlier_headers()).await?;
+                }
+                Ok(value)
+            }
+        };
+        let result = self.shared.readers.run_read(self.create_deadline(), read_and_check).await;
+        continuity.check_log_unchanged().and(result)
+    }
+
     /// An absence names no block, so it cannot show that a restore has dropped the id's outcome.
     pub(super) async fn check_expired_outcomes(
         &self,

@@ -86,21 +86,10 @@ impl ServerPool {
             let retry_time = Instant::now() + RETRY_DELAY;
             for attempt in self.iter_attempts(deadline, READ_TIMEOUT, 0) {
                 let server = attempt.server;
-                let continuity = &server.trust.continuity;
-                continuity.check_log_unchanged()?;
-                let reply = read(server, attempt.deadline - Instant::now());
-                let request = async {
-                    let value = reply.await?;
-                    // Boxed, since it is rare and would enlarge the future of every read.
-                    if continuity.find_unchecked_header().is_some() {
-                        Box::pin(server.check_earlier_headers()).await?;
-                    }
-                    Ok(value)
-                };
-                let error = match attempt.run_request(request).await {
+                let error = match attempt.run_request(read(server, attempt.deadline - Instant::now())).await {
                     Ok(value) => {
                         server.record_success();
-                        return continuity.check_log_unchanged().map(|()| value);
+                        return Ok(value);
                     }
                     Err(error) => error,
                 };
