@@ -14,3 +14,4 @@ of each outage.
 
 **Tests.** `tests/cases/leads/read_outage_deletes_every_snapshot.py`,
 `crates/storage/tests/storage/retention/last_copies.rs`.
+Also `tests/test_last_copies.py`.

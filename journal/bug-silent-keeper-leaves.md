@@ -13,3 +13,4 @@ like the last holder.
 no ledger rule can show what a disk holds, and a member may delete a copy after any proof.
 
 **Tests.** `tests/cases/operator/silent_verifier_leaves_with_history.py`.
+Also `tests/test_last_copies.py`.

@@ -31,6 +31,8 @@ def find_faults():
             shutil.rmtree(cluster.get_data_directory(name))
             if not IS_CONTROL:
                 shutil.move(cluster.root / f"{name}-copy", cluster.get_data_directory(name))
+                # The watermark would expose the copy. A rollback of the whole machine includes it.
+                (cluster.directory / "nodes" / name / "journal.watermark").unlink()
             if name in cluster.verifiers:
                 # Afterwards no recent or queued certificate has this verifier's signature.
                 time.sleep(5)

@@ -22,8 +22,8 @@ def find_faults():
             cluster.stop_process(name, signal.SIGTERM)
             cluster.start_all()
         for name in cluster.verifiers:
-            if not poll_until(lambda: all(map(cluster.is_ready_and_safe, cluster.nodes)), 20):
-                return []
+            if not poll_until(lambda: all(map(cluster.is_ready_and_safe, cluster.nodes)), TIMEOUT_SECONDS):
+                return [f"the nodes are not history_safe before the wipe of {name}"]
             cluster.wipe_node(name)
             if not poll_until(lambda: cluster.is_ready(name), TIMEOUT_SECONDS):
                 print("problem:", cluster.get_status(name).get("problem"))
