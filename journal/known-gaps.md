@@ -2,6 +2,114 @@
 
 Every known fault and unmet target. [docs/performance.md](../docs/performance.md) has the methods. Lists of values are separate runs.
 
+## Open bugs
+
+`AREA/NAME` is a script in `tests/cases`. Those of `stress`, `replay_collapse_on_slow_link` and `binary_query_starves_other_tokens` need idle cores, and CI skips them.
+Each test is marked as expected to fail.
+
+### Lost or replaced data
+
+| Trigger and effect | Test |
+| --- | --- |
+| A backup or export from a disk that holds a replaced log succeeds, with the wrong entries. | `leads/backup_of_replaced_history`, `connectors/export_of_replaced_history` |
+| `audit --min-height` passes after a restore has replaced audited blocks. | `leads/audit_min_height_misses_rewritten_log` |
+| With a slow clock and no token, the backup of a lagging node lacks final entries. | `operator/k9_backup_with_slow_clock` |
+| A signed block is replaced if its sequencer and all its signers die. No client had a receipt. | `core/k50_signed_block_replaced` |
+| A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
+
+### Wrong answers and leaks
+
+| Trigger and effect | Test |
+| --- | --- |
+| One faulty node can make a gateway relay an old balance to a package's default read. | `clients/gateway_relays_stale_balance_of_one_node` |
+| One lying server can answer a package's default read with an old balance. | `clients/k18_stale_default_read` |
+| A node that a command reaches with `--url` can spend with that command's token. | `guards/k26_node_reuses_bearer_token` |
+| In a pruned period, one faulty observer can add entries to an account's history, or hide them while the honest one is slow. | `leads/k11_observer_invents_history_entry`, `leads/k12_paused_observer_hides_history` |
+| An export believes a server that omits an account's currency. | `connectors/export_believes_omitted_currency` |
+| Exports from an archive and from its node both omit the first retained block. | `leads/export_omits_first_retained_block` |
+| `verify receipt` accepts a reply with a repeated result. | `leads/verify_accepts_repeated_results` |
+| If a gateway withholds epoch proofs, `renew_receipt` returns the receipt unrenewed. | `clients/k31_receipt_returned_unrenewed` |
+| A gateway's empty log page can state a height that already has the entry. | `record/empty_log_page_states_later_height` |
+| After `close()`, a Python client's read can fall below its own receipt. | `clients/python_close_loses_verified_height` |
+| A gateway with a wrong clock can report it as the cluster's time, which stops its clients' payments. | `clients/gateway_reports_own_clock_as_cluster_time` |
+| A verifier whose disk hangs reports `ready` and `voting`. | `core/hung_disk_verifier_reports_voting`, `storage/stalled_journal_reports_voting`, `stress/verifier_ready_while_disk_hangs` |
+| A gateway can stay ready while none of its payments commits. | `stress/gateway_ready_while_nothing_pays` |
+| Long polls of a revoked token are still answered. | `guards/revoked_token_long_polls` |
+| A relayed envelope can open an account in any currency. | `guards/k33_unchecked_currency` |
+| `compare` passes although a member of a later epoch is silent. | `connectors/compare_omits_new_members` |
+| Some numbers that could be dates are accepted as the height of a cut-off. | `connectors/cutoff_accepts_date_as_height` |
+| An export's `FILE.json` can describe another version of the file. | `connectors/export_summary_of_other_version` |
+
+### Hangs and delays
+
+| Trigger and effect | Test |
+| --- | --- |
+| With a block interval of 200 ms, three lying sequencers delay a payment by over 5 s. | `crates/simulator/tests/simulator/attacks.rs` |
+| One token's large requests starve another token's payments at the same gateway. | `stress/small_token_starves_behind_bulk_token` |
+| On slow links, repeated reports or block replies stop the log after an overload. | `stress/reports_saturate_sequencer_links`, `stress/k45_repeated_block_replies_stop_slow_network` |
+| The rate collapses when the disks slow down after the start. | `stress/window_collapses_after_disks_slow_down` |
+| In a long overload, every id of one submitter can expire. | `stress/k46_every_id_of_a_submitter_expires` |
+| Valid ids that are ahead of the time can delay payments beyond 5 s. | `stress/ids_ahead_of_time_hide_starvation` |
+| Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
+| After half of the stake reboots with split clocks, blocks wait for the difference. | `stress/k43_split_anchors_delay_blocks` |
+| After a power loss with slow clocks and a lagging verifier, current ids stay `pending` although the clocks are corrected. | `record/lagging_verifier_anchors_cold_start` |
+| A verifier on a slow link does not catch up. | `core/replay_collapse_on_slow_link` |
+| After a long partition, a state sync ignores honest peers for a long time. | `storage/k39_state_sync_waits_after_outage` |
+| After `recover` of only as many verifiers as a quorum needs, the log resumes slowly. | `core/recover_skips_views_slowly` |
+| Each failed start leaks a journal file of 16 MiB. | `storage/failed_starts_fill_the_disk` |
+| A node whose log filled its disk cannot start to prune. | `storage/full_disk_prevents_start_with_retention` |
+| A retry of old ids waits for each silent verifier, and can stay `pending`. | `record/silent_verifier_stalls_old_retries`, `stress/retry_waits_for_each_paused_verifier` |
+| One token's retries of pruned ids leave another token's payment `pending`. | `record/pruned_retries_delay_other_payments` |
+| Without a quorum, a retry of old ids outlasts its 10 s. | `record/old_retry_without_quorum_hangs` |
+| Without a quorum, `POST /v1/envelopes` outlasts its 10 s. | `clients/signer_lookups_queue_without_timeout` |
+| After a verifier's key changes, a package's lookup of many earlier payments stays `PENDING`. | `clients/lookup_after_rekey_stays_pending` |
+| One call that has a future id, or is refused, delays or fails its client's other calls. | `clients/shared_envelope_future_id_blocks_payments`, `clients/shared_request_503_blocks_payments`, `clients/refused_call_promotes_dead_gateway` |
+| After a 403, the next request can lose its connection. | `clients/k40_connection_lost_after_403` |
+| In the child of a `fork`, a Python call can hang or never be sent. | `clients/fork_during_first_call_hangs_child`, `clients/keyed_calls_never_sent_after_fork` |
+| Java's `close()` returns before its futures are complete. | `clients/java_close_returns_before_futures` |
+| On 2 processors, one blocked Java continuation stalls other calls. | `clients/java_continuation_stalls_other_calls` |
+| One slow server, or a link of 1 Mbit/s, stalls a package's follower. | `clients/slow_server_stalls_follower`, `clients/follower_never_advances_on_slow_link` |
+| During an outage, one node's refusal or previous key makes the feed exit. | `connectors/follower_exits_on_one_refusal` |
+| One faulty observer can make a pruned history take a page for each position. | `leads/k37_observer_makes_history_endless` |
+| One token's status reads, block reads or statements delay or fail other tokens' reads. | `guards/monitor_token_blocks_balance_reads`, `guards/binary_query_starves_other_tokens`, `guards/statement_slots_not_shared` |
+| Callers without a token can make `/metrics` and `/v1/genesis` answer 503. | `guards/anonymous_replies_exhaust_quota` |
+| A sink with a backlog makes no progress on a slow database. | `reports/sink_repeats_oversized_transaction` |
+| The sink never tries a host name's second address. | `reports/sink_never_tries_second_address` |
+
+### Documented uses that are refused
+
+| Trigger and effect | Test |
+| --- | --- |
+| Paging a history out of a pruned period gets 503. | `storage/history_paging_fails_at_pruned_boundary` |
+| A package's follower cannot resume once its cursor's block is pruned. | `connectors/follower_stalls_when_cursor_block_is_pruned` |
+| `export transfers --archive` fails on an archive that starts after the genesis. | `connectors/export_fails_on_later_archive` |
+| A past export can need a third of the stake instead of one node. | `connectors/export_needs_third_of_stake` |
+| Some exported balances are refused as `--accounts-file`. | `connectors/exported_balances_refused` |
+| A remote `export statement` fails if a genesis account has a limit. | `connectors/statement_needs_genesis_accounts` |
+| A finished import is refused when it runs again after pruning. | `connectors/k48_finished_import_after_pruning` |
+| After a verifier's key changes, a retry's reply with `receipts=true` verifies as `unconfirmed`. | `clients/retry_reply_does_not_verify` |
+| After its key is rotated, a gateway that starts without a quorum exits. | `record/gateway_with_rotated_key_exits_at_start` |
+| `--url --ca-file` refuses a plain self-signed certificate. | `guards/url_refuses_self_signed_ca_file` |
+
+### Without a test
+
+The later sections have more, on the 5 s bound, time, the intake and stored proofs.
+
+- After a restore, a lying node, or one of 0.2.0, that holds the replaced log's higher certificate can stop the cluster and leave that lock on its verifiers.
+  Until a returning node reaches a peer, its holdings count.
+- A restore that loses a change of the verifiers gives readers "unreachable", and not `log_changed`. `attestlog renew` does not ask the log about a receipt with current keys.
+- A `pending` id of a pruned period does not name the awaited node.
+- An id that expires between a client's decision and its block leaves its current neighbors `linked_failed`. The request's own answer is right.
+- A sink with `--from now` that restarts after a failover has lost its table starts at the new present. One block that takes the database over 15 s is never split.
+- `restore --allow-gaps` of a pruned backup with a damaged last segment succeeds, but the cluster cannot load its state. Seen twice.
+- A lying sequencer can date a late retry 65 s early, although a cut-off is documented as exact to 5 s.
+- A verifier without an anchor reports its wall clock as the cluster's time. Errors about a client's CA file can quote a line of it. Read from the code.
+- The status page keeps a balance on screen after a sign-out while the server is paused. It briefly shows a stopped log after a gateway's pause, and `history_at_risk` after all sequencers restart.
+- `import accounts` never opens rows that were rejected once. An Excel workbook gets an error that does not name its format.
+- A redeployed Java application leaks threads and copies of the library. A relocated Java package fails with `UnsatisfiedLinkError`.
+- With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
+- Several checks were relaxed after failing runs before 0.2.0 and are not restored, and several pages contradict each other on time bounds, id windows and tokens.
+
 ## Unmet targets
 
 | Target | Measured | Cause |
@@ -38,14 +146,12 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 
 ## Consensus and time
 
-- A block whose honest signers hold under a third of the stake is replaced if none of them reports to the next sequencer (1 of 60 runs that killed every node). No client was told about it.
 - Two promises are weaker than in 4fc387a, by design: a block's time has no bound of 4 s behind, and clock steps cover only new ids of the true time.
 - Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
 - If half of the stake reboots while the remaining anchors differ by over `max_clock_skew`, and every sequencer has the later one, blocks wait for that difference. Read from the code.
 - A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars are a quorum, as in a cold start,
   a second step of a quorum's wall clocks can exceed the limit.
-- `attestlog recover` can adopt a lock more than 64 heights above every surviving certificate, and the log would then not resume. Read from the code.
 - Each stalling source of a state sync costs 500 ms. Their order is secret, so the bound is statistical: at most 3.9 s in 45 cases with a small state. Liars can waste the attempt that uses the highest head.
 - Any reply with data postpones a sync's retransmission by 1 s. If the requests to all honest sources were lost, a liar can delay it for 10 s. Read from the code.
 - A state sync cannot be abandoned for a replay. Its speed on real machines was not measured again with the new order of sources.
@@ -78,7 +184,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Old command binaries pay nothing, but say that no sequencer was accepting envelopes, instead of naming their version.
 - The key filter and the remembered ids have no checksum, and execution does not check those of the indexes. Damaged memory can make one node miss an id or panic. Read from the code.
 - `audit --node` cannot tell a removed segment from an unfinished backfill. It fails and names the height.
-- Without a token or a quorum, `backup` relies on the machine's clock. A sink table that fell behind retention cannot continue.
+- A sink table that fell behind retention cannot continue.
 - A finished import whose blocks are pruned everywhere is refused when it runs again, and does not print its results.
 
 ## Stored proofs
@@ -101,6 +207,6 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 - A test of the web page's reload passes on 4fc387a too, so it shows nothing about that fault.
 
-## Not started
+## Not built
 
 Keys for a peak day, reads of holds and statements in the Python and Java packages, the archive for seven years, and the explorer.

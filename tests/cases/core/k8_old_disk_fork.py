@@ -10,8 +10,6 @@ import shutil
 from case_support import IS_CONTROL, poll_until, run_case
 from core_support import create_cluster, create_transfer
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

@@ -12,7 +12,6 @@ import time
 from case_support import BINARY, IS_CONTROL, run_case, wait_until
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-0"
 
 
