@@ -42,15 +42,19 @@ pub enum SyncRequest {
     BlockHash {
         height: u64,
     },
+    /// The last height in the peer's archive, even if its log ends below that. Earlier releases drop this request.
+    ArchiveHeight,
 }
 
 impl SyncRequest {
     pub fn get_priority(&self) -> Priority {
         match self {
             // A state can be pinned for only about a second after it is final.
-            Self::Head | Self::Manifest { .. } | Self::Holdings { .. } | Self::BlockHash { .. } => {
-                Priority::Urgent
-            }
+            Self::Head
+            | Self::Manifest { .. }
+            | Self::Holdings { .. }
+            | Self::BlockHash { .. }
+            | Self::ArchiveHeight => Priority::Urgent,
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
             Self::Chunk { .. } | Self::Blocks { .. } | Self::Anchor { .. } => Priority::Normal,
         }
@@ -75,6 +79,7 @@ pub enum SyncReply {
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
     BlockHash(Hash),
+    ArchiveHeight(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -43,6 +43,10 @@ fn answer_from_log(replica: &Replica, peer: NodeIndex, request: &SyncRequest, no
             let header = header.filter(|_| height <= replica.chain.get_head().height);
             return header.map_or(SyncReply::Unavailable, |it| SyncReply::BlockHash(it.compute_hash()));
         }
+        SyncRequest::ArchiveHeight => {
+            let height = replica.chain.get_reader().read_archive_height();
+            return height.map_or(SyncReply::Unavailable, SyncReply::ArchiveHeight);
+        }
         SyncRequest::Holdings { nonce } => {
             let holdings = replica.chain.get_reader().read_holdings();
             let membership = replica.get_membership();

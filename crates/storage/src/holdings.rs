@@ -125,6 +125,15 @@ impl LogReader {
         Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
     }
 
+    /// Returns the last height in the archive, or 0. After a restore, that block may be above the final one.
+    pub fn read_archive_height(&self) -> crate::Result<u64> {
+        let Some(archive) = self.log.state.read().policy.archive.clone() else { return Ok(0) };
+        Ok(crate::catalog::list_segments(&archive.directory)?
+            .current
+            .last()
+            .map_or(0, |range| range.last_height))
+    }
+
     /// Returns the archived blocks from `last_height` down, with their kept certificates, up to the first that is
     /// absent or unreadable.
     pub fn iter_archived_blocks(
