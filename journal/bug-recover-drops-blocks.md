@@ -8,6 +8,8 @@
 
 **Fix.** It reads the epoch proofs of all local disks first. A node with an unverifiable certificate counts as unconsulted, and each unconsulted node must be named in `--without`. Archives and nodes that are no members supply no blocks to the cluster, so it refuses while one of them is ahead, and says how to restore it. It also fetches each running node's last final block, and refuses if a node withholds it or if two heads cannot be of one log: a disk from before an earlier restore had outranked the current log.
 
-**Cost.** A stopped node with a deleted data directory must be started or named too, because that looks like an unmounted disk.
+The test of this fix found three more ways, each now a case: a running node's archive on another machine (`recover_ignores_archive_of_running_node`; the new peer request `ArchiveHeight` reports it), an archive without its manifest (`missing_manifest_hides_archive`), and an unused local directory that stood in for a remote node (`recover_counts_unused_directory_as_consulted`).
+
+**Cost.** The running nodes must have this release's binary. A stopped node with a deleted data directory must be started or named too, because that looks like an unmounted disk.
 
 **Tests.** `tests/cases/operator/recover_ignores_later_epoch_on_disk.py`, `tests/cases/operator/recover_omits_joining_node.py`, `tests/cases/operator/k7_recover_replaces_unreachable_block.py`, `crates/cli/tests/recover.rs`, `tests/test_restore_epochs.py`.

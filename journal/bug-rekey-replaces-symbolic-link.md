@@ -8,6 +8,6 @@
 
 **Fix.** The new key is written to the link's target, and the retired key stays beside that target.
 
-**Cost.** If the volume is read-only, the node logs a warning and keeps using `next.key` until the operator installs it.
+**Limit.** If the volume is read-only, the link is still replaced, with a warning. Failing there, as a first version did, blocked every later change.
 
 **Tests.** `tests/cases/operator/rekey_replaces_symbolic_link.py`.

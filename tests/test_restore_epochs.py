@@ -55,6 +55,9 @@ def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(
     cluster.run_command("epoch", "propose", "--limit=max_holds=9000000", "--output", proposal)
     cluster.run_command("epoch", "approve", proposal, "--output", approval)
     cluster.run_command("epoch", "submit", proposal, approval)
+    epoch_directory = cluster.get_data_directory(stale_node) / "epochs"
+    wait_until(lambda: list(epoch_directory.glob("*.proof")), "the proof is stored")
+    stored_proofs = shutil.copytree(epoch_directory, cluster.working_directory / "epochs")
     restore_cluster(cluster)
     proof_path = cluster.directory / "epochs.bin"
     error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk", f"--last-view={10**10 + 60}")
@@ -67,6 +70,8 @@ def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(
     cluster.kill_nodes(stale_node, VERIFIERS[0])
     shutil.rmtree(cluster.get_data_directory(stale_node))
     proof_path.write_bytes(replaced_proofs)
+    assert "no running node has that boundary" in cluster.run_failing_command("node", "--name", stale_node)
+    shutil.copytree(stored_proofs, epoch_directory, dirs_exist_ok=True)
     for name in [stale_node, VERIFIERS[0]]:
         cluster.run_command("cluster", "start", name)
     wait_until(lambda: "ignoring a peer's epoch proof" in cluster.read_output("sequencer-0"), "the proof arrives")

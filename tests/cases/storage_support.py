@@ -1,6 +1,7 @@
 """Starts attestlog processes on loopback in a temporary directory, for the storage cases."""
 
 import contextlib
+import ctypes
 import json
 import os
 import shutil
@@ -43,6 +44,13 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offs
     return inject_fault("write", descriptor) ? -1 : syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }
 """
+
+
+def enter_mount_namespace():
+    clone_newns = 0x20000
+    if ctypes.CDLL(None, use_errno=True).unshare(clone_newns):
+        raise OSError(ctypes.get_errno(), "cannot create a mount namespace")
+    run_program(["mount", "--make-rprivate", "/"])
 
 
 def flip_bit(path, offset):

@@ -14,7 +14,7 @@ use common::Workspace;
 
 const RECOVER: &str = "recover verifier-0 --dir cluster --last-view 5 --accept-risk";
 
-/// Returns a cluster in which only `verifier-1` holds blocks, up to `height`, with a certificate of `phase`.
+/// Returns a cluster in which only `verifier-1` holds the blocks up to `height`, with a certificate of `phase`.
 fn create_cluster(height: u64, phase: Phase) -> Workspace {
     let workspace = Workspace::new();
     // Only `recover` listens, on the first port.
@@ -27,6 +27,7 @@ fn create_cluster(height: u64, phase: Phase) -> Workspace {
         "init --dir cluster --hosts hosts.csv --accounts 10 --base-port {base_port}"
     ));
     write_log(&workspace, "verifier-1", height, phase, 1);
+    write_log(&workspace, "sequencer-0", 1, Phase::Attest, 1);
     workspace
 }
 
@@ -65,7 +66,7 @@ fn lock_that_no_node_would_execute_is_refused() {
     );
     let workspace = create_cluster(depth + 1, Phase::Attest);
     workspace.expect_error(RECOVER, "(held by verifier-1) is too far above");
-    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 0 "));
+    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 1 "));
 }
 
 #[test]
@@ -101,4 +102,16 @@ fn replaced_log_that_is_longer_does_not_replace_the_current_one() {
     write_log(&workspace, "sequencer-0", 2, Phase::Commit, 100);
     workspace.expect_error(RECOVER, "stop verifier-1 and add it to --without");
     assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 2 "));
+}
+
+#[test]
+fn unused_data_directory_or_one_without_its_key_is_not_consulted() {
+    let workspace = create_cluster(3, Phase::Commit);
+    std::fs::remove_file(workspace.get_path("cluster/nodes/verifier-1/node.key")).unwrap();
+    let (path, directory) =
+        (workspace.get_path("cluster/data/sequencer-0"), workspace.open_directory("cluster"));
+    std::fs::remove_dir_all(&path).unwrap();
+    attestlog_storage::initialize_store(Arc::new(RealFileSystem), &path, &directory.load_genesis().unwrap())
+        .unwrap();
+    workspace.expect_error(RECOVER, "add --without sequencer-0,verifier-1");
 }

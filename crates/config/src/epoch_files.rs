@@ -47,11 +47,13 @@ fn load_valid_epochs(genesis_path: &Path) -> Result<(EpochChain, Option<anyhow::
     Ok((chain, result.with_context(describe_error).err()))
 }
 
-/// A service that cannot write to the cluster `directory` keeps its proofs in its own subdirectory.
+/// A service that cannot write to the cluster `directory` keeps its proofs in its own subdirectory. That
+/// file wins a tie, because the service can repair it.
 fn find_longest_proof_file(directory: &Path) -> PathBuf {
     let node_directories =
         fs::read_dir(directory.join("nodes")).into_iter().flatten().flatten().map(|entry| entry.path());
-    let directories = node_directories.chain([directory.join(GATEWAY_NAME), directory.to_owned()]);
+    let directories =
+        [directory.to_owned(), directory.join(GATEWAY_NAME)].into_iter().chain(node_directories);
     let paths = directories.map(|directory| directory.join(PROOFS_FILE_NAME));
     paths.max_by_key(|path| read_proof_count(path).unwrap_or(0)).expect("the list is not empty")
 }
@@ -93,11 +95,15 @@ impl ClusterDirectory {
     }
 
     /// Replaces the `epochs.bin` that [`Self::load_epoch_chain`] reads with the proofs of `chain`, if it is invalid.
-    pub fn repair_epoch_files(&self, chain: &EpochChain) -> Result<()> {
+    /// A file in `service_directory` supersedes one that is not writable.
+    pub fn repair_epoch_files(&self, service_directory: &Path, chain: &EpochChain) -> Result<()> {
         let _lock = self.lock_epoch_files()?;
         while let (_, Some(damage)) = self.load_valid_epochs()? {
             tracing::error!("replacing a file: {damage:#}");
-            write_proof_file(&find_longest_proof_file(self.get_path()), chain).context(damage)?;
+            if write_proof_file(&find_longest_proof_file(self.get_path()), chain).is_err() {
+                write_proof_file(&service_directory.join(PROOFS_FILE_NAME), chain).context(damage)?;
+                return self.load_epoch_chain().map(drop);
+            }
         }
         Ok(())
     }
@@ -213,15 +219,11 @@ impl ClusterDirectory {
         self.get_node_directory(name).join("next.key")
     }
 
-    /// Lies beside the target of `node.key`, which may be a symbolic link into a volume for secrets.
-    fn get_retired_key_path(&self, name: &str, public_key: &PublicKey) -> Result<PathBuf> {
-        let path = files::follow_symlinks(&self.get_node_key_path(name))?;
-        Ok(path.with_file_name(format!("retired-{public_key}.key")))
-    }
-
     /// Returns `next.key`, `node.key` or a retired key of the node `name`, whichever has `public_key`.
     pub fn find_node_key(&self, name: &str, public_key: &PublicKey) -> Result<Option<SigningKey>> {
-        let retired_path = self.get_retired_key_path(name, public_key)?;
+        // `node.key` may be a symbolic link into a volume for secrets.
+        let retired_path =
+            get_retired_key_path(&files::follow_symlinks(&self.get_node_key_path(name))?, public_key);
         // In this order, a concurrent `promote_next_key` cannot hide the key.
         for path in [self.get_next_node_key_path(name), self.get_node_key_path(name), retired_path] {
             match files::read_key(&path) {
@@ -244,27 +246,40 @@ impl ClusterDirectory {
         else {
             return Ok(());
         };
-        if let Some(retired_key) =
-            files::read_key(&path).ok().filter(|it| it.get_public_key() != member.public_key)
-        {
-            let retired_path = self.get_retired_key_path(&member.name, &retired_key.get_public_key())?;
-            // A hard link keeps the owner and the access rights, but not every user may create one.
-            if !retired_path.exists() && fs::hard_link(files::follow_symlinks(&path)?, &retired_path).is_err()
-            {
-                files::write_seed(&retired_path, &retired_key.get_seed())?;
-            }
-            files::sync_parent(&retired_path)?;
-        }
-        let result = if path.is_symlink() {
+        let write_link_target = || -> Result<()> {
+            keep_retired_key(&files::follow_symlinks(&path)?, &member.public_key)?;
             let mut file = AtomicFile::create_private(&path)?;
             file.append(format!("{}\n", hex::encode(key.get_seed())).as_bytes())?;
-            file.commit()?;
+            file.commit()
+        };
+        let log_error = |error: &anyhow::Error| {
+            tracing::warn!("replacing the symbolic link {} with the new key: {error:#}", path.display())
+        };
+        let result = if path.is_symlink() && write_link_target().inspect_err(log_error).is_ok() {
             fs::remove_file(&next_path)
         } else {
+            keep_retired_key(&path, &member.public_key)?;
             fs::rename(&next_path, &path)
         };
         result
             .and_then(|()| files::sync_parent(&path))
             .with_context(|| format!("cannot replace {}", path.display()))
     }
+}
+
+fn get_retired_key_path(key_path: &Path, public_key: &PublicKey) -> PathBuf {
+    key_path.with_file_name(format!("retired-{public_key}.key"))
+}
+
+/// Stores a copy of the key at `path` beside it, unless that is `current_key`.
+fn keep_retired_key(path: &Path, current_key: &PublicKey) -> Result<()> {
+    let Some(key) = files::read_key(path).ok().filter(|key| key.get_public_key() != *current_key) else {
+        return Ok(());
+    };
+    let retired_path = get_retired_key_path(path, &key.get_public_key());
+    // A hard link keeps the owner and the access rights, but not every user may create one.
+    if !retired_path.exists() && fs::hard_link(files::follow_symlinks(path)?, &retired_path).is_err() {
+        files::write_seed(&retired_path, &key.get_seed())?;
+    }
+    Ok(files::sync_parent(&retired_path)?)
 }

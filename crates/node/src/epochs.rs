@@ -12,7 +12,7 @@ use anyhow::{Result, anyhow};
 use attestlog_config::ClusterDirectory;
 use attestlog_network::{EpochStore, PeerNetwork, fetch_epoch_proofs};
 use attestlog_types::epoch::{EpochChain, EpochProof};
-use attestlog_types::{Membership, SigningKey};
+use attestlog_types::{Hash, Membership, SigningKey};
 use rand::seq::IteratorRandom;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
@@ -37,19 +37,29 @@ fn list_known_addresses(
     listed.chain(members).filter(|(name, _)| !excluded_names.contains(name)).map(|(_, it)| it.peer).collect()
 }
 
+type ProofList = Vec<Arc<EpochProof>>;
+
+/// Returns the unverified proofs of the node at `address` from `from_epoch` on, or `None` without a reply.
+async fn fetch_peer_proofs(
+    address: String,
+    cluster_id: Hash,
+    key: SigningKey,
+    from_epoch: u64,
+) -> Option<ProofList> {
+    let reply = timeout(FETCH_TIMEOUT, fetch_epoch_proofs(&address, cluster_id, &key, from_epoch)).await;
+    borsh::from_slice(&reply.ok()?.ok()?).ok()
+}
+
 /// Returns the replies that hold a proof. They are not verified.
 async fn fetch_proofs(
     addresses: impl IntoIterator<Item = String>,
     epochs: &EpochChain,
     key: &SigningKey,
-) -> Vec<Vec<Arc<EpochProof>>> {
+) -> Vec<ProofList> {
     let (cluster_id, from_epoch) = (epochs.get_genesis().get_cluster_id(), epochs.get_latest().epoch);
-    let fetch = |(address, key): (String, SigningKey)| async move {
-        let reply = timeout(FETCH_TIMEOUT, fetch_epoch_proofs(&address, cluster_id, &key, from_epoch)).await;
-        borsh::from_slice::<Vec<_>>(&reply.ok()?.ok()?).ok().filter(|proofs| !proofs.is_empty())
-    };
-    let fetches: JoinSet<_> = addresses.into_iter().map(|address| fetch((address, key.clone()))).collect();
-    fetches.join_all().await.into_iter().flatten().collect()
+    let fetch = |address| fetch_peer_proofs(address, cluster_id, key.clone(), from_epoch);
+    let fetches: JoinSet<_> = addresses.into_iter().map(fetch).collect();
+    fetches.join_all().await.into_iter().flatten().filter(|proofs| !proofs.is_empty()).collect()
 }
 
 pub fn start_epoch_threads(

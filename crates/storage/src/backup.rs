@@ -80,9 +80,13 @@ pub fn copy_log(
     completeness: Completeness,
 ) -> Result<BackupSummary> {
     let genesis = known_epochs.get_genesis();
+    let directory = Directory::new(file_system.clone(), source_directory);
     let open_source = || match open_archive_on(file_system.clone(), source_directory, genesis.clone()) {
-        Err(error) if completeness.skips_error(&error) => {
-            open_damaged_log(Directory::new(file_system.clone(), source_directory), genesis)
+        Err(error) if completeness.skips_error(&error) => open_damaged_log(directory.clone(), genesis),
+        Err(StorageError::NoLog { .. })
+            if completeness == Completeness::AllowGaps && !is_incomplete_copy(&directory)? =>
+        {
+            open_damaged_log(directory.clone(), genesis)
         }
         result => result,
     };
@@ -115,10 +119,14 @@ pub fn copy_log(
     }
 }
 
-/// Opens what a node would recover from a log whose manifest or journal is damaged.
+/// Opens a log whose manifest is damaged or missing.
 fn open_damaged_log(directory: Directory, genesis: &Arc<Genesis>) -> Result<LogReader> {
     let (manifest, _) = read_or_rebuild_manifest(&directory, genesis)?;
     let replay = replay_journal(&directory.join(JOURNAL_DIRECTORY), genesis, &manifest, ScanMode::Shared)?;
+    // The log would end at the damage, and no gap would show that.
+    if let Some(damage) = replay.new_damage {
+        return Err(damage.into());
+    }
     let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
     let state = LogState::new(replay.chain, &segments, &manifest);
     Ok(LogReader { log: Arc::new(Log::new(genesis.clone(), directory, None, state, CACHE_BYTES)) })

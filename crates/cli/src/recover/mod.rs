@@ -55,6 +55,8 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
         directory.find_member(&epochs, name).is_ok_and(|it| it.role == Role::Verifier),
         "the cluster has no verifier named {name:?}; other roles need no recovery"
     );
+    // A verifier of another machine must not get a data directory here.
+    directory.load_node_key(name)?;
     // The first opening after a restore decides by the node's retention which blocks to backfill.
     let (path, config) =
         (directory.get_data_directory(name)?, create_storage_config(&directory.load_node_config(name)?));

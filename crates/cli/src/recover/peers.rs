@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_config::{ClusterDirectory, NodeAddresses};
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
@@ -75,19 +76,52 @@ impl PeerClient {
         max_reply_count: usize,
         parse_reply: impl Fn(Message) -> Option<T>,
     ) -> BTreeMap<NodeIndex, T> {
+        let parse_frame =
+            |frame| if let PeerFrame::Consensus(message) = frame { parse_reply(message) } else { None };
+        self.collect_frames(
+            nodes,
+            &PeerFrame::Consensus(request.clone()),
+            timeout,
+            max_reply_count,
+            parse_frame,
+        )
+    }
+
+    /// Returns the last height in the archive of each of `nodes` that replies, or `None` if it cannot read that.
+    pub fn collect_archive_heights(
+        &self,
+        nodes: &BTreeSet<NodeIndex>,
+        timeout: Duration,
+    ) -> BTreeMap<NodeIndex, Option<u64>> {
+        let parse_frame = |frame| match frame {
+            PeerFrame::Sync(SyncMessage::Reply(_, SyncReply::ArchiveHeight(height))) => Some(Some(height)),
+            PeerFrame::Sync(SyncMessage::Reply(SyncRequest::ArchiveHeight, _)) => Some(None),
+            _ => None,
+        };
+        let request = PeerFrame::Sync(SyncMessage::Request(SyncRequest::ArchiveHeight));
+        self.collect_frames(nodes, &request, timeout, usize::MAX, parse_frame)
+    }
+
+    fn collect_frames<T>(
+        &self,
+        nodes: &BTreeSet<NodeIndex>,
+        request: &PeerFrame,
+        timeout: Duration,
+        max_reply_count: usize,
+        parse_frame: impl Fn(PeerFrame) -> Option<T>,
+    ) -> BTreeMap<NodeIndex, T> {
         let (mut replies, start) = (BTreeMap::new(), Instant::now());
-        let (frame, mut resend_time) = (PeerFrame::Consensus(request.clone()).encode(), start);
+        let (frame, mut resend_time) = (request.encode(), start);
         while replies.len() < nodes.len().min(max_reply_count) && start.elapsed() < timeout {
             if Instant::now() >= resend_time {
                 resend_time = Instant::now() + RESEND_INTERVAL;
                 for node in nodes.iter().filter(|node| !replies.contains_key(*node)) {
-                    self.network.send(*node, Lane::Control, frame.clone());
+                    self.network.send(*node, request.select_lane(), frame.clone());
                 }
             }
             if let Ok((from, frame)) = self.frames.recv_timeout(RESEND_INTERVAL)
                 && nodes.contains(&from)
-                && let Ok(PeerFrame::Consensus(message)) = PeerFrame::decode(&frame)
-                && let Some(reply) = parse_reply(message)
+                && let Some(reply) = PeerFrame::decode(&frame).ok().and_then(&parse_frame)
             {
                 replies.insert(from, reply);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Certificates, Core, Message, read_stored_certificates};
 use attestlog_storage::{StorageError, open_archive, read_recovered_state};
@@ -59,7 +59,13 @@ pub struct Survey<'a> {
 /// Most nodes have no directory on this machine.
 fn ignore_absent_log<T>(result: Result<T, StorageError>) -> Result<Option<T>> {
     match result {
-        Err(StorageError::NoLog { .. }) => Ok(None),
+        Err(StorageError::NoLog { path }) => {
+            let entries = path.join("segments").read_dir().into_iter().flatten().flatten();
+            let has_segment =
+                entries.map(|it| it.path()).any(|it| it.extension() == Some("segment".as_ref()));
+            ensure!(!has_segment, "{} has segments but no manifest", path.display());
+            Ok(None)
+        }
         result => Ok(Some(result?)),
     }
 }
@@ -132,6 +138,17 @@ impl<'a> Survey<'a> {
                 self.errors.insert(name.clone(), error);
             }
         }
+        let archive_heights = self.peers.collect_archive_heights(&nodes, REPLY_TIMEOUT);
+        for node in nodes {
+            let name = committee.get_node(node).name.clone();
+            if let Some(Some(height)) = archive_heights.get(&node) {
+                self.archive_heights.insert(name, *height);
+            } else {
+                self.errors.entry(name).or_insert(anyhow!(
+                    "it does not report its archive, because that is unreadable or its binary is of an earlier release"
+                ));
+            }
+        }
     }
 
     fn fetch_final_header(&self, node: NodeIndex, height: u64) -> Result<Header> {
@@ -156,11 +173,17 @@ impl<'a> Survey<'a> {
 
     fn read_local_logs(&mut self, directory: &ClusterDirectory, name: &String) -> Result<()> {
         let genesis = self.sources.membership.epochs.get_genesis();
-        if !self.reports.contains_key(name)
+        // The node's real disk may be elsewhere if its key is not here, or if this one has never held a certificate.
+        let is_local =
+            directory.get_node_key_path(name).exists() || !self.sources.required_names.contains(name);
+        if is_local
+            && !self.reports.contains_key(name)
             && let Some(recovered) = ignore_absent_log(read_recovered_state(
                 &directory.get_data_directory(name)?,
                 genesis.clone(),
             ))?
+            && (recovered.final_certificate.is_some()
+                || read_stored_certificates(&recovered.safety).lock.is_some())
         {
             self.add_disk(name, &recovered)?;
         }

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_clock::MachineTime;
 use attestlog_config::ClusterDirectory;
+use attestlog_consensus::Core;
 use attestlog_driver::check_protocol_version;
 use attestlog_storage::{JournalWriter, LogReader, read_stored_epochs};
-use attestlog_types::epoch::{EpochChain, Member};
+use attestlog_types::epoch::{EpochChain, EpochProof, Member};
 use attestlog_types::membership::is_in_transition;
 use attestlog_types::record::Record;
 use attestlog_types::{Membership, SigningKey};
 use tokio::runtime::Builder;
+use tokio::task::JoinSet;
 
-use super::{POLL_INTERVAL, fetch_proofs, list_known_addresses};
+use super::{POLL_INTERVAL, fetch_peer_proofs, fetch_proofs, list_known_addresses};
 
 /// Adds the proofs in the data directory of the node `name` to `epochs.bin`, which may be lost or damaged. Returns
 /// the epochs of both.
@@ -25,7 +27,7 @@ pub fn update_epoch_file(directory: &ClusterDirectory, name: &str) -> Result<Epo
         "the epochs of the data directory contradict those of the cluster directory, in epochs.bin or checkpoint",
     )?;
     if damage.is_some() {
-        directory.repair_epoch_files(&epochs)?;
+        directory.repair_epoch_files(&directory.get_node_directory(name), &epochs)?;
     }
     if has_new_proofs {
         save_epochs(directory, name, &epochs);
@@ -92,9 +94,53 @@ pub fn load_membership(
     check_protocol_version(&epochs)?;
     let (own, key) = find_own_member(directory, &epochs, name)?;
     let new_proofs = epochs.get_proofs(reader.get_epochs().get_latest().epoch);
+    // A crash can leave a proof in `epochs.bin` alone, but only just above the log's end.
+    let is_distant = |proof: &&Arc<EpochProof>| {
+        head.height == 0 || proof.boundary.height > head.height + Core::MAX_UNCERTIFIED_DEPTH
+    };
+    if let Some(proof) = new_proofs.iter().find(is_distant) {
+        check_epochs_are_current(directory, &epochs, proof.boundary.epoch, &key)?;
+    }
     writer.append(&new_proofs.iter().cloned().map(Record::Epoch).collect::<Vec<_>>())?;
     let is_in_transition = is_in_transition(&epochs, &head, MachineTime::read().wall_us);
     Ok(Arc::new(Membership::new(epochs, None, is_in_transition, own, key)))
+}
+
+/// Fails if no peer has the last proof of `epochs`, and verifiers with a third of the stake of an epoch from `first_epoch`
+/// on lack it. The node would pass the proof to wiped nodes and new clients, which have no block to compare it with.
+fn check_epochs_are_current(
+    directory: &ClusterDirectory,
+    epochs: &EpochChain,
+    first_epoch: u64,
+    key: &SigningKey,
+) -> Result<()> {
+    let (boundary, addresses) = (epochs.get_latest().get_base_header(), directory.load_addresses()?.nodes);
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut fetches, mut lacking_names) = (JoinSet::new(), Vec::new());
+        for (name, addresses) in addresses {
+            let fetch = fetch_peer_proofs(addresses.peer, boundary.cluster_id, key.clone(), boundary.epoch);
+            fetches.spawn(async move { Some((name, fetch.await?)) });
+        }
+        while let Some(result) = fetches.join_next().await {
+            match result? {
+                Some((_, proofs)) if proofs.first().is_some_and(|it| it.boundary == *boundary) => return Ok(()),
+                reply => lacking_names.extend(reply.map(|(name, _)| name)),
+            }
+        }
+        let is_denied = epochs.get_committees()[first_epoch as usize..].iter().any(|committee| {
+            let nodes = lacking_names.iter().filter_map(|name| committee.find_node(name));
+            committee.is_blocking(nodes.map(|node| committee.get_stake(node)).sum())
+        });
+        ensure!(
+            !is_denied,
+            "epochs.bin ends epoch {} at height {}, but no running node has that boundary. If a restore has replaced \
+             it, delete every epochs.bin and checkpoint in {}. Otherwise start a node that has it first",
+            boundary.epoch,
+            boundary.height,
+            directory.get_path().display()
+        );
+        Ok(())
+    })
 }
 
 /// Removes the epochs of another log than that of `reader`, unless that log or the checkpoint has them already.
