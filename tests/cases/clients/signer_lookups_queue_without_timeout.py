@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, load_signer, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUEST_COUNT = 5
 MAX_DURATION_SECONDS = 17
 
