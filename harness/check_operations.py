@@ -1,12 +1,13 @@
 """Checks the replies of `POST /v1/operations`, and that one idempotency key takes effect once."""
 
 import struct
+import uuid
 from collections import defaultdict
 from collections.abc import Iterator
 
 from harness.crypto import hash_tagged
 from harness.formats import Json
-from harness.model import Entry
+from harness.model import Entry, load_genesis
 from harness.record import Record, read_events
 from harness.report import Report
 
@@ -53,8 +54,17 @@ def read_groups(record: Record) -> Iterator[list[Entry]]:
             group = []
 
 
+def get_id_time_ms(operation_id: str) -> int:
+    return uuid.UUID(operation_id).int >> 80
+
+
+def is_key_lookup(group: list[Entry]) -> bool:
+    """No block admits the first id of a key lookup, and no member has a permission."""
+    return get_id_time_ms(group[0].id) == 0 and all((entry.kind, entry.mask) == ("void", "0") for entry in group)
+
+
 def check_operations(record: Record, has_other_clients: bool) -> Report:
-    report = Report()
+    report, genesis = Report(), load_genesis(record.directory)
     events = [event for event in read_events(record.events_path) if event["type"] == "operate"]
     key_hashes = {key: hash_key(key) for key in {event["key"] for event in events} if key}
     sent_contents = defaultdict(set)
@@ -68,6 +78,8 @@ def check_operations(record: Record, has_other_clients: bool) -> Report:
     for group in read_groups(record):
         key_hash = group[0].idempotency_key_hash
         name = key_hash or group[0].id
+        if is_key_lookup(group) and name in sent_contents:
+            continue
         if name in sent_contents or (key_hash and not has_other_clients and int(group[0].position) >= first_position):
             is_sent = tuple(map(describe_entry, group)) in sent_contents.get(name, ())
             report.expect_true("submitted", is_sent, "nobody sent", group)
@@ -78,11 +90,12 @@ def check_operations(record: Record, has_other_clients: bool) -> Report:
     for event in events:
         is_expected_code = event["status_code"] in (0, 200, 429, 503)
         report.expect_true("valid_request", is_expected_code, "status", event["status_code"], "for", event)
-        check_reply(event, first_groups.get(key_hashes.get(event["key"]) or event["operations"][0]["id"], []), report)
+        group = first_groups.get(key_hashes.get(event["key"]) or event["operations"][0]["id"], [])
+        check_reply(event, group, genesis, report)
     return report
 
 
-def check_reply(event: Json, group: list[Entry], report: Report) -> None:
+def check_reply(event: Json, group: list[Entry], genesis: Json, report: Report) -> None:
     """`group` is the first outcome of the request's key or ids, or empty."""
     results, check = event["results"] or [], "idempotency_keys" if event["key"] else "acknowledged"
     statuses = {result["status"] for result in results}
@@ -90,6 +103,10 @@ def check_reply(event: Json, group: list[Entry], report: Report) -> None:
         return
     if "expired" in statuses:
         report.expect_true(check if event["key"] else "expired", not event["key"] and not group, event, group)
+        return
+    if all(result.get("reason") == "before_genesis" for result in results):
+        is_older = any(get_id_time_ms(result["id"]) < genesis["timestamp_us"] // 1000 for result in results)
+        report.expect_true(check, is_older and not genesis["generated_accounts"] and not group, event, group)
         return
     if list(map(describe_request, event["operations"])) != list(map(describe_entry, group)):
         is_conflict = statuses == {"conflict"} and bool(group) and results[0]["position"] == int(group[0].position)

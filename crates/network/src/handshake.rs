@@ -141,10 +141,10 @@ mod tests {
     #[test]
     fn version_is_checked_before_the_rest_of_the_hello() {
         let parse = |version: u16| parse_hello::<u8>(&version.to_le_bytes(), Hash::ZERO);
-        for actual in [1, 2, 101, 999] {
-            assert_eq!(parse(actual), Err(Rejection::UnsupportedVersion { expected: 102, actual }));
+        for actual in [1, 2, 101, 105, 999] {
+            assert_eq!(parse(actual), Err(Rejection::UnsupportedVersion { expected: 103, actual }));
         }
-        assert_eq!([parse(102), parse(103)], [const { Err(Rejection::MalformedHello) }; 2]);
+        assert_eq!([102, 103, 104].map(parse), [const { Err(Rejection::MalformedHello) }; 3]);
         assert_eq!(parse_hello::<u8>(&[], Hash::ZERO), Err(Rejection::MalformedHello));
     }
 }
