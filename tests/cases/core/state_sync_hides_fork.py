@@ -34,7 +34,7 @@ def restore_cluster(cluster, verifiers, backup_path):
 
 
 def try_rejoin(cluster):
-    """Starts `RETURNING_NODE`, and returns whether it became ready. If not, stops it and resets its host directory."""
+    """Starts `RETURNING_NODE`, and returns True unless it reports a fork. If it does, resets its host directory."""
     host_path = cluster.directory / RETURNING_NODE
     copy_path = shutil.copytree(host_path, cluster.directory / "copy")
     cluster.start_servers(RETURNING_NODE)
@@ -42,7 +42,7 @@ def try_rejoin(cluster):
     def has_reported_fork():
         return any(problem["kind"] == "fork" for problem in cluster.get_status(RETURNING_NODE).get("problems", []))
 
-    if not poll_until(has_reported_fork, 15) and cluster.is_ready(RETURNING_NODE):
+    if not poll_until(has_reported_fork, 15):
         return True
     print(f"{RETURNING_NODE}: {cluster.get_status(RETURNING_NODE).get('problem')}")
     cluster.stop_processes(RETURNING_NODE)
@@ -72,7 +72,7 @@ def find_faults():
             return []
         status = cluster.get_status(RETURNING_NODE)
         print({key: status[key] for key in ("ready", "voting", "history_start_height", "history_safe", "problems")})
-        faults = []
+        faults = [f"{RETURNING_NODE} reports no fork"]
         for (path, key), expected in zip(queries, expected_values, strict=False):
             for server in (RETURNING_NODE, "gateway"):
                 replies = [cluster.send_request(server, path) for _ in range(REQUEST_COUNT)]

@@ -56,12 +56,12 @@ impl Driver {
     fn announce_old_head(&mut self, host: &mut impl Host, to: Recipients) {
         let head = self.replica.chain.get_head();
         if head.height > 0 && host.read_clocks().wall_us >= head.timestamp_us + MIN_ANNOUNCED_AGE_US {
-            self.send_head(host, to);
+            self.send_header(host, to, head.height);
         }
     }
 
-    fn send_head(&mut self, host: &mut impl Host, to: Recipients) {
-        if let Ok(proof) = self.replica.chain.read_finality_proof(self.replica.chain.get_head().height) {
+    fn send_header(&mut self, host: &mut impl Host, to: Recipients, height: u64) {
+        if let Ok(proof) = self.replica.chain.read_finality_proof(height) {
             self.peers.send_message(
                 host,
                 host.read_clocks().monotonic_us,
@@ -80,9 +80,10 @@ impl Driver {
         let (chain, header) = (&self.replica.chain, &proof.header);
         let head = chain.get_head();
         if is_replaced_by(&head, header) {
-            self.membership.epochs.check_current_keys(header.epoch).ok()?;
-            let certificate = proof.certificate.as_ref().filter(|it| it.check_finalizes(header).is_ok())?;
-            self.membership.epochs.verify_certificate(certificate).ok()?;
+            // This node's own boundaries may be replaced too, so they must not bound the epoch's heights.
+            let (epochs, epoch) = (&self.membership.epochs, proof.get_certified_header().epoch);
+            epochs.check_current_keys(epoch).ok()?;
+            proof.verify(epochs.get_committee(epoch)?).ok()?;
             self.replaced_logs.is_own_log_replaced = true;
             return Some(Input::ForkDetected { height: header.height });
         }
@@ -92,15 +93,17 @@ impl Driver {
         }
         let own_header =
             if header.height < head.height { chain.read_header(header.height).ok() } else { Some(head) };
-        let is_replaced = own_header.is_some_and(|own_header| is_replaced_by(header, &own_header));
-        self.replaced_logs.peer_verdicts.insert(peer, is_replaced);
-        if is_replaced {
+        // A peer of an ended epoch could not verify the reply. Its certificates have no effect, and it needs the proofs.
+        let replacement =
+            own_header.filter(|own_header| header.epoch >= head.epoch && is_replaced_by(header, own_header));
+        self.replaced_logs.peer_verdicts.insert(peer, replacement.is_some());
+        if let Some(replacement) = replacement {
             let name = self.membership.roster.format_name(peer);
             tracing::error!(
                 "ignoring {name}, whose final block at height {} is of a replaced log",
                 header.height
             );
-            self.send_head(host, Recipients::Node(peer));
+            self.send_header(host, Recipients::Node(peer), replacement.height);
         }
         None
     }
