@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -108,6 +109,13 @@ class LocalCluster(Cluster, ExitStack):
 
     def get_data_directory(self, name):
         return Path(self.get_nodes()[name]["data_directory"])
+
+    def roll_back_machines(self, data_copy_directory):
+        """Replaces every node's disk with an earlier copy that no watermark exposes."""
+        shutil.rmtree(self.directory / "data")
+        data_copy_directory.rename(self.directory / "data")
+        for path in self.directory.glob("nodes/*/journal.watermark"):
+            path.unlink()
 
     def get_node_path(self, name, file_name):
         return self.directory / "nodes" / name / file_name

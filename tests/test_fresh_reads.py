@@ -214,8 +214,7 @@ def test_running_gateway_does_not_serve_a_restored_log(tmp_path, is_longer):
         os.kill(gateway_pid, signal.SIGSTOP)
         with ExitStack() as resume:
             resume.callback(os.kill, gateway_pid, signal.SIGCONT)
-            shutil.rmtree(data_directory)
-            backup_directory.rename(data_directory)
+            cluster.roll_back_machines(backup_directory)
             for name in cluster.node_names:
                 cluster.run_command("cluster", "start", name)
             while is_longer and cluster.get_status(OBSERVER).get("height", 0) < lost_height + 100:

@@ -60,4 +60,6 @@ def test_nodes_continue_from_a_stored_directory(tmp_path, version):
         for name in NODE_NAMES:
             output = cluster.read_output(name)
             assert "disk=Intact" in output and "ERROR" not in output and "cannot recover" not in output, output
-        assert all(path.exists() for path in history_paths)
+        # The stored index names no block hash, so it must have been replaced.
+        new_history_paths = set(cluster.directory.glob("data/observer-0/history/*"))
+        assert new_history_paths and new_history_paths.isdisjoint(history_paths)

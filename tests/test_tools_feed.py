@@ -115,8 +115,7 @@ def test_followers_stop_when_the_log_is_restored_or_foreign(cluster, tmp_path, p
         stream = restored.start_command("feed", "--from", last_position, **options | {"stdout": subprocess.PIPE})
         assert stream.stdout.readline()
         restored.run_command("cluster", "down")
-        shutil.rmtree(data)
-        backup.rename(data)
+        restored.roll_back_machines(backup)
         restored.run_command("cluster", "up")
         for process in [*processes, stream]:
             assert "restored from an older backup" in process.communicate(timeout=60)[1] and process.returncode == 1

@@ -175,8 +175,7 @@ def test_tools_do_not_report_entries_that_a_restore_has_lost(tmp_path):
         cluster.run_command("bench", "--rate=500", "--duration=3s")
         height = commit_payment(cluster)
         cluster.run_command("cluster", "down")
-        shutil.rmtree(data)
-        backup.rename(data)
+        cluster.roll_back_machines(backup)
         cluster.run_command("cluster", "up")
 
         for source in [[], ["--node", NODE], ["--url", cluster.urls["gateway"]]]:
