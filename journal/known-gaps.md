@@ -61,7 +61,6 @@ Each test is marked as expected to fail.
 | A retry of old ids waits for each silent verifier, and can stay `pending`. | `record/silent_verifier_stalls_old_retries`, `stress/retry_waits_for_each_paused_verifier` |
 | One token's retries of pruned ids leave another token's payment `pending`. | `record/pruned_retries_delay_other_payments` |
 | Without a quorum, a retry of old ids outlasts its 10 s. | `record/old_retry_without_quorum_hangs` |
-| Without a quorum, `POST /v1/envelopes` outlasts its 10 s. | `clients/signer_lookups_queue_without_timeout` |
 | After a verifier's key changes, a package's lookup of many earlier payments stays `PENDING`. | `clients/lookup_after_rekey_stays_pending` |
 | One call that has a future id, or is refused, delays or fails its client's other calls. | `clients/shared_envelope_future_id_blocks_payments`, `clients/shared_request_503_blocks_payments`, `clients/refused_call_promotes_dead_gateway` |
 | After a 403, the next request can lose its connection. | `clients/k40_connection_lost_after_403` |
