@@ -104,8 +104,9 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
     );
     if !node.allow_gaps {
         let epochs = load_epoch_chain(&directory.get_genesis_path())?;
+        let time_us = attestlog_node::read_cluster_time_us(&directory.get_node_directory(&node.name)).ok();
         if let Err(cause) =
-            (LocalLogs { directory: &directory, epochs: &epochs }).wait_for_final_entries(&source)
+            (LocalLogs { directory: &directory, epochs: &epochs }).wait_for_final_entries(&source, time_us)
         {
             bail!(
                 "{} may lack final entries: {cause:#}. Nothing was copied. {advice}; --allow-gaps copies what it has",

@@ -98,8 +98,9 @@ impl AccountsFile {
         let balance = row.parse_i128(balance_column)?;
         let kind = parse_account_kind(&row, kind_column)?;
         let (min_balance, max_balance) = parse_limits(&row, min_column, max_column)?;
-        if balance < min_balance.map_or(0, i128::from).min(0) && kind == AccountKind::Wallet {
-            let cause = "is negative, which a wallet's balance may be only down to its min_balance";
+        // A wallet stays below a limit that was raised after it had used its overdraft.
+        if balance < 0 && min_balance.is_none() && kind == AccountKind::Wallet {
+            let cause = "is negative, which a wallet's balance may be only with a min_balance";
             return Err(row.make_error(balance_column, cause));
         }
         self.ids_and_lines.push((id, row.get_line()));

@@ -97,7 +97,7 @@ fn parses_limits_and_the_direction_of_a_freeze() {
         [(Account::FROZEN_FOR_DEBITS, Some(-5), None), (issuer_flags, None, Some(7)), (0, Some(0), Some(8))]
     );
     for (row, expected) in [
-        ("1,XTS,-6,wallet,,-5,", "column balance"),
+        ("1,XTS,-6,wallet,,,", "column balance"),
         ("1,XTS,0,wallet,,9,8", "is above max_balance 8"),
         ("1,XTS,0,wallet,,-9223372036854775808,", "column min_balance"),
         ("1,XTS,0,wallet,,,-1", "column max_balance"),

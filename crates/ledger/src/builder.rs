@@ -39,8 +39,6 @@ fn check_account(state: &AccountState) -> Result<(), StateError> {
         "its currency is not three upper-case letters"
     } else if !account.has_valid_flags() {
         "a reserved bit is set"
-    } else if account.balance < 0 && !account.is_issuer() && *terms == Terms::default() {
-        "a wallet's balance is negative"
     } else if !(-Account::MAX_BALANCE..=Account::MAX_BALANCE).contains(&account.balance) {
         "the magnitude of its balance exceeds 2^64 - 1"
     } else if terms.held != 0 || terms.incoming != 0 {

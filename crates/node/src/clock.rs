@@ -60,13 +60,22 @@ impl StoredOffset {
     }
 }
 
+fn load_anchor(node_directory: &Path) -> Result<StoredOffset> {
+    let path = node_directory.join(ANCHOR_FILE_NAME);
+    StoredOffset::load(&path)?.with_context(|| {
+        format!("{} has no anchor of this boot: run the command on the node's machine", path.display())
+    })
+}
+
+/// Returns the cluster's time as the node in `node_directory` keeps it, whatever this machine's wall clock says.
+pub fn read_cluster_time_us(node_directory: &Path) -> Result<u64> {
+    Ok(MachineTime::read_boot_us().saturating_add_signed(load_anchor(node_directory)?.offset_us))
+}
+
 /// Makes the verifier in `node_directory` vouch for this machine's wall clock, for `CLOCK_ACCEPTANCE_DURATION`.
 /// Returns how far that clock is ahead of the verifier's time, and accepts nothing if it is not ahead.
 pub fn accept_wall_clock(node_directory: &Path) -> Result<i64> {
-    let path = node_directory.join(ANCHOR_FILE_NAME);
-    let anchor = StoredOffset::load(&path)?.with_context(|| {
-        format!("{} has no anchor of this boot: run the command on the node's machine", path.display())
-    })?;
+    let anchor = load_anchor(node_directory)?;
     let wall_offset_us = MachineTime::read().get_wall_offset_us();
     if wall_offset_us > anchor.offset_us {
         StoredOffset::store(&node_directory.join(ACCEPTANCE_FILE_NAME), wall_offset_us, 0)?;

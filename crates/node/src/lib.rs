@@ -47,7 +47,7 @@ mod status;
 mod trace;
 mod work_queue;
 
-pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock};
+pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock, read_cluster_time_us};
 pub use epochs::loading::{
     fetch_all_proofs, fetch_node_epochs, find_own_member, remove_contradicted_epochs, update_epoch_file,
     wait_for_member,

@@ -60,6 +60,7 @@ struct Comparison {
 pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
     // It must describe a cluster without a quorum too, and it fails unless every node answers.
     let reader = arguments.cluster.create_reader()?.with_min_height(0);
+    let committee = reader.search_epochs().await.get_latest().clone();
     let height = match arguments.height {
         Some(height) => height,
         None => match reader.read_latest_finality().await {
@@ -71,12 +72,13 @@ pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
             },
         },
     };
-    let nodes =
-        join_all(reader.get_committee().get_nodes().map(|node| inspect_node(&reader, node, height))).await;
+    let nodes = join_all(committee.get_nodes().map(|node| inspect_node(&reader, node, height))).await;
     let chain_heads: BTreeSet<_> = nodes.iter().filter_map(|node| node.chain_head).collect();
     let failed_names: Vec<_> =
         nodes.iter().filter(|node| node.problem.is_some()).map(|node| node.name.clone()).collect();
     let mut ranges = find_ranges_at_risk(&reader, height).await;
+    let epoch = reader.get_committee().epoch;
+    ensure!(epoch == committee.epoch, "epoch {epoch} began during the comparison; run it again");
     let create_report = |range: &RangeAtRisk| {
         let (first_height, last_height) = range.heights.clone().into_inner();
         RangeReport { first_height, last_height, problem: range.to_string() }

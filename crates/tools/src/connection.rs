@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use attestlog_client::{Reader, Submitter, SubmitterConfig};
 use attestlog_config::files::read_key;
-use attestlog_config::{ClusterDirectory, load_epoch_chain};
+use attestlog_config::{ClusterDirectory, GenesisAccounts, load_epoch_chain};
 use attestlog_types::epoch::{Checkpoint, EpochChain};
-use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Permissions, SigningKey};
+use attestlog_types::{Genesis, MAX_ENVELOPE_OPERATIONS, Permissions, SigningKey};
 use clap::Args;
 use tokio::runtime::{Builder, Runtime};
 
@@ -57,6 +57,10 @@ pub struct ClusterReadArguments {
 }
 
 impl ClusterReadArguments {
+    pub fn read_genesis_accounts(&self, genesis: &Genesis) -> Result<GenesisAccounts> {
+        ClusterDirectory::open(&self.cluster.dir)?.read_genesis_accounts(genesis)
+    }
+
     pub fn create_reader(&self) -> Result<Reader> {
         let reader = self.cluster.create_reader()?;
         Ok(self.min_height.map(|height| reader.with_min_height(height)).unwrap_or(reader))

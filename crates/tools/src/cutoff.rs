@@ -46,13 +46,17 @@ fn resembles_time(text: &str, number: u64) -> bool {
     let get_digits = |exponent: u32, count: u32| number / 10u64.pow(exponent) % 10u64.pow(count);
     let (last_pair, middle_pair) = (get_digits(0, 2), get_digits(2, 2));
     match text.len() {
-        // YYYYMM and YYMMDD.
+        2.. if text.starts_with('0') => true,
+        // YYYYMM, MMYYYY, YYMMDD, DDMMYY and MMDDYY.
         6 => {
             is_date(get_digits(2, 4), last_pair, 1)
                 || is_date(2000 + get_digits(4, 2), middle_pair, last_pair)
+                || is_date(get_digits(0, 4), get_digits(4, 2), 1)
+                || is_date(2000 + last_pair, middle_pair, get_digits(4, 2))
+                || is_date(2000 + last_pair, get_digits(4, 2), middle_pair)
         }
-        // YYYYMMDD, DDMMYYYY and MMDDYYYY.
-        8 => {
+        // YYYYMMDD, and DDMMYYYY and MMDDYYYY with or without their leading zero.
+        7 | 8 => {
             let (first_pair, second_pair, year) = (get_digits(6, 2), get_digits(4, 2), get_digits(0, 4));
             is_date(get_digits(4, 4), middle_pair, last_pair)
                 || is_date(year, second_pair, first_pair)
@@ -147,7 +151,7 @@ mod tests {
     #[test]
     fn refuses_numbers_that_may_be_dates_unless_marked_as_heights() {
         let dates = ["20270131", "31012027", "01312027", "202701", "270131", "202701312359", "1798761600"];
-        for text in dates {
+        for text in dates.into_iter().chain(["010127", "150127", "123127", "122027", "1022027"]) {
             assert!(text.parse::<Cutoff>().unwrap_err().to_string().contains("ambiguous"), "{text}");
             let marked: Cutoff = format!("height:{text}").parse().unwrap();
             assert_eq!(marked, Cutoff::Height(text.parse().unwrap()));

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::{BlockCursor, BlockStream, NodeError, ReadError, Reader};
-use attestlog_types::wire::{BlockSelector, LoggedEntry, QueryError};
+use attestlog_types::wire::{BlockSelector, LoggedEntry, Query, QueryError};
 use attestlog_types::{Block, Currency, CurrencySource, Genesis, Header};
 use clap::Args;
+use futures_util::future::join_all;
 
 use crate::connection::ClusterReadArguments;
+use crate::genesis_currencies::apply_genesis_accounts;
 use crate::holdings::read_all_holdings;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -28,7 +30,11 @@ pub struct FollowArguments {
 
 impl FollowArguments {
     /// Repeats `read` while the cluster is unavailable.
-    async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, ReadError>) -> Result<T> {
+    async fn retry_read<T>(
+        &self,
+        reader: &Reader,
+        mut read: impl AsyncFnMut() -> Result<T, ReadError>,
+    ) -> Result<T> {
         loop {
             match read().await {
                 Err(error @ ReadError::Pruned { is_permanent: true, .. }) => bail!(
@@ -39,7 +45,7 @@ impl FollowArguments {
                     tracing::warn!("{error}; waiting for the nodes that did not answer, which may hold it");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
-                Err(error) if !self.once && !is_permanent(&error) => {
+                Err(error) if !self.once && !is_permanent(reader, &error).await => {
                     tracing::warn!("cannot read the log; retrying: {error}");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
@@ -49,14 +55,27 @@ impl FollowArguments {
     }
 }
 
-fn is_permanent(error: &ReadError) -> bool {
+/// A refusal ends a follower only if a quorum shares it. One node may lie, or have an old token file or key.
+async fn is_permanent(reader: &Reader, error: &ReadError) -> bool {
+    if !is_refusal(error) {
+        return matches!(error, ReadError::LogChanged(_));
+    }
+    let (reader, committee) = (reader.with_min_height(0), reader.get_committee());
+    let read_refusing_stake = async |verifier| {
+        let reply =
+            reader.query_node(verifier, Query::Blocks { from_height: 1, max_bytes: 1, wait_ms: 0 }).await;
+        if reply.is_err_and(|error| is_refusal(&error)) { committee.get_stake(verifier) } else { 0 }
+    };
+    committee.is_quorum(join_all(committee.get_verifiers().map(read_refusing_stake)).await.into_iter().sum())
+}
+
+fn is_refusal(error: &ReadError) -> bool {
     matches!(
         error,
-        ReadError::LogChanged(_)
-            | ReadError::Node {
-                error: NodeError::ConnectionRejected(_) | NodeError::Query(QueryError::Forbidden),
-                ..
-            }
+        ReadError::Node {
+            error: NodeError::ConnectionRejected(_) | NodeError::Query(QueryError::Forbidden),
+            ..
+        }
     )
 }
 
@@ -132,7 +151,11 @@ impl<'a> Follower<'a> {
     }
 
     pub async fn read_head(&mut self) -> Result<Header> {
-        let head = self.arguments.retry_read(async || self.reader.read_latest_finality().await).await?.header;
+        let head = self
+            .arguments
+            .retry_read(&self.reader, async || self.reader.read_latest_finality().await)
+            .await?
+            .header;
         if self.arguments.once {
             self.last_height = self.last_height.min(head.height);
         }
@@ -142,7 +165,7 @@ impl<'a> Follower<'a> {
     /// Continues after `cursor`, and returns the head. Fails unless the log contains that block.
     pub async fn resume_after(&mut self, cursor: BlockCursor) -> Result<Header> {
         let head = self.read_head().await?;
-        self.arguments.retry_read(async || self.reader.check_cursor(cursor).await).await?;
+        self.arguments.retry_read(&self.reader, async || self.reader.check_cursor(cursor).await).await?;
         self.stream = self.reader.resume_blocks(cursor);
         Ok(head)
     }
@@ -150,13 +173,15 @@ impl<'a> Follower<'a> {
     /// Returns the header of the block that holds `position`.
     pub async fn read_header_at(&self, position: u64) -> Result<Header> {
         let read = async || self.reader.read_finality(BlockSelector::Position(position)).await;
-        Ok(self.arguments.retry_read(read).await?.header)
+        Ok(self.arguments.retry_read(&self.reader, read).await?.header)
     }
 
     pub async fn resolve_position(&self, head: &Header, start: Start) -> Result<u64> {
         match start {
             Start::Position(position) => Ok(position),
-            Start::Oldest => self.arguments.retry_read(async || self.find_oldest_position().await).await,
+            Start::Oldest => {
+                self.arguments.retry_read(&self.reader, async || self.find_oldest_position().await).await
+            }
             Start::Now => Ok(head.get_end_position()),
         }
     }
@@ -198,13 +223,22 @@ impl<'a> Follower<'a> {
         if self.stream.get_next_height() > self.last_height {
             return Ok(None);
         }
-        let mut blocks = self.arguments.retry_read(async || self.stream.read_batch().await).await?.blocks;
+        let mut blocks =
+            self.arguments.retry_read(&self.reader, async || self.stream.read_batch().await).await?.blocks;
         blocks.retain(|block| block.get_height() <= self.last_height);
         Ok(Some(blocks))
     }
 
     pub async fn read_currencies(&self, sources: &[CurrencySource]) -> Result<Vec<Option<Currency>>> {
-        self.arguments.retry_read(async || self.reader.read_currencies(sources).await).await
+        let read = async || match self.reader.read_currencies(sources).await {
+            Err(ReadError::Unconfirmed) => {
+                let accounts = self.arguments.cluster.read_genesis_accounts(self.get_genesis());
+                let sources = accounts.and_then(|accounts| apply_genesis_accounts(accounts, sources));
+                self.reader.read_currencies(&sources.map_err(|_| ReadError::Unconfirmed)?).await
+            }
+            result => result,
+        };
+        self.arguments.retry_read(&self.reader, read).await
     }
 
     pub async fn add_currencies(&self, blocks: Vec<Arc<Block>>) -> Result<RowBatch> {

@@ -13,6 +13,7 @@ mod entry_row;
 mod export;
 mod feed;
 mod follow;
+mod genesis_currencies;
 mod holdings;
 mod import;
 mod output;

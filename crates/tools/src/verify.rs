@@ -1,5 +1,6 @@
 //! `attestlog verify`: checks one proof offline, with the genesis file and the epoch proofs that the document holds.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -126,9 +127,41 @@ fn verify_submission(epochs: &EpochChain, mut reply: Fields) -> Result<Value> {
         };
         facts[name] = items.into_iter().enumerate().map(verify_item).collect::<Result<_>>()?;
     }
+    // The reply to a lookup says when it was made, which no proof covers.
+    if let Some(height) = reply.take_field("height") {
+        ensure!(height.get().parse::<u64>().is_ok(), "the field height is {height}, expected an integer");
+        facts["unproven_field"] = "height".into();
+    }
     reply.check_against(&Default::default())?;
+    check_reply_entries(&mut facts)?;
     facts["valid"] = true.into();
     Ok(facts)
+}
+
+/// Keeps each entry once, since a request may repeat an id. Fails unless the log links each of `linked_entries` to
+/// a result.
+fn check_reply_entries(facts: &mut Value) -> Result<()> {
+    let get_link = |entry: &Value| (entry["position"].as_u64().unwrap_or_default(), entry["linked"] == true);
+    let list_links = |name: &str| Vec::from_iter(facts[name].as_array().into_iter().flatten().map(get_link));
+    let results = HashMap::<_, _>::from_iter(list_links("results"));
+    for (position, is_linked) in list_links("linked_entries") {
+        let follows_result = results.get(&position.wrapping_sub(1)) == Some(&true);
+        ensure!(
+            follows_result || is_linked && results.contains_key(&(position + 1)),
+            "linked_entries has position {position}, which the log links to none of the results"
+        );
+    }
+    let (mut positions, mut entry_count) = (HashSet::new(), 0);
+    for name in REPLY_LIST_FIELDS {
+        if let Some(entries) = facts.get_mut(name).and_then(Value::as_array_mut) {
+            entry_count += entries.len();
+            entries.retain(|entry| positions.insert(get_link(entry).0));
+        }
+    }
+    if entry_count > positions.len() {
+        facts["repeated_count"] = (entry_count - positions.len()).into();
+    }
+    Ok(())
 }
 
 fn verify_object(epochs: &EpochChain, kind: ProofKind, mut document: Fields) -> Result<Value> {

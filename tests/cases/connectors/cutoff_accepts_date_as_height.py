@@ -10,7 +10,6 @@ import subprocess
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import run_command, send_request, start_cluster, start_command
 
-IS_EXPECTED_TO_FAIL = True
 CUTOFF = "01012027" if IS_CONTROL else "010127"
 
 

@@ -13,7 +13,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from connectors_support import run_command, run_json, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 PROXY_PORT = BASE_PORT + 90
 REQUESTED_IDS, FORWARDED_IDS = struct.pack("<IQQ", 2, 1, 7), struct.pack("<IQ", 1, 1)
 

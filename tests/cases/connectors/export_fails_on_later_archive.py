@@ -16,7 +16,6 @@ from connectors_support import (
     wait_for_pruning,
 )
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-0"
 
 

@@ -12,7 +12,6 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 
 

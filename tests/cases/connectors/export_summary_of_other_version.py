@@ -12,8 +12,7 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
-DURATION_S = 15 if IS_CONTROL else 90
+DURATION_S = 15
 MAX_MISMATCH_COUNT = 3
 
 

@@ -1,6 +1,6 @@
 """A CSV export of balances without open holds must be a valid `--accounts-file`.
 
-The trigger is a wallet whose overdraft limit is lowered while it is in use. `--control` keeps the limit.
+The trigger is a wallet whose overdraft limit is lowered or withdrawn while it is in use. `--control` keeps it.
 """
 
 from pathlib import Path
@@ -8,14 +8,15 @@ from pathlib import Path
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from connectors_support import run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster():
         run_command("set-limits", 1, "--min-balance=-5000")
         submit_transfer(1_003_000)
+        run_command("set-limits", 3, "--min-balance=-5000")
+        submit_transfer(1_003_000, debit=3)
         if not IS_CONTROL:
+            run_command("set-limits", 3)
             run_command("set-limits", 1, "--min-balance=-1000")
         run_command("export", "balances", "--output=balances.csv")
         options = ["--verifiers=1", "--sequencers=1", "--accounts-file=balances.csv", f"--base-port={BASE_PORT + 50}"]

@@ -20,7 +20,6 @@ from connectors_support import (
     submit_transfer,
 )
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 
 

@@ -1,4 +1,4 @@
-"""An audit with the previous height as `--min-height` must not pass after audited payments were removed from the log.
+"""An audit with the previous height and chain head must not pass after audited payments were removed from the log.
 
 The cluster is restored from an older backup, and adds empty blocks. `--control` only restarts it.
 """
@@ -7,8 +7,6 @@ import json
 
 from case_support import IS_CONTROL, run_case, wait_until
 from leads_support import create_cluster
-
-IS_EXPECTED_TO_FAIL = True
 
 
 def find_faults():
@@ -24,8 +22,9 @@ def find_faults():
             cluster.restore_nodes(cluster.nodes, "backup")
         cluster.start_all()
         wait_until(lambda: cluster.get_status("gateway").get("height", 0) > first["height"], 60, "the audited height")
-        result = cluster.run_command("audit", "--replay", f"--min-height={first['height']}", "--json", check=False)
-        if result.returncode != 0:
+        options = [f"--min-height={first['height']}", f"--chain-head={first['chain_head']}"]
+        result = cluster.run_command("audit", "--replay", *options, "--json", check=IS_CONTROL)
+        if "the log was replaced" in result.stderr:
             return []
         second = json.loads(result.stdout)
         print(first, second, sep="\n")

@@ -10,8 +10,6 @@ from case_support import IS_CONTROL, run_case
 from leads_support import create_cluster
 from storage_support import FREQUENT_SNAPSHOTS, PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster(options=SHORT_WINDOW_OPTIONS) as cluster:

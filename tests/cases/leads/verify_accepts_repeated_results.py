@@ -9,8 +9,6 @@ import subprocess
 from case_support import BINARY, IS_CONTROL, create_hex_id, run_case
 from leads_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with create_cluster() as cluster:

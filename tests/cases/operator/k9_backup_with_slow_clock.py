@@ -10,7 +10,6 @@ import json
 from case_support import IS_CONTROL, run_case
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 
 

@@ -11,7 +11,6 @@ import subprocess
 from case_support import IS_CONTROL, wait_until
 from reports_support import create_cluster, run_isolated_case, set_packet_rules, start_database
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root", "postgres", "ip", "nft"]
 OBSERVATION_SECONDS = 45
 

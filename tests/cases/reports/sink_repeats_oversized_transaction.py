@@ -12,7 +12,6 @@ import time
 from case_support import IS_CONTROL
 from reports_support import create_cluster, run_isolated_case, start_database
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root", "postgres", "ip"]
 BACKLOG_ROW_COUNT = 24_000
 OBSERVATION_SECONDS = 50

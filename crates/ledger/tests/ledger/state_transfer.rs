@@ -38,7 +38,7 @@ fn genesis_accounts_are_validated() {
     assert!(matches!(build(&accounts[..2], &accounts[1..]), StateError::RootMismatch { height: 0, .. }));
     let repeated = [accounts[0], accounts[1], accounts[0]];
     assert!(matches!(build(&repeated, &repeated), StateError::DuplicateAccount { id: 1 }));
-    for balance in [-1, Account::MAX_BALANCE + 1] {
+    for balance in [-Account::MAX_BALANCE - 1, Account::MAX_BALANCE + 1] {
         let result = compute_manifest([Account { balance, ..accounts[1] }], &[]);
         assert!(matches!(result, Err(StateError::InvalidAccount { id: 2, .. })), "balance {balance}");
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use attestlog_types::epoch::Checkpoint;
 use attestlog_types::{Block, Currency, Hash, Header};
 use clap::Args;
@@ -41,6 +41,9 @@ pub struct AuditOptions {
     /// Check delta_hash and state_root at every block, instead of the state root periodically.
     #[arg(long, requires = "replay")]
     pub every_root: bool,
+    /// The chain_head of an earlier audit, whose height is --min-height. The log must still contain that block.
+    #[arg(long, value_name = "HASH", requires = "min_height")]
+    pub chain_head: Option<Hash>,
 }
 
 #[derive(Debug, Serialize)]
@@ -104,7 +107,17 @@ fn audit_blocks(source: &Source, options: AuditOptions) -> Result<AuditReport> {
     let every_root_height = if options.every_root { 0 } else { u64::MAX };
     let mut replayer = options.replay.then(|| Replayer::new(source, &head, every_root_height)).transpose()?;
     let (mut certificate_count, mut envelope_count) = (0, 0);
+    let check_chain_head = |height, hash| {
+        if let Some(expected) = options.chain_head.filter(|_| height == source.min_height) {
+            let problem =
+                format!("the block has the hash {hash}, not --chain-head {expected}: the log was replaced");
+            ensure!(hash == expected, InvalidLog::new(height, problem));
+        }
+        Ok(())
+    };
+    check_chain_head(0, source.genesis.get_header().compute_hash())?;
     let result = scan_from_genesis(source, &head, |batch| {
+        batch.blocks.iter().try_for_each(|block| check_chain_head(block.get_height(), block.get_hash()))?;
         certificate_count += batch.certificate_count;
         envelope_count += batch.blocks.iter().map(count_envelopes).sum::<u64>();
         replayer.as_mut().map_or(Ok(()), |replayer| replayer.replay_blocks(&batch.blocks))

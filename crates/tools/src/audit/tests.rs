@@ -5,7 +5,7 @@ use super::*;
 use crate::test_log::{TestLog, create_cluster};
 
 const BLOCK_COUNT: u64 = 12;
-const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false };
+const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false, chain_head: None };
 const REPLAY: AuditOptions = AuditOptions { replay: true, ..CHAIN_ONLY };
 const EVERY_ROOT: AuditOptions = AuditOptions { every_root: true, ..REPLAY };
 

@@ -120,7 +120,7 @@ pub fn export_statement(
             ])
         },
     )?;
-    export.finish(Some(start), end, totals)
+    export.finish(Some(start.into()), end, totals)
 }
 
 /// Calls `visit` for each selected account. Fails if an account that was asked for does not exist.

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use attestlog_client::ReadError;
 use attestlog_types::{Currency, CurrencySource, Header, OperationKind, ResultCode};
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use crate::chain::scan_chain;
+use crate::genesis_currencies::apply_genesis_accounts;
 use crate::source::Source;
 
 /// Past this many accounts, one download of the state costs the nodes less than a proof for each.
@@ -65,10 +67,41 @@ impl<'a> CurrencyResolver<'a> {
                 table.inspect_err(|error| tracing::debug!("reading accounts one by one: {error:#}")).ok();
         }
         if self.table.is_none() {
-            match self.source.access.read_currencies(self.source, self.end, &missing)? {
-                Some(currencies) => self.proven.extend(missing.into_iter().zip(currencies)),
-                None => self.table = Some(AccountTable::build(self.source, self.end)?),
+            match self.source.access.read_currencies(self.source, self.end, &missing) {
+                Ok(Some(currencies)) => self.proven.extend(missing.into_iter().zip(currencies)),
+                // An archive may lack the blocks before the period.
+                Ok(None) => {
+                    self.build_table().or_else(|error| self.read_from_genesis(&missing).or(Err(error)))?
+                }
+                Err(error) if error.downcast_ref() == Some(&ReadError::Unconfirmed) => {
+                    let result =
+                        self.read_from_genesis(&missing).or_else(|cause| self.build_table().or(Err(cause)));
+                    result.context(error)?
+                }
+                Err(error) => return Err(error),
             }
+        }
+        Ok(())
+    }
+
+    fn build_table(&mut self) -> Result<()> {
+        AccountTable::build(self.source, self.end).map(|table| self.table = Some(table))
+    }
+
+    /// Asks the source only for the accounts that were opened after the genesis, which it can prove.
+    fn read_from_genesis(&mut self, sources: &[CurrencySource]) -> Result<()> {
+        let mut opened = Vec::new();
+        for (source, applied) in
+            sources.iter().zip(apply_genesis_accounts(self.source.read_genesis_accounts()?, sources)?)
+        {
+            match applied {
+                CurrencySource::Known(currency) => _ = self.proven.insert(*source, currency),
+                _ => opened.push(*source),
+            }
+        }
+        if !opened.is_empty() {
+            let currencies = self.source.access.read_currencies(self.source, self.end, &opened)?;
+            self.proven.extend(opened.into_iter().zip(currencies.context("the source proves no accounts")?));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod balances;
 mod currencies;
+mod period_start;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -21,6 +22,7 @@ use crate::output::{ChainPoint, OutputArguments};
 use crate::source::{Source, SourceArguments};
 use crate::table::{Column, TableWriter, Value};
 pub use balances::{export_balances, export_statement};
+use period_start::PeriodStart;
 pub use transfers::export_transfers;
 
 #[derive(Debug, Subcommand)]
@@ -63,15 +65,10 @@ pub struct PeriodArguments {
 }
 
 impl PeriodArguments {
-    fn resolve_headers(&self, source: &Source) -> Result<(Header, Header)> {
-        let (start, end) = (resolve_cutoff(source, Some(self.from))?, resolve_cutoff(source, self.to)?);
-        ensure!(
-            start.height <= end.height,
-            "--from is height {}, above --to at {}",
-            start.height,
-            end.height
-        );
-        Ok((start, end))
+    fn resolve_end(&self, source: &Source, start_height: u64) -> Result<Header> {
+        let end = resolve_cutoff(source, self.to)?;
+        ensure!(start_height <= end.height, "--from is height {start_height}, above --to at {}", end.height);
+        Ok(end)
     }
 }
 
@@ -103,7 +100,7 @@ pub struct ExportSummary {
     end: ChainPoint,
     /// The opening cut-off of a period.
     #[serde(skip_serializing_if = "Option::is_none")]
-    from: Option<ChainPoint>,
+    from: Option<PeriodStart>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     accounts: Vec<String>,
     row_count: u64,
@@ -145,14 +142,14 @@ impl Export {
     /// Publishes the table, then its summary.
     fn finish(
         mut self,
-        start: Option<&Header>,
+        start: Option<PeriodStart>,
         end: &Header,
         totals: impl Serialize,
     ) -> Result<ExportSummary> {
         let mut summary = ExportSummary {
             cluster_id: end.cluster_id,
             end: end.into(),
-            from: start.map(ChainPoint::from),
+            from: start,
             accounts: self.accounts.iter().map(u64::to_string).collect(),
             row_count: self.row_count,
             totals: serde_json::to_value(totals)?,
@@ -178,16 +175,16 @@ pub fn run_export(command: &ExportCommand) -> Result<()> {
     let (source, target) = (&common.source.open_source()?, &common.target);
     let summary = match command {
         ExportCommand::Transfers { period, .. } => {
-            let (start, end) = period.resolve_headers(source)?;
-            export_transfers(source, &start, &end, target)
+            let start = PeriodStart::resolve(source, period.from)?;
+            export_transfers(source, start, &period.resolve_end(source, start.get_height())?, target)
         }
         ExportCommand::Balances { height, at, .. } => {
             let cutoff = height.map(Cutoff::Height).or(at.map(Cutoff::TimeUs));
             export_balances(source, &resolve_cutoff(source, cutoff)?, target)
         }
         ExportCommand::Statement { period, .. } => {
-            let (start, end) = period.resolve_headers(source)?;
-            export_statement(source, &start, &end, target)
+            let start = resolve_cutoff(source, Some(period.from))?;
+            export_statement(source, &start, &period.resolve_end(source, start.height)?, target)
         }
     }?;
     common.output.print_report(&summary)

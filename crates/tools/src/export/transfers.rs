@@ -7,8 +7,8 @@ use attestlog_types::{Currency, Entry, Header, OperationKind};
 use serde::Serialize;
 
 use super::currencies::CurrencyResolver;
+use super::period_start::PeriodStart;
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
-use crate::chain::scan_chain;
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
 use crate::output::create_progress_bar;
 use crate::source::Source;
@@ -61,14 +61,15 @@ impl Totals {
 /// Exports the entries of the blocks after `start`, up to and including `end`.
 pub fn export_transfers(
     source: &Source,
-    start: &Header,
+    start: impl Into<PeriodStart>,
     end: &Header,
     target: &ExportTarget,
 ) -> Result<ExportSummary> {
+    let start = start.into();
     let mut export = Export::create(target, &ENTRY_COLUMNS)?;
     let (mut totals, mut resolver) = (Totals::default(), CurrencyResolver::new(source, end));
-    let progress = create_progress_bar(end.height - start.height, "blocks");
-    scan_chain(source, start, end, |batch| {
+    let progress = create_progress_bar(end.height - start.get_height(), "blocks");
+    start.scan_blocks(source, end, |batch| {
         let (mut entries, mut sources) = (Vec::new(), Vec::new());
         for block in &batch.blocks {
             for (index, logged) in block.iter_logged_entries().enumerate() {

@@ -22,6 +22,19 @@ const TRANSIENT_STATES: [&str; 6] = [
 #[error("PostgreSQL did not answer within {0:?}")]
 pub struct DatabaseTimeout(Duration);
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot connect to PostgreSQL")]
+pub struct ConnectionFailure;
+
+/// Returns whether a smaller statement may avoid `error`.
+pub fn is_timeout(error: &anyhow::Error) -> bool {
+    let timeout_states = [SqlState::QUERY_CANCELED, SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT];
+    // The server closes the connection if the parameters arrive too slowly.
+    let is_server_timeout =
+        |error: &tokio_postgres::Error| error.code().is_none_or(|state| timeout_states.contains(state));
+    error.is::<DatabaseTimeout>() || error.downcast_ref().is_some_and(is_server_timeout)
+}
+
 pub async fn run_with_timeout<T>(timeout: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::time::timeout(timeout, work).await.map_err(|_| DatabaseTimeout(timeout))?
 }
@@ -29,6 +42,7 @@ pub async fn run_with_timeout<T>(timeout: Duration, work: impl Future<Output = R
 /// Before a first connection, a refused socket or a pooler's error more often means a wrong address or
 /// password than an outage, so `has_connected` decides those.
 pub fn is_transient(error: &anyhow::Error, has_connected: bool) -> bool {
+    let is_connection_failure = error.is::<ConnectionFailure>();
     let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
         return error.is::<DatabaseTimeout>();
     };
@@ -41,6 +55,7 @@ pub fn is_transient(error: &anyhow::Error, has_connected: bool) -> bool {
         // An invalid certificate.
         Some(cause) if cause.get_ref().is_some_and(|inner| inner.is::<rustls::Error>()) => false,
         Some(_) => has_connected,
-        None => error.is_closed() && has_connected,
+        // A server that cannot fork answers a request for TLS as if it had none.
+        None => has_connected && (error.is_closed() || is_connection_failure),
     }
 }

@@ -17,16 +17,17 @@ use attestlog_types::Block;
 use clap::Args;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::follow::{FollowArguments, Follower, RETRY_DELAY, Start};
+use crate::follow::{FollowArguments, Follower, RETRY_DELAY, RowBatch, Start};
 use backfill::backfill_currencies;
 use database::{Database, TableName, TableStart};
-use failure::is_transient;
+use failure::{is_timeout, is_transient};
 use session::Session;
 
 /// A transaction collects blocks for this long, so that a busy log costs ten commits a second.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Unless one block has more. It keeps a transaction far below its timeout, also on a slow server.
 const MAX_TRANSACTION_ENTRIES: u64 = 20_000;
+const QUICK_COMMIT_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Args, Debug)]
 pub struct SinkArguments {
@@ -53,12 +54,13 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
         "pass the connection string as one quoted value of --database"
     );
     let mut follower = Follower::new(&arguments.follow)?;
-    let (mut has_connected, mut from) = (false, arguments.from);
+    let (mut has_connected, mut state) =
+        (false, SinkState { from: arguments.from, max_entry_count: MAX_TRANSACTION_ENTRIES });
     loop {
         let result = async {
             let session = Session::connect(arguments.database.as_deref().unwrap_or_default()).await?;
             has_connected = true;
-            copy_log(&Database::new(session, &arguments.table), &mut follower, &mut from).await
+            copy_log(&Database::new(session, &arguments.table), &mut follower, &mut state).await
         };
         match result.await {
             // The stored cursor says whether a commit whose reply was lost took effect.
@@ -71,23 +73,43 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     }
 }
 
-/// Sets `from` to the table's first position, at which the table is created again if a failover loses it.
-async fn copy_log(database: &Database, follower: &mut Follower<'_>, from: &mut Start) -> Result<()> {
+/// What outlives a connection.
+struct SinkState {
+    /// Becomes the table's first position, at which the table is created again if a failover loses it.
+    from: Start,
+    /// Of one transaction. It falls to a quarter after a timeout, and doubles after a quick commit.
+    max_entry_count: u64,
+}
+
+impl SinkState {
+    async fn append_rows(&mut self, database: &Database, batch: &RowBatch) -> Result<bool> {
+        let (start_time, entry_count) = (Instant::now(), batch.blocks.iter().map(count_entries).sum::<u64>());
+        let result = database.append_rows(batch).await;
+        if result.as_ref().is_err_and(is_timeout) {
+            self.max_entry_count = entry_count.min(self.max_entry_count).div_ceil(4);
+        } else if result.is_ok() && start_time.elapsed() < QUICK_COMMIT_DURATION {
+            self.max_entry_count = (2 * entry_count).clamp(self.max_entry_count, MAX_TRANSACTION_ENTRIES);
+        }
+        result
+    }
+}
+
+async fn copy_log(database: &Database, follower: &mut Follower<'_>, state: &mut SinkState) -> Result<()> {
     let describe_error = || format!("cannot continue the table {}", database.entry_table);
     let mut start = None;
     'resume: loop {
         let Some((cursor, start_position)) =
             database.open_cursor(follower.get_genesis().get_header(), start.take()).await?
         else {
-            *from = Start::Position(start.insert(find_start(follower, *from).await?).position);
+            state.from = Start::Position(start.insert(find_start(follower, state.from).await?).position);
             continue;
         };
-        *from = Start::Position(start_position);
+        state.from = Start::Position(start_position);
         follower.resume_after(cursor).await.with_context(describe_error)?;
         let mut needs_backfill = true;
         while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {
-            for blocks in split_transactions(blocks) {
-                if !database.append_rows(&follower.add_currencies(blocks).await?).await? {
+            for blocks in split_transactions(blocks, state.max_entry_count) {
+                if !state.append_rows(database, &follower.add_currencies(blocks).await?).await? {
                     tracing::debug!("another sink moved the cursor past height {}", cursor.height);
                     sleep(RETRY_DELAY).await;
                     continue 'resume;
@@ -131,12 +153,12 @@ async fn collect_blocks(follower: &mut Follower<'_>) -> Result<Option<Vec<Arc<Bl
     Ok(Some(blocks))
 }
 
-fn split_transactions(blocks: Vec<Arc<Block>>) -> Vec<Vec<Arc<Block>>> {
+fn split_transactions(blocks: Vec<Arc<Block>>, max_entry_count: u64) -> Vec<Vec<Arc<Block>>> {
     let (mut transactions, mut entry_count) = (Vec::<Vec<_>>::new(), 0);
     for block in blocks {
         entry_count += count_entries(&block);
         match transactions.last_mut() {
-            Some(transaction) if entry_count <= MAX_TRANSACTION_ENTRIES => transaction.push(block),
+            Some(transaction) if entry_count <= max_entry_count => transaction.push(block),
             _ => {
                 entry_count = count_entries(&block);
                 transactions.push(vec![block]);

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_postgres::config::Host;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Row};
+use tokio_postgres::{Client, Config, Row};
 
-use super::failure::run_with_timeout;
+use super::failure::{ConnectionFailure, run_with_timeout};
 use super::settings::{Server, load_servers};
 
 /// The server ends the transaction of a sink that is paused or cut off, which frees the cursor for another,
@@ -17,6 +19,11 @@ const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
     SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL statement_timeout = '15s'";
 /// Above `statement_timeout`, whose error says more.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+async fn count_addresses(config: &Config) -> Option<u32> {
+    let ([Host::Tcp(name)], []) = (config.get_hosts(), config.get_hostaddrs()) else { return None };
+    Some(tokio::net::lookup_host((name.as_str(), 0)).await.ok()?.count().max(1) as u32)
+}
 
 pub struct Session {
     client: Client,
@@ -28,14 +35,21 @@ impl Session {
     /// Connects to the first server of `connection_string` that accepts.
     pub async fn connect(connection_string: &str) -> Result<Self> {
         let mut result = Err(anyhow!("the connection string names no host"));
-        for (index, Server { config, tls, connect_timeout }) in
+        for (index, Server { mut config, tls, connect_timeout }) in
             load_servers(connection_string)?.into_iter().enumerate()
         {
             if let Some(error) = result.as_ref().err().filter(|_| index > 0) {
                 tracing::warn!("trying the next host: {error:#}");
             }
+            // As in libpq, each address of a name has the whole timeout.
+            let address_count =
+                timeout(connect_timeout, count_addresses(&config)).await.ok().flatten().unwrap_or(1);
+            if address_count > 1 {
+                config.connect_timeout(connect_timeout);
+            }
             let connect = async { Ok(config.connect(tls).await?) };
-            result = run_with_timeout(connect_timeout, connect).await.context("cannot connect to PostgreSQL");
+            result =
+                run_with_timeout(connect_timeout * address_count, connect).await.context(ConnectionFailure);
             if result.is_ok() {
                 break;
             }

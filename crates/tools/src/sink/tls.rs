@@ -18,6 +18,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::connection_string::Parameters;
 use super::settings::find_home_file;
+use crate::connection::get_variable;
 use crate::trust_store::{has_custom_roots, load_certificates};
 
 /// As in libpq, a Unix socket uses no TLS, and naming authorities turns verification on in every mode.
@@ -45,6 +46,14 @@ pub fn configure_tls(
         || root_path.is_some()
         || (has_custom_roots() && mode == "require")
         || mode.starts_with("verify-");
+    if let Some(path) = find_home_file(".postgresql/root.crl").filter(|_| root_path.is_some() && !is_disabled)
+    {
+        bail!("{} exists, and the sink does not support revocation lists", path.display());
+    }
+    let versions = match get_variable("PGSSLMINPROTOCOLVERSION") {
+        Some(version) if version.eq_ignore_ascii_case("TLSv1.3") => &[&rustls::version::TLS13],
+        _ => rustls::DEFAULT_VERSIONS,
+    };
     let provider = create_tls_provider();
     let verifier = Verifier {
         roots: (is_verified && !is_disabled).then(|| load_certificates(root_path.as_deref())).transpose()?,
@@ -52,7 +61,7 @@ pub fn configure_tls(
         checks_name: mode == "verify-full" || root_path.is_none(),
         algorithms: provider.signature_verification_algorithms,
     };
-    let builder = (ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?)
+    let builder = (ClientConfig::builder_with_provider(provider).with_protocol_versions(versions)?)
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier));
     let mut config = match find_file("sslcert", ".postgresql/postgresql.crt").filter(|_| !is_disabled) {

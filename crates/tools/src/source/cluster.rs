@@ -12,6 +12,7 @@ use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::runtime::Runtime;
 
+use super::agreement::{Agreement, AgreementTally};
 use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES, Source};
 use crate::connection::create_runtime;
 
@@ -52,6 +53,41 @@ impl ClusterAccess {
             }
             result
         })
+    }
+
+    /// Compares a log that ends at `last_height` with that of each verifier. One node's proof would not do, because a
+    /// replaced log has valid certificates too.
+    pub fn compare_log(&self, last_height: u64, read_header: impl Fn(u64) -> Option<Header>) -> Agreement {
+        // A replaced log may be far longer, so that the verifiers would not answer for its last height.
+        let shared_header = Some(self.reader.get_floor_height())
+            .filter(|height| *height < last_height)
+            .and_then(&read_header);
+        let compare = |header: Header| self.runtime.block_on(self.compare_header(header));
+        match shared_header.map(compare) {
+            Some(Agreement::Contradicted) => Agreement::Contradicted,
+            _ if last_height == 0 => Agreement::Confirmed,
+            _ => read_header(last_height).map_or(Agreement::Unconfirmed, compare),
+        }
+    }
+
+    async fn compare_header(&self, header: Header) -> Agreement {
+        let (reader, committee) = (&self.reader.with_min_height(header.height), self.reader.get_committee());
+        let ask_verifier = |verifier| async move {
+            (
+                verifier,
+                reader.query_node(verifier, Query::Finality(BlockSelector::Height(header.height))).await,
+            )
+        };
+        let mut replies: FuturesUnordered<_> = committee.get_verifiers().map(ask_verifier).collect();
+        let mut tally = AgreementTally::new(&committee);
+        while let Some((verifier, reply)) = replies.next().await {
+            if let Ok(Answer::Finality(proof)) = reply.map(|reply| reply.answer)
+                && let Some(agreement) = tally.add_answer(verifier, proof.header == header)
+            {
+                return agreement;
+            }
+        }
+        Agreement::Unconfirmed
     }
 
     /// Waits for `min_height`, and returns a lower head if it is not reached, so that the caller can name it.

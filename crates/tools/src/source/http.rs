@@ -5,6 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_client::ReadError;
+use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::state::StateChunk;
 use attestlog_types::stored_proof::StoredProof;
@@ -77,6 +79,22 @@ impl HttpAccess {
         }
     }
 
+    /// Fails unless a blocking set denies `account`. Accounts are never removed, so a denial at any height shows that
+    /// the genesis lacks it.
+    fn check_absence(&self, log: &Source, account: u64) -> Result<()> {
+        let request = DenialRequest { account, nonce: rand::random() };
+        let Answer::AccountDenials(denials) = self.send_query(Query::AccountDenials(request))? else {
+            bail!("{} did not answer with denials of account {account}", self.query_url);
+        };
+        let epochs = log.get_epochs();
+        let committee = epochs.get_latest();
+        denials.iter().try_for_each(|denial| denial.verify(committee, &request))?;
+        let verifiers = BTreeSet::from_iter(denials.iter().map(|denial| denial.verifier));
+        let stake = verifiers.into_iter().map(|verifier| committee.get_stake(verifier)).sum();
+        ensure!(committee.is_blocking(stake), "a stake of {stake} denies account {account}");
+        Ok(())
+    }
+
     fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
         match self.send_query(Query::StateChunk { height, index })? {
             Answer::StateChunk(bytes) => Ok(StateChunk::decode(&bytes)?),
@@ -139,7 +157,6 @@ impl LogAccess for HttpAccess {
         }
     }
 
-    /// An account's absence has no proof, so the server is believed about a `GenesisAccount` that it omits.
     fn read_currencies(
         &self,
         log: &Source,
@@ -168,6 +185,9 @@ impl LogAccess for HttpAccess {
             }
             for source in sources {
                 let (currency, slot) = source.get_account().and_then(|id| accounts.get(&id).copied()).unzip();
+                if let (CurrencySource::GenesisAccount(id), None) = (source, currency) {
+                    self.check_absence(log, *id).context(ReadError::Unconfirmed)?;
+                }
                 currencies.push(source.resolve(currency, || slot < Some(log.genesis.account_count))?);
             }
         }

@@ -1,7 +1,7 @@
 //! Reads the data directories of a cluster directory, and decides whether they hold every receipt.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::Reader;
@@ -13,11 +13,13 @@ use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
 use attestlog_types::{Committee, Header};
 
 use super::LogAccess;
+use super::agreement::{Agreement, AgreementTally};
 use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
 
 const DISK_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64);
 const REOPEN_DELAY: Duration = Duration::from_millis(100);
+const REPLACED_CAUSE: &str = "its blocks differ from the verifiers', as when a node misses a restore";
 const OPT_OUT_HINT: &str = "--min-height 0 reads it as it is";
 
 pub struct LocalLogs<'a> {
@@ -54,7 +56,8 @@ impl LocalLogs<'_> {
     }
 
     /// Opens the data directory at `path`. Its head can be read only if it covers every receipt, as confirmed by
-    /// `cluster` or, if no node is ready, by the verifiers' disks. Its past blocks can be read in any case.
+    /// `cluster` or, if no node is ready, by the verifiers' disks. Its past blocks can be read unless the verifiers
+    /// have others.
     pub(super) fn open_fresh_log(
         &self,
         path: &Path,
@@ -64,7 +67,10 @@ impl LocalLogs<'_> {
         let timeout = if cluster.is_some() { DISK_TIMEOUT } else { Duration::ZERO };
         let min_position = *position.as_ref().unwrap_or(&0);
         let archive = self.wait_for_log(path, timeout, |head| head.get_end_position() >= min_position)?;
-        Ok(match position.and_then(|position| check_position(&archive.get_final_header(), position)) {
+        let agreement = self.compare_logs(&archive, cluster);
+        ensure!(agreement != Agreement::Contradicted, "{}: {REPLACED_CAUSE}; {OPT_OUT_HINT}", path.display());
+        let result = position.and_then(|position| check_position(&archive.get_final_header(), position));
+        Ok(match result.and_then(|()| check_agreement(agreement)) {
             Ok(()) => archive,
             Err(cause) => {
                 archive.with_head_error(format!("{} may be stale: {cause:#}; {OPT_OUT_HINT}", path.display()))
@@ -73,21 +79,56 @@ impl LocalLogs<'_> {
     }
 
     /// Waits until the data directory at `path` holds every entry that is final now, and fails after the timeout.
-    pub fn wait_for_final_entries(&self, path: &Path) -> Result<()> {
+    /// `cluster_time_us` is the node's own time, which serves where no quorum can be asked.
+    pub fn wait_for_final_entries(&self, path: &Path, cluster_time_us: Option<u64>) -> Result<()> {
         let max_skew = Duration::from_millis(self.epochs.get_latest().max_clock_skew_ms.into());
-        let start_us = (SystemTime::now() + max_skew).duration_since(UNIX_EPOCH)?.as_micros();
-        let position = self.create_reader().and_then(|reader| {
+        let timeout = DISK_TIMEOUT + max_skew;
+        let survey = self.create_reader().and_then(|reader| {
             let cluster = ClusterAccess::new(reader, None)?;
-            self.find_fresh_position(cluster.has_ready_node()?.then_some(&cluster))
+            let cluster = cluster.has_ready_node()?.then_some(cluster);
+            Ok((self.find_fresh_position(cluster.as_ref())?, cluster))
         });
-        let check_head = |head: &Header| match &position {
-            Ok(position) => check_position(head, *position),
-            // A node's machine need not have a token. A block from after the start follows all that was final then.
-            Err(_) if u128::from(head.timestamp_us) > start_us => Ok(()),
-            Err(error) => bail!("it has no current block, and no quorum confirms its last one ({error:#})"),
+        match survey {
+            Ok((position, cluster)) => {
+                let archive = self.wait_for_log(path, timeout, |head| head.get_end_position() >= position)?;
+                check_position(&archive.get_final_header(), position)?;
+                check_agreement(self.compare_logs(&archive, cluster.as_ref()))
+            }
+            // A node's machine need not have a token. A new block from after the start follows all that was final then.
+            Err(error) => {
+                let start_height = self.open_log_at(path, 0)?.get_final_height();
+                let start_us =
+                    cluster_time_us.map_or(u64::MAX, |time_us| time_us + max_skew.as_micros() as u64);
+                let is_current = |head: &Header| head.height > start_height && head.timestamp_us > start_us;
+                ensure!(
+                    is_current(&self.wait_for_log(path, timeout, is_current)?.get_final_header()),
+                    "it has no current block, and no quorum confirms its last one ({error:#})"
+                );
+                Ok(())
+            }
+        }
+    }
+
+    /// Compares block hashes with the verifiers of `cluster`, or else with their disks. After a restore, a log with
+    /// valid certificates and enough entries can still be the replaced one.
+    fn compare_logs(&self, archive: &ArchiveAccess, cluster: Option<&ClusterAccess>) -> Agreement {
+        let read_header = |log: &ArchiveAccess, height| {
+            let head = Some(log.get_final_header()).filter(|head| head.height == height);
+            head.or_else(|| Some(log.read_finality(BlockSelector::Height(height)).ok()?.header))
         };
-        let archive = self.wait_for_log(path, DISK_TIMEOUT + max_skew, |head| check_head(head).is_ok())?;
-        check_head(&archive.get_final_header())
+        if let Some(cluster) = cluster {
+            return cluster.compare_log(archive.get_final_height(), |height| read_header(archive, height));
+        }
+        let compare_disk = |verifier: &Member| {
+            let path = self.find_local_data_directory(&verifier.name)?;
+            let other = ArchiveAccess::open_data_directory(&path, self.epochs.get_genesis().clone()).ok()?;
+            let height = archive.get_final_height().min(other.get_final_height());
+            Some(read_header(archive, height)? == read_header(&other, height)?)
+        };
+        let committee = self.epochs.get_latest();
+        let mut tally = AgreementTally::new(committee);
+        let decide = |verifier| tally.add_answer(verifier, compare_disk(committee.get_node(verifier))?);
+        committee.get_verifiers().find_map(decide).unwrap_or(Agreement::Unconfirmed)
     }
 
     /// A running node serves a final block before its disk has the certificate.
@@ -128,14 +169,18 @@ impl LocalLogs<'_> {
         find_position_bound(committee, verifiers.filter_map(read_report).collect())
     }
 
-    /// Returns at least the end position of every final block that the verifier `name` has sent a `Commit` for.
-    fn read_commit_position(&self, name: &str) -> Option<u64> {
-        // The directory of a node on another host is a leftover or a copy.
+    /// The directory of a node on another host is a leftover or a copy.
+    fn find_local_data_directory(&self, name: &str) -> Option<PathBuf> {
         self.directory
             .load_listen_addresses(name)
             .ok()
             .filter(|addresses| addresses.peer.ip().is_loopback())?;
-        let path = self.directory.get_data_directory(name).ok()?;
+        self.directory.get_data_directory(name).ok()
+    }
+
+    /// Returns at least the end position of every final block that the verifier `name` has sent a `Commit` for.
+    fn read_commit_position(&self, name: &str) -> Option<u64> {
+        let path = self.find_local_data_directory(name)?;
         let state = read_recovered_state(&path, self.epochs.get_genesis().clone()).ok()?;
         let commit_height = Core::read_stored_commit_height(&state)?;
         let headers = state.unfinalized_blocks.iter().map(|block| block.get_header());
@@ -143,6 +188,14 @@ impl LocalLogs<'_> {
         let last = locked_headers.chain([&state.final_header]).max_by_key(|header| header.height)?;
         // A quorum of an epoch that may have ended says nothing about the next one.
         (last.get_child_epoch() <= self.epochs.get_latest().epoch).then(|| last.get_end_position())
+    }
+}
+
+fn check_agreement(agreement: Agreement) -> Result<()> {
+    match agreement {
+        Agreement::Confirmed => Ok(()),
+        Agreement::Contradicted => bail!(REPLACED_CAUSE),
+        Agreement::Unconfirmed => bail!("verifiers with a third of the stake did not confirm its last block"),
     }
 }
 

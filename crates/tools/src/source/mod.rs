@@ -1,5 +1,6 @@
 //! Where the tools read the log from. Nothing that a source returns is trusted until it is verified.
 
+mod agreement;
 mod archive;
 mod arguments;
 mod cluster;
@@ -96,7 +97,7 @@ pub trait LogAccess: Send + Sync {
     }
 
     /// Resolves `sources`, which are of blocks up to `end`, with a proof of each account. Returns `None` if the
-    /// source serves no such proofs.
+    /// source serves no such proofs. Fails with `ReadError::Unconfirmed` if too few verifiers confirm an absence.
     fn read_currencies(
         &self,
         _source: &Source,
