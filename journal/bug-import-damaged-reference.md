@@ -12,3 +12,6 @@
 **Cost:** Such a file needs its last line break.
 
 **Test:** `tests/cases/leads/import_logs_damaged_reference.py`, `tests/test_tools_import_conflicts.py`.
+
+**Found by an independent test of the first fix:** an unfinished batch with such a value could not be finished after the
+upgrade. The new checks now apply only to a new batch (`test_tools_import_conflicts.py`).

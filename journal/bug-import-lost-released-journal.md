@@ -14,3 +14,7 @@ log. If all those blocks are pruned, the payment cannot be found: the genesis do
 would stop every cluster with retention.
 
 **Test:** `tests/cases/connectors/k14_lost_released_journal.py`.
+
+**Found by an independent test of the first fix:** the scan gave up while the only holder was down, and a continued journal
+skipped it. The first is now a refusal, and the second is compared with all payments since its first id
+(`import_repays_while_holder_is_down.py`, `released_import_repays_rows_of_copy.py`).

@@ -15,3 +15,6 @@ batch began.
 envelope that is already in flight cannot be recalled.
 
 **Test:** `tests/cases/connectors/import_resume_skips_comparison.py`, `tests/test_tools_import_conflicts.py`.
+
+**Found by an independent test of the first fix:** a comparison that waited for one batch missed another that began meanwhile. It
+now repeats until no record is new (`import_sends_after_stale_comparison.py`).

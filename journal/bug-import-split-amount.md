@@ -13,3 +13,7 @@ a control total confirms them.
 valid CSV, which only control totals expose.
 
 **Test:** `tests/cases/connectors/k16_split_amount.py`, `tests/test_tools_import_conflicts.py`.
+
+**Found by an independent test of the first fix:** `1,50,000` and `2750,00` passed, and are now refused
+(`import_pays_part_of_split_amount.py`). `27,50` still reads as an amount and a two-digit code, because that is a common valid
+row.

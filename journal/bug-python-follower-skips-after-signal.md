@@ -10,3 +10,7 @@
 could itself be interrupted.
 
 **Test:** `tests/cases/clients/signal_makes_follower_skip_entries.py`.
+
+**Found by an independent test of the first fix:** 4 of 104 interruptions still lost an entry, probably because CPython runs the
+handler in the caller after `next` has returned. The library cannot see that exception; such a caller must resume from its stored
+cursor.

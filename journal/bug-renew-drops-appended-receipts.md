@@ -10,3 +10,6 @@
 between that check and the rename are appended to the new file.
 
 **Test:** `tests/cases/connectors/renew_drops_appended_receipts.py`. Also `crates/tools/src/renew/in_place.rs`.
+
+**Found by an independent test of the first fix:** two renewals at once still lost receipts. The check and the rename now hold the
+directory's lock, and an input that was replaced just after it was opened still counts as in place (`in_place.rs`).

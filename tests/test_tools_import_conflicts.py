@@ -39,6 +39,14 @@ def test_ambiguous_values_are_refused_and_their_unambiguous_forms_accepted(clust
         assert (expected_error in result.stderr) if expected_error else result.returncode == 0, (text, result)
 
 
+def test_batch_that_began_with_an_ambiguous_value_continues(cluster, tmp_path):
+    payroll = Payroll(cluster, tmp_path)
+    payroll.path.write_text(f"debit,credit,amount,reference\n{payroll.payer},2,2,750\n")
+    payroll.run_import("--batch=confirmed", "--expect-total=XTS=2")
+    assert payroll.run_import("--batch=confirmed")["resumed_count"] == 1
+    assert "thousands separator" in payroll.run_refused_import("--batch=unconfirmed", "--pay-again")
+
+
 def test_running_import_stops_before_a_row_that_another_batch_has_paid(cluster, tmp_path):
     payroll = Payroll(cluster, tmp_path)
     payroll.write_rows(payroll.path, *[(2, 1)] * FILLER_ROW_COUNT, (3, 500_000))

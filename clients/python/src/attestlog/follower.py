@@ -86,7 +86,7 @@ def _read_hash_and_entries(reader: Reader) -> tuple[bytes, Iterator[Entry]]:
 
 
 class LogFollower(_Follower, Iterator[Entry]):
-    """The iterator of `Client.follow_log`, for one thread. An UnavailableError or a signal loses no entry."""
+    """The iterator of `Client.follow_log`, for one thread. An exception raised inside it loses no entry."""
 
     def __next__(self) -> Entry:
         while (entry := self._take_entry()) is None:

@@ -90,16 +90,23 @@ impl<R: BufRead> RecordReader<R> {
         str::from_utf8(field).map_or(field, |text| text.trim().as_bytes())
     }
 
-    /// Returns whether the field at `index` and the next one read as one number, such as 2,750 or 2,750.00.
+    /// Returns whether the field at `index` and the next ones read as one number: 2,750, 2,750.00, 1,50,000 or 2750,00.
     pub fn is_split_number(&self, index: usize) -> bool {
         if self.separator != b',' || index + 1 >= self.field_count {
             return false;
         }
         let (first, second) = (self.get_raw_field(index).trim_ascii_start(), self.get_raw_field(index + 1));
         let first = first.strip_prefix(b"-").or(first.strip_prefix(b"+")).unwrap_or(first);
-        let second = second.trim_ascii_end().split(|byte| *byte == b'.').next().unwrap_or_default();
-        matches!((first, first.len(), second.len()), ([b'1'..=b'9', ..], 1..=3, 3))
-            && first.iter().chain(second).all(u8::is_ascii_digit)
+        let count_digits = |index: usize| {
+            let group = self.get_raw_field(index).trim_ascii_end().split(|byte| *byte == b'.').next()?;
+            group.iter().all(u8::is_ascii_digit).then_some(group.len())
+        };
+        let has_groups = || {
+            (index + 1..self.field_count).map(count_digits).find(|count| *count != Some(2)) == Some(Some(3))
+        };
+        matches!(first, [b'1'..=b'9', ..])
+            && first.iter().all(u8::is_ascii_digit)
+            && (first.len() <= 3 && has_groups() || second.trim_ascii_end() == b"00")
             && !self.quotes.quoted_indexes.iter().any(|quoted| (index..=index + 1).contains(quoted))
     }
 

@@ -4,7 +4,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use attestlog_clock::read_boot_id;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// One sector, which a disk writes atomically, so the record is overwritten in place.
 const RECORD_BYTES: usize = 512;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Each position is that of the next entry. `synced <= written <= pending`.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -43,6 +44,9 @@ pub struct Cursor {
     /// False once the feed has stopped with its output intact and synced.
     #[serde(default)]
     pub is_running: bool,
+    /// Whether `--resume-from` chose `first`. An option that stays on the command line must not apply again.
+    #[serde(default)]
+    pub is_chosen: bool,
 }
 
 impl Cursor {
@@ -114,7 +118,14 @@ pub fn open_locked(options: &mut std::fs::OpenOptions, path: &Path) -> Result<Fi
         .mode(PRIVATE_MODE)
         .open(path)
         .with_context(|| format!("cannot open {name}"))?;
-    file.try_lock().with_context(|| format!("cannot lock {name}; another feed may be writing it"))?;
+    // Another feed holds the lock for a moment when it checks whether this is a live output.
+    let retry_lock = |_| {
+        std::thread::sleep(LOCK_RETRY_DELAY);
+        file.try_lock()
+    };
+    file.try_lock()
+        .or_else(retry_lock)
+        .with_context(|| format!("cannot lock {name}; another feed may be writing it"))?;
     sync_parent(path).with_context(|| format!("cannot sync the directory of {name}"))?;
     Ok(file)
 }

@@ -118,7 +118,9 @@ impl FeedFile {
                 let max_position =
                     if cursor.may_have_lost_writes() { head.get_end_position() } else { cursor.pending };
                 let only_position = (max_position <= min_position).then_some(min_position);
-                let is_possible = |position: &u64| (cursor.first..=max_position).contains(position);
+                let is_possible = |position: &u64| {
+                    (cursor.first + u64::from(cursor.is_chosen)..=max_position).contains(position)
+                };
                 only_position.or(chosen_position.filter(is_possible)).with_context(|| {
                     format!(
                         "cannot tell whether the rotated {name} holds positions {min_position} to {}: {cause}. Pass \
@@ -135,6 +137,8 @@ impl FeedFile {
                 cursor.written - 1
             );
         }
+        self.cursor.is_chosen =
+            chosen_position == Some(position) || cursor.is_chosen && position == cursor.first;
         Ok(Some(position))
     }
 

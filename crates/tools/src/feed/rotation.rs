@@ -33,6 +33,8 @@ struct Candidate {
     end_position: u64,
     relation: Relation,
     modification_time_us: u64,
+    /// Differs for gzip, which copies the modification time from before it reads.
+    completion_time_us: u64,
 }
 
 /// What connects a file with the output `feed.jsonl`, the weakest evidence first.
@@ -58,14 +60,17 @@ pub fn find_rotated_end(
     if target_path != output_path {
         candidates.extend(list_candidates(&target_path, cursor));
     }
-    let is_recent = |copy: &Candidate| copy.modification_time_us + MAX_ROTATION_US >= cursor.time_us;
+    let is_recent = |copy: &Candidate| copy.completion_time_us + MAX_ROTATION_US >= cursor.time_us;
     // A truncation implies a copy. A removal does not, so an old or short file is then a backup or an excerpt.
     candidates.retain(|copy| {
         let is_excerpt = copy.relation == Relation::ContentOnly && copy.modification_time_us > cursor.time_us;
+        // A copy from after the last write has that write, unless the two overlapped.
+        let is_later_rotation = copy.modification_time_us > cursor.time_us
+            && (!cursor.is_running || copy.end_position == cursor.first)
+            && !cursor.may_have_lost_writes();
         copy.relation == Relation::SameInode
             || copy.end_position >= cursor.written
-            || truncation_time_us.is_some()
-            || is_recent(copy) && !is_excerpt
+            || !is_later_rotation && (truncation_time_us.is_some() || is_recent(copy) && !is_excerpt)
     });
     let Some(best) = candidates.iter().max_by_key(|copy| (copy.relation, copy.end_position)) else {
         return Ok(decide_from_cursor(output_path, cursor, truncation_time_us));
@@ -75,15 +80,17 @@ pub fn find_rotated_end(
         Relation::ContentOnly => other.end_position != best.end_position && is_recent(other),
         _ => other.end_position > best.end_position && !is_recent(best),
     };
+    let is_certain_copy = match best.relation {
+        Relation::SameInode => true,
+        Relation::ContentOnly => truncation_time_us.is_some() && is_recent(best),
+        _ => cursor.is_running || is_recent(best),
+    };
     Ok(if let Some(rival) = candidates.iter().filter(is_rival).min_by_key(|copy| copy.end_position) {
         RotatedEnd::Undecided {
             min_position: best.end_position.min(rival.end_position),
             cause: format!("both {} and {} may be its copy", best.path.display(), rival.path.display()),
         }
-    } else if best.relation == Relation::ContentOnly
-        && best.end_position < cursor.written
-        && !(truncation_time_us.is_some() && is_recent(best))
-    {
+    } else if best.end_position < cursor.written && !is_certain_copy {
         let cause = format!("{} may be its only copy, or an excerpt", best.path.display());
         RotatedEnd::Undecided { min_position: best.end_position, cause }
     } else {
@@ -173,8 +180,10 @@ fn read_candidate(path: &Path, name_relation: Relation, cursor: &Cursor) -> io::
         return Ok(None);
     }
     let file = File::open(path)?;
-    let end_position = if path.extension().is_some_and(|extension| extension == "gz") {
-        read_compressed_end(file, cursor.first)?
+    let is_compressed = path.extension().is_some_and(|extension| extension == "gz");
+    let completion_time_us = if is_compressed { get_change_time_us(&metadata) } else { modification_time_us };
+    let end_position = if is_compressed {
+        read_compressed_end(&file, cursor.first)?
     } else {
         let tail = read_tail(&file)?;
         find_end_position(read_first_position(&file), &tail, cursor.first)
@@ -184,9 +193,17 @@ fn read_candidate(path: &Path, name_relation: Relation, cursor: &Cursor) -> io::
         Relation::ContentOnly => (cursor.first + 1..=cursor.pending).contains(end_position),
         _ => *end_position <= cursor.pending || cursor.may_have_lost_writes(),
     };
-    let create_candidate =
-        |end_position| Candidate { path: path.into(), end_position, relation, modification_time_us };
-    Ok(end_position.filter(is_possible).map(create_candidate))
+    let create_candidate = |end_position| Candidate {
+        path: path.into(),
+        end_position,
+        relation,
+        modification_time_us,
+        completion_time_us,
+    };
+    let is_other_output = || {
+        relation != Relation::SameInode && matches!(file.try_lock_shared(), Err(fs::TryLockError::WouldBlock))
+    };
+    Ok(end_position.filter(|position| is_possible(position) && !is_other_output()).map(create_candidate))
 }
 
 /// Returns the position after the last complete line of a file, if it can be a prefix of the lines from
@@ -198,7 +215,7 @@ fn find_end_position(first_position: Option<u64>, tail: &[u8], expected_position
     (!tail.contains(&b'\n') && matches!(tail, [] | [b'{', ..])).then_some(expected_position)
 }
 
-fn read_compressed_end(file: File, expected_position: u64) -> io::Result<Option<u64>> {
+fn read_compressed_end(file: &File, expected_position: u64) -> io::Result<Option<u64>> {
     let mut reader = BufReader::with_capacity(1 << 16, MultiGzDecoder::new(file));
     let mut read_line = |line: &mut Vec<u8>| {
         line.clear();

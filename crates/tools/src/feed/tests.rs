@@ -172,10 +172,13 @@ fn truncation_continues_after_the_copy_or_stops_if_that_is_ambiguous() {
         for (name, end_position) in copies {
             let file = File::create(fixture.directory.path().join(name)).unwrap();
             let mut writer: Box<dyn Write> = match name.ends_with(".gz") {
-                true => Box::new(flate2::write::GzEncoder::new(file, Default::default())),
-                false => Box::new(file),
+                true => Box::new(flate2::write::GzEncoder::new(&file, Default::default())),
+                false => Box::new(&file),
             };
             writer.write_all(format_lines(0..*end_position).as_bytes()).unwrap();
+            drop(writer);
+            // The copy precedes the last write.
+            file.set_modified(std::time::SystemTime::now() - Duration::from_secs(30)).unwrap();
         }
         fs::write(&fixture.path, "").unwrap();
         match expected_position {

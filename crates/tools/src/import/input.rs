@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use attestlog_config::accounts_file::{
     COLUMN_NAMES, CurrencyArguments, parse_account_kind, parse_currency, parse_frozen, parse_limits,
 };
@@ -38,11 +38,12 @@ impl InputRow {
 }
 
 /// Accepts a value that may be truncated or split only if `expectations` would expose that.
+/// Also returns the error of the first ambiguous value, which must not stop a batch that has begun with it.
 pub fn read_transfers(
     path: &Path,
     arguments: &ColumnArguments,
     expectations: &Expectations,
-) -> Result<Vec<InputRow>> {
+) -> Result<(Vec<InputRow>, Option<Error>)> {
     let mut reader = CsvReader::open(path, &TRANSFER_COLUMNS[..3])?;
     ensure!(
         !["id", "status", "position"].iter().all(|name| reader.has_column(name)),
@@ -53,7 +54,11 @@ pub fn read_transfers(
     let columns = reader.find_columns(TRANSFER_COLUMNS, arguments).map_err(|error| {
         if reader.has_column("id") { anyhow!("{error}. An import assigns its own ids") } else { error }
     })?;
-    let rows = collect_rows(path, reader, |row| parse_transfer(row, columns, expectations))?;
+    let mut ambiguity = None;
+    let rows = collect_rows(path, reader, |row| {
+        ambiguity = ambiguity.take().or_else(|| check_unambiguous(row, columns, expectations).err());
+        parse_transfer(row, columns, expectations)
+    })?;
     for group in list_groups(&rows) {
         let (path, first_line, last) = (path.display(), rows[group.start].line, &rows[group.end - 1]);
         ensure!(!last.operation.linked, "{path}: line {}: the row is linked, but no row follows", last.line);
@@ -62,7 +67,7 @@ pub fn read_transfers(
             "{path}: line {first_line}: the linked group exceeds {MAX_GROUP_ROW_COUNT} rows"
         );
     }
-    Ok(rows)
+    Ok((rows, ambiguity))
 }
 
 pub fn read_accounts(
@@ -97,7 +102,7 @@ pub fn compute_rows_digest(rows: &[InputRow]) -> Hash {
 fn collect_rows(
     path: &Path,
     mut reader: CsvReader,
-    parse_row: impl Fn(&Row) -> Result<InputRow>,
+    mut parse_row: impl FnMut(&Row) -> Result<InputRow>,
 ) -> Result<Vec<InputRow>> {
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
@@ -109,6 +114,17 @@ fn collect_rows(
     Ok(rows)
 }
 
+fn check_unambiguous(row: &Row, columns: [Column; 7], expectations: &Expectations) -> Result<()> {
+    let [_, _, amount, _, _, code, reference] = columns;
+    if !expectations.detects_truncation() {
+        row.check_unsplit(amount).map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
+    }
+    if expectations.checksum.is_none() {
+        row.check_terminated(&[code, reference])?;
+    }
+    row.check_unrounded(reference)
+}
+
 fn parse_transfer(row: &Row, columns: [Column; 7], expectations: &Expectations) -> Result<InputRow> {
     let [debit, credit, amount, currency, linked, code, reference] = columns;
     row.check_terminated(&[debit, credit])?;
@@ -116,13 +132,8 @@ fn parse_transfer(row: &Row, columns: [Column; 7], expectations: &Expectations) 
         // A truncated `linked` of 1 would pay part of a group.
         let checked_columns =
             if row.get_text(linked)?.is_empty() { &[amount, linked][..] } else { &[amount] };
-        (row.check_terminated(checked_columns).and_then(|()| row.check_unsplit(amount)))
-            .map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
+        row.check_terminated(checked_columns).map_err(|error| anyhow!("{error}, or pass --expect-total"))?;
     }
-    if expectations.checksum.is_none() {
-        row.check_terminated(&[code, reference])?;
-    }
-    row.check_unrounded(reference)?;
     let (debit, credit, amount) = (row.parse_u64(debit)?, row.parse_u64(credit)?, row.parse_u64(amount)?);
     let code_value = row.parse_optional_u64(code)?.unwrap_or(0);
     let operation = Operation {

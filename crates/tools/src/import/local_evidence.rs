@@ -1,6 +1,6 @@
 //! What the files beside the input say. Release 0.1.0 recorded its imports nowhere else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -78,12 +78,13 @@ impl LocalEvidence {
         mut copy_leases: Vec<Lease>,
         overlap: &mut Overlap<'_>,
     ) -> Result<()> {
-        // Release 0.1.0 let a file under another name repeat rows, so its journal answers only for its own file.
-        let mut paths = match self.released_ids {
-            Some(_) => BTreeSet::new(),
-            None => &list_sibling_files(&self.paths.input)? | &BTreeSet::from([self.paths.journal.clone()]),
-        };
-        paths.insert(self.paths.results.clone());
+        // Release 0.1.0 let a file repeat the rows of earlier ones, so a continued journal is compared only with later ones.
+        let own_ids: HashSet<_> = self.released_ids.iter().flatten().flatten().collect();
+        let own_start_ms = own_ids.iter().map(|id| id.get_time_ms()).min().unwrap_or(0);
+        let min_time_ms = min_time_ms.max(own_start_ms);
+        let is_other_id = |id: &TransferId| !own_ids.contains(id) && id.get_time_ms() >= own_start_ms;
+        let mut paths = list_sibling_files(&self.paths.input)?;
+        paths.extend([self.paths.journal.clone(), self.paths.results.clone()]);
         // By id, because a journal and a results file may both have it.
         let mut sources = BTreeMap::new();
         for path in paths.iter().filter(|path| path.is_file()) {
@@ -99,25 +100,23 @@ impl LocalEvidence {
                 sources.extend(ids.into_iter().map(|id| (id, path)));
             }
         }
-        self.released_ids.iter().flatten().flatten().for_each(|id| _ = sources.remove(id));
-        if self.released_ids.is_none() {
-            let result = scan_released_blocks(&store.reader, min_time_ms, |logged| {
-                if !sources.contains_key(&logged.entry.operation.id) {
-                    overlap.add_payment(get_payment_key(&logged.entry.operation), || {
-                        format!("release 0.1.0, from log position {} on,", logged.position)
-                    });
-                }
-            });
-            if let Err(error) = result.await {
-                overlap.add_failure("release 0.1.0", error);
+        sources.retain(|id, _| is_other_id(id));
+        let result = scan_released_blocks(&store.reader, min_time_ms, |logged| {
+            if is_other_id(&logged.entry.operation.id) && !sources.contains_key(&logged.entry.operation.id) {
+                overlap.add_payment(get_payment_key(&logged.entry.operation), || {
+                    format!("release 0.1.0, from log position {} on,", logged.position)
+                });
             }
-            if let Some(lease) = copy_leases.last() {
-                let source = format!("the import of release 0.1.0 that was recorded at {lease}");
-                overlap.add_failure(
-                    &source,
-                    anyhow!("it has the same rows, and its journal is not beside the file"),
-                );
-            }
+        });
+        if let Err(error) = result.await {
+            overlap.add_failure("release 0.1.0", error);
+        }
+        if let Some(lease) = copy_leases.last().filter(|_| own_ids.is_empty()) {
+            let source = format!("the import of release 0.1.0 that was recorded at {lease}");
+            overlap.add_failure(
+                &source,
+                anyhow!("it has the same rows, and its journal is not beside the file"),
+            );
         }
         for sources in Vec::from_iter(sources).chunks(LOOKUP_ID_COUNT) {
             let states =

@@ -21,7 +21,7 @@ mod transfers;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use attestlog_client::Reader;
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_config::csv_input::ColumnArguments;
@@ -93,7 +93,7 @@ pub struct ImportArguments {
 pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     let paths = arguments.resolve_paths()?;
     let results_path = paths.results.clone();
-    let mut rows = arguments.read_rows()?;
+    let (mut rows, ambiguity) = arguments.read_rows()?;
     let checksum = identify_rows(&mut rows);
     let reader = arguments.submit.cluster.create_reader()?;
     let mut report = json!({"row_count": rows.len(), "checksum": checksum});
@@ -108,7 +108,7 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
         results::check_writable(&results_path)?;
     }
 
-    let result = arguments.submit_rows(&reader, paths, checksum, &mut progress).await;
+    let result = arguments.submit_rows(&reader, paths, checksum, ambiguity, &mut progress).await;
     // After a refusal or a failed lookup the rows' states are unknown, so none is reported.
     let has_states = progress.sent_count > 0
         || result.as_ref().err().is_none_or(|error| arguments.dry_run && error.is::<Refusal>());
@@ -194,7 +194,7 @@ impl ImportArguments {
         Ok(paths)
     }
 
-    fn read_rows(&self) -> Result<Vec<InputRow>> {
+    fn read_rows(&self) -> Result<(Vec<InputRow>, Option<Error>)> {
         if self.kind == ImportKind::Transfers {
             return read_transfers(&self.file, &self.columns, &self.expectations);
         }
@@ -202,7 +202,7 @@ impl ImportArguments {
             self.batch.is_none() && !self.retry_rejected && self.expectations.totals.is_empty(),
             "--batch, --retry-rejected and --expect-total apply only to transfers"
         );
-        read_accounts(&self.file, &self.columns, &self.currencies)
+        read_accounts(&self.file, &self.columns, &self.currencies).map(|rows| (rows, None))
     }
 
     /// Returns a notice if nothing was sent.
@@ -211,6 +211,7 @@ impl ImportArguments {
         reader: &Reader,
         paths: ImportPaths,
         content_hash: Hash,
+        ambiguity: Option<Error>,
         progress: &mut Progress,
     ) -> Result<Option<String>> {
         let submitter = if self.dry_run { None } else { Some(self.submit.start_submitter(reader).await?) };
@@ -237,6 +238,9 @@ impl ImportArguments {
             Some(name) => Batch { name: store.resolve_name(name).await?, content_hash, journal_hash: None },
             None => evidence.identify_batch(content_hash),
         };
+        if let Some(error) = ambiguity.filter(|_| evidence.released_ids.is_none()) {
+            ensure!(!store.load_history(&batch).await?.leases.is_empty(), error);
+        }
         let (store, batch, evidence) = (&store, &batch, &evidence);
         let repeats = RepeatCheck::new(store, batch, evidence, self.pay_again, self.dry_run);
         let mut payment =

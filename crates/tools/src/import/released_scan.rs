@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_client::{ReadError, Reader};
+use attestlog_types::epoch::INITIAL_PROTOCOL_VERSION;
 use attestlog_types::wire::{BlockSelector, LoggedEntry};
 use attestlog_types::{FORMAT_1, OperationKind, ResultCode};
 
@@ -18,12 +19,23 @@ pub async fn scan_released_blocks(
     min_time_ms: u64,
     mut visit: impl FnMut(LoggedEntry),
 ) -> Result<()> {
+    // A log of release 0.1.0 begins with the initial version.
+    if reader.get_epochs().find_committee(0)?.get_config().protocol_version > INITIAL_PROTOCOL_VERSION {
+        return Ok(());
+    }
     let head_height = reader.confirm_fresh_height().await?;
     if head_height == 0 {
         return Ok(());
     }
     let oldest_header = match reader.read_finality(BlockSelector::Height(1)).await {
-        Err(ReadError::Pruned { .. }) => read_oldest_header(reader).await?,
+        Err(error @ ReadError::Pruned { is_permanent, .. }) => {
+            let header = read_oldest_header(reader).await?;
+            ensure!(
+                is_permanent || header.timestamp_us <= min_time_ms * 1000,
+                "{error}; run the same command again when every node answers, because another may hold it"
+            );
+            header
+        }
         result => result?.header,
     };
     if oldest_header.version != FORMAT_1 {

@@ -56,16 +56,19 @@ impl<'a> RepeatCheck<'a> {
             progress.repeated_lines = None;
             return Ok(());
         }
-        let history = self.store.load_history(self.batch).await?;
-        // Within an attempt, no row loses its outcome.
-        if (history.record_count, progress.attempt) == (self.checked_count, self.checked_attempt) {
-            return Ok(());
+        // A comparison may wait for an open lease, and more imports may begin meanwhile.
+        loop {
+            let history = self.store.load_history(self.batch).await?;
+            // Within an attempt, no row loses its outcome.
+            if (history.record_count, progress.attempt) == (self.checked_count, self.checked_attempt) {
+                return Ok(());
+            }
+            let indexes = (0..progress.rows.len()).filter(|index| progress.states[*index].outcome.is_none());
+            let indexes = Vec::from_iter(indexes);
+            self.check_rows(&history, progress, &indexes).await?;
+            self.checked_attempt = progress.attempt;
+            self.checked_count = history.record_count;
         }
-        let indexes = (0..progress.rows.len()).filter(|index| progress.states[*index].outcome.is_none());
-        let indexes = Vec::from_iter(indexes);
-        self.check_rows(&history, progress, &indexes).await?;
-        self.checked_attempt = progress.attempt;
-        Ok(())
     }
 
     /// Fails unless no other import in `history` has paid the rows at the sorted `due_indexes` or ever can, or the user

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use attestlog_config::files::AtomicFile;
+use attestlog_config::files::{AtomicFile, lock_parent_directory};
 
 const ADVICE: &str = "stop the program that writes it, or pass another --output";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,11 +21,13 @@ pub struct ReplacedInput<'a> {
 }
 
 impl<'a> ReplacedInput<'a> {
-    /// Returns `None` unless `output_path` names the unread `input`.
-    pub fn open(input: &File, output_path: &'a Path) -> Result<Option<Self>> {
+    /// Returns `None` unless `output_path` names the unread `input`, or a file that has just replaced it.
+    pub fn open(input: &File, input_path: &Path, output_path: &'a Path) -> Result<Option<Self>> {
         let metadata = input.metadata()?;
         let is_input = |output: Metadata| (output.dev(), output.ino()) == (metadata.dev(), metadata.ino());
-        if !metadata.is_file() || !fs::metadata(output_path).is_ok_and(is_input) {
+        let is_same_path =
+            input_path.canonicalize().is_ok_and(|path| Some(path) == output_path.canonicalize().ok());
+        if !(metadata.is_file() && (is_same_path || fs::metadata(output_path).is_ok_and(is_input))) {
             return Ok(None);
         }
         Ok(Some(Self { path: output_path, file: input.try_clone()?, metadata }))
@@ -42,6 +44,8 @@ impl<'a> ReplacedInput<'a> {
 
     pub fn replace_file(mut self, mut output: AtomicFile) -> Result<()> {
         output.prepare_commit()?;
+        // Excludes another renewal. NFS cannot lock a directory.
+        let _lock = lock_parent_directory(&self.path.canonicalize()?).ok();
         self.check_unchanged()?;
         output.commit()?;
         self.copy_late_writes()
@@ -101,11 +105,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn input_that_another_renewal_has_just_replaced_is_not_written_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("receipts");
+        fs::write(&path, "old\n").unwrap();
+        let file = File::open(&path).unwrap();
+        attestlog_config::files::write_file(&path, "renewed\nappended\n").unwrap();
+        let input = ReplacedInput::open(&file, &path, &path).unwrap().unwrap();
+        assert!(input.replace_file(AtomicFile::create(&path).unwrap()).is_err());
+        assert_eq!(fs::read_to_string(&path).unwrap(), "renewed\nappended\n");
+    }
+
+    #[test]
     fn open_writer_prevents_the_replacement_and_a_late_write_is_kept() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("receipts");
         fs::write(&path, "old\n").unwrap();
-        let mut input = ReplacedInput::open(&File::open(&path).unwrap(), &path).unwrap().unwrap();
+        let mut input = ReplacedInput::open(&File::open(&path).unwrap(), &path, &path).unwrap().unwrap();
         let mut writer = File::options().append(true).open(&path).unwrap();
         assert!(input.check_unchanged().unwrap_err().to_string().contains("open for writing"));
 

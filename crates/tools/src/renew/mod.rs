@@ -128,7 +128,8 @@ fn renew_file(
     } else {
         File::open(input_path)?
     };
-    let (replaced_input, mut input) = (ReplacedInput::open(&file, output_path)?, BufReader::new(file));
+    let (replaced_input, mut input) =
+        (ReplacedInput::open(&file, input_path, output_path)?, BufReader::new(file));
     let (mut output, mut document_count) = (AtomicFile::create_private(output_path)?, 0);
     loop {
         let texts = read_batch(&mut input, document_count, renewer.count_added_bytes())?;
