@@ -87,15 +87,27 @@ def check_operations(record: Record, has_other_clients: bool) -> Report:
             check = "idempotency_keys" if key_hash else "exactly_once"
             report.expect_true(check, first_groups.setdefault(name, group) is group, "a second outcome:", group)
 
+    # By key: when a reply first showed that it is bound.
+    binding_times_us: dict[str, int] = {}
+    for event in sorted(events, key=lambda event: event["end_us"]):
+        if any("position" in result for result in event["results"] or []):
+            binding_times_us.setdefault(event["key"], event["end_us"])
+
     for event in events:
         is_expected_code = event["status_code"] in (0, 200, 429, 503)
         report.expect_true("valid_request", is_expected_code, "status", event["status_code"], "for", event)
         group = first_groups.get(key_hashes.get(event["key"]) or event["operations"][0]["id"], [])
-        check_reply(event, group, genesis, report)
+        if {result.get("reason") for result in event["results"] or []} == {"before_genesis"} and event["key"]:
+            is_older = any(get_id_time_ms(it["id"]) < genesis["timestamp_us"] // 1000 for it in event["results"])
+            may_be_unbound = event["start_us"] <= binding_times_us.get(event["key"], event["start_us"])
+            is_valid = is_older and may_be_unbound and not genesis["generated_accounts"]
+            report.expect_true("idempotency_keys", is_valid, event, "is not before the genesis, or has", group)
+        else:
+            check_reply(event, group, report)
     return report
 
 
-def check_reply(event: Json, group: list[Entry], genesis: Json, report: Report) -> None:
+def check_reply(event: Json, group: list[Entry], report: Report) -> None:
     """`group` is the first outcome of the request's key or ids, or empty."""
     results, check = event["results"] or [], "idempotency_keys" if event["key"] else "acknowledged"
     statuses = {result["status"] for result in results}
@@ -103,10 +115,6 @@ def check_reply(event: Json, group: list[Entry], genesis: Json, report: Report) 
         return
     if "expired" in statuses:
         report.expect_true(check if event["key"] else "expired", not event["key"] and not group, event, group)
-        return
-    if all(result.get("reason") == "before_genesis" for result in results):
-        is_older = any(get_id_time_ms(result["id"]) < genesis["timestamp_us"] // 1000 for result in results)
-        report.expect_true(check, is_older and not genesis["generated_accounts"] and not group, event, group)
         return
     if list(map(describe_request, event["operations"])) != list(map(describe_entry, group)):
         is_conflict = statuses == {"conflict"} and bool(group) and results[0]["position"] == int(group[0].position)
