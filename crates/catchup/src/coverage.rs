@@ -31,6 +31,8 @@ pub(crate) struct Coverage {
     pub copy_count: u64,
     /// The nodes that have archived the heights, or hold them and will.
     archive_count: u64,
+    /// Those of them whose copy a wipe does not touch.
+    archived_count: u64,
     /// The keepers that expect the heights to last, and all keepers that hold them.
     keeper_count: u64,
     lasting_count: u64,
@@ -67,8 +69,7 @@ impl Coverage {
 
     /// Whether the heights were discarded on purpose by every node that has stated its holdings.
     pub fn is_discarded(&self, committee: &Committee) -> bool {
-        self.copy_count == 0
-            && (self.is_pruned(committee) || self.expired_replacement_stake > committee.get_total_stake() / 3)
+        self.copy_count == 0 && self.expired_replacement_stake > committee.get_total_stake() / 3
     }
 
     /// Whether the heights outlast the next wipe without the subject's copy. No minority of the stake can make it
@@ -97,7 +98,9 @@ impl Coverage {
 
     /// `needs_keepers` tells whether the heights must be safe without the copies that a majority will prune.
     fn find_shortage(&self, committee: &Committee, is_lacked: bool, needs_keepers: bool) -> Option<Shortage> {
-        let is_kept = self.archive_count > 0 || self.lasting_count >= MIN_PRUNED_COPY_COUNT;
+        let is_kept = self.archived_count > 0
+            || (self.archive_count > 0 && self.is_settled(committee))
+            || self.lasting_count >= MIN_PRUNED_COPY_COUNT;
         let shortage = if self.is_accepted(committee) {
             return None;
         } else if self.can_majority_keep(committee) && !self.is_settled(committee) {
@@ -191,6 +194,7 @@ pub(crate) fn compute_coverage(
         let stored = subtract_ranges([&stated.held_ranges[..], &stated.archived_ranges].concat(), []);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
         add_ranges(&stored, |sum| &mut sum.copy_count, 1);
+        add_ranges(&stated.archived_ranges, |sum| &mut sum.archived_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&expired, |sum| &mut sum.expired_stake, stake);
         let is_permanent = lifetime_ms == PERMANENT_LIFETIME_MS;

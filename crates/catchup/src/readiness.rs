@@ -63,7 +63,11 @@ impl HoldingsSurvey {
                 let expired = (lifetime_ms < PERMANENT_LIFETIME_MS).then_some(0..=stated.expired_height);
                 let retained = subtract_ranges(stated.held_ranges.clone(), expired);
                 let outside = [0..=0, self.last_height + 1..=u64::MAX];
-                subtract_ranges([retained, stated.archived_ranges.clone()].concat(), outside)
+                // An archive that cannot be read is not stated, and may hold all that its node has pruned.
+                let pruned = Vec::from_iter(
+                    (lifetime_ms == PERMANENT_LIFETIME_MS).then_some(1..=stated.expired_height),
+                );
+                subtract_ranges([retained, pruned, stated.archived_ranges.clone()].concat(), outside)
             });
             let Some(first_height) = kept_ranges.first().map(|range| *range.start()) else { continue };
             let subject = Subject { own_node: None, lifetime_ms };
