@@ -9,3 +9,6 @@
 **Fix.** A lookup takes both from the logged group.
 
 **Test.** `tests/cases/clients/keyed_lookup_false_conflict.py`. `clients/tests/test_suite_keys.py`.
+
+**Failed attempt.** Following the links from the keyed member missed lookups that were split, partial or reordered (`clients/keyed_member_lookup_false_conflict.py`).
+Every later member of a logged group now takes its link, with or without a key.

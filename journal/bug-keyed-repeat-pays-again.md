@@ -13,10 +13,13 @@ table. Rejected designs: renewing on every `duplicate_key` or every lookup lets 
 before each replacement adds entries to every payment of a backend with a wrong clock; a deadline of the caller's choice blocks the front of the
 queue. A renewal lasts 60 s longer than a period, or one token could add a copy with each block and slow every search for that key.
 
-**Cost.** Such a retry takes one more block. Ids about 12 hours or more ahead are `pending` even with a bound key, and so is a renewal without
-capacity. A cluster keeps the bug until it switches to version 3. No fix is possible for a request whose ids 4fc387a replaced across more than 12
+**Cost.** Such a retry takes one more block. Ids about 12 hours or more ahead are `pending` even with a bound key. A cluster keeps the bug until it switches to version 3. No fix is possible for a request whose ids 4fc387a replaced across more than 12
 hours: once its key is due, the log holds neither its ids nor a live key.
 
 **Test.** `tests/cases/record/repeated_keyed_retry_pays_again.py`, `tests/cases/clients/keyed_repeat_with_same_id_pays_again.py`.
 `crates/ledger/tests/ledger/key_renewal.rs`, `clients/tests/test_retry_table.py`. Its first run found that a bound key beside the id of another
 request was `committed` and later `conflict`; the key now decides both.
+
+**Failed attempts.** An independent test of the first fix paid twice in two ways. A renewal without capacity answered `pending`, which asked for the
+repeat that paid; renewals now have a reserve (`record/full_key_capacity_retry_pays_again.py`). The key was retained for the oldest id, which a gateway may
+have generated; it is now the newest (`record/partly_generated_ids_pay_again.py`).

@@ -13,3 +13,5 @@ answer `pending` if it is unbound. The gateway reads its permissions freshly bef
 without a key within those 500 ms is still `rejected`, truthfully, and needs a new id.
 
 **Test.** `tests/cases/guards/k21_permission_loss_window.py`. `crates/ledger/tests/ledger/key_renewal.rs`.
+
+**Failed attempt.** A failed fresh read first refused the operation (`freeze_needs_fresh_read.py`). The polled entry now stands in for it after 2 s.

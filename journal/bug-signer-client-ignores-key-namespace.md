@@ -12,3 +12,5 @@ namespace.
 **Cost.** A client with a signer needs a token of its key namespace.
 
 **Test.** `tests/cases/clients/signer_client_ignores_key_namespace.py`.
+
+**Failed attempt.** The refusal first advised only changing `key_namespace`, which makes the client's earlier keys new ones. It now advises a matching token.

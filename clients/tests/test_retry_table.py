@@ -20,7 +20,7 @@ from uuid import UUID
 import pytest
 from attestlog import Genesis, Signer, create_freeze, create_open_account, create_set_limits, create_transfer
 from environment import REPOSITORY
-from operation_requests import send_operations, submit_for_codes
+from operation_requests import send_operations, submit_for_codes, submit_operations
 from retry_cluster import AMPLE_CAPACITY, HOUR, start_retry_cluster, summarize_reply
 
 from harness.cluster import GATEWAY, wait_until
@@ -48,7 +48,7 @@ ID_OFFSETS = {
     "TooEarly": [[13 * HOUR], [20 * HOUR, 20 * HOUR]],
 }
 # By `KeyState`: how long before the first attempt another request has bound the key. Every attempt begins as `Unread`.
-KEY_AGES = {"Unbound": None, "Retained": 0, "Bound": 20 * HOUR, "Unrenewable": 20 * HOUR}
+KEY_AGES = {"Unbound": None, "Retained": 0, "Bound": 20 * HOUR}
 # Where an unbound key does not end as `committed`.
 UNBOUND_STATUSES = {"Regrouped": "conflict", "Unknowable": "before_genesis", "TooOld": "id_too_old"}
 # The second ends after the deadline of a `Bound` key, and the last after that of every key.
@@ -174,8 +174,10 @@ def assign_ids(interfaces, powerless_signer, request):
     if request.id_state == "Logged":
         submit_for_codes(cluster, *request.operations, key=request.key)
     elif request.id_state == "Regrouped":
-        other_request = create_member("set_limits", PAYEE) | {"id": request.operations[-1]["id"]}
-        assert submit_for_codes(cluster, other_request) == ["committed"]
+        other_request = create_member(request.operations[0]["kind"], WALLET_COUNT) | {
+            "id": request.operations[-1]["id"]
+        }
+        assert "position" in submit_operations(cluster, other_request)[0]
     elif request.id_state in ("Refused", "Replaceable", "Signed"):
         answer = interfaces.submit_envelope(request, powerless_signer if request.id_state == "Refused" else None)
         check_answer(request, answer, 0, "the first envelope")
@@ -252,8 +254,8 @@ def test_request_takes_effect_once_and_is_reported_so(tmp_path, seed):
         for key_age in (20 * HOUR, 0):
             cluster.advance_time(START_OFFSET - key_age - cluster.offset)
             list(pool.map(partial(bind_key, cluster), [it for it in requests if KEY_AGES[it.key_state] == key_age]))
-        run_round([request for request in requests if request.key_state != "Unrenewable"])
-        run_round([request for request in requests if request.key_state == "Unrenewable"], max_keys=1)
+        run_round([request for request in requests if request.key_state == "Unbound"])
+        run_round([request for request in requests if request.key_state != "Unbound"], max_keys=1)
         for wait in WAITS:
             cluster.advance_time(wait)
             run_round(requests)

@@ -88,13 +88,17 @@ impl GatewayHealth {
         let signer = self.state.lock().signer;
         match signer {
             Some(signer) => Ok(signer),
-            None => self.read_current_signer().await,
+            None => Box::pin(self.submitter.get_reader().find_signer(self.public_key)).await,
         }
     }
 
-    /// Like [`Self::find_signer`], and reflects every change that has a receipt.
+    /// Like [`Self::find_signer`], and reflects every change that has a receipt unless fresh reads fail.
     pub(crate) async fn read_current_signer(&self) -> Result<Option<(SignerIndex, Signer)>, ReadError> {
-        Box::pin(self.submitter.get_reader().find_signer(self.public_key)).await
+        let read = Box::pin(self.submitter.get_reader().find_signer(self.public_key));
+        match tokio::time::timeout(READ_TIMEOUT, read).await {
+            Ok(Ok(signer)) => Ok(signer),
+            _ => self.find_signer().await,
+        }
     }
 
     /// Takes the result of a read of the gateway's entry in the signer table.

@@ -215,7 +215,10 @@ fn refuse_namespace(grant: &TokenGrant, operation: &Operation) -> Problem {
     let namespace = &grant.key_namespace;
     refuse_operation(
         operation,
-        format!("its key is not in the token's namespace; set key_namespace to {namespace}"),
+        format!(
+            "its key is not in the token's namespace; create a token with the client's --key-namespace, or, only if \
+             the client has paid no key that it may retry, set key_namespace to {namespace}"
+        ),
     )
 }
 

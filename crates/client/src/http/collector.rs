@@ -25,7 +25,7 @@ pub struct OutcomeReport {
     pub absence: Vec<Arc<AbsenceStatement>>,
     /// Whether the log holds an id of this linked group in a group with other members.
     pub group_differs: bool,
-    /// The diagnosis of `Pending`, or of a conflict without a proof.
+    /// The diagnosis of `Pending`.
     pub detail: Option<String>,
 }
 
@@ -46,7 +46,6 @@ struct Member {
     is_pruned: bool,
     /// A gateway claims that the id's group conflicts with an entry that the token may not see.
     has_conflict_claim: bool,
-    is_undisclosed_conflict: bool,
 }
 
 impl Member {
@@ -78,9 +77,6 @@ impl Member {
         if is_blocking_set(&committee, self.statements.iter().map(|(_, statement)| statement.verifier)) {
             let reason = UnknownReason::for_absent_id(verifier.get_genesis(), &id);
             return reason.map_or(Outcome::Expired, Outcome::Unknown);
-        }
-        if self.is_undisclosed_conflict {
-            return Outcome::GroupConflict(None);
         }
         if self.is_pruned { Outcome::Unknown(UnknownReason::HistoryPruned) } else { PENDING }
     }
@@ -114,7 +110,6 @@ impl<'a> Collector<'a> {
             pruned_urls: Vec::new(),
             is_pruned: false,
             has_conflict_claim: false,
-            is_undisclosed_conflict: false,
         };
         let (members, outcomes) = (items.iter().map(create_member).collect(), vec![PENDING; items.len()]);
         Self { shared, members, outcomes, open_groups: groups, is_submission, detail: None }
@@ -138,17 +133,16 @@ impl<'a> Collector<'a> {
 
     /// A keyed call adds its key and its links to the caller's operations, so a lookup of those need not have them.
     fn adopt_logged_keys(&mut self, evidence: &Evidence) {
-        let mut next_position = None;
         for member in &mut self.members {
             let proven = member.proven.as_ref().or(evidence.outcomes.get(&member.item.get_id()));
             let (LookupItem::Operation(operation), Some(proven)) = (&mut member.item, proven) else {
                 continue;
             };
-            let (logged, position) = (proven.receipt.get_entry().operation, proven.receipt.get_position());
-            if logged.idempotency_key.is_some() || next_position == Some(position) {
+            let logged = proven.receipt.get_entry().operation;
+            // The receipt of a later member does not show whether its group has a key.
+            if logged.idempotency_key.is_some() || proven.receipt.get_linked_predecessor().is_some() {
                 operation.idempotency_key = operation.idempotency_key.or(logged.idempotency_key);
                 operation.linked |= logged.linked;
-                next_position = logged.linked.then_some(position + 1);
             }
         }
     }
@@ -162,9 +156,14 @@ impl<'a> Collector<'a> {
         }
     }
 
-    /// No proof can show `HistoryPruned` or an undisclosed conflict, so call this only after asking every server. At
+    /// Returns whether a gateway withholds the proof for every open group, so that a retry is of no use.
+    pub fn are_open_groups_undisclosed(&self) -> bool {
+        self.open_groups.iter().all(|group| self.members[group.start].has_conflict_claim)
+    }
+
+    /// No proof can show `HistoryPruned`, so call this only after asking every server. At
     /// least half must claim the former, among them a gateway, which speaks for all nodes, or else every node.
-    pub fn accept_unproven_claims(&mut self) {
+    pub fn accept_pruned_claims(&mut self) {
         let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
         // The gateways that make the claim also set `clock`.
         let now_us = clock.get_time_us().min(get_unix_time_us());
@@ -174,7 +173,6 @@ impl<'a> Collector<'a> {
             member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
                 && (gateways.servers.iter().any(has_claimed) || nodes.servers.iter().all(has_claimed))
                 && *window_us.end() < now_us;
-            member.is_undisclosed_conflict = member.has_conflict_claim;
         });
     }
 
@@ -210,7 +208,7 @@ impl<'a> Collector<'a> {
                 }
                 outcome => outcome,
             };
-            let has_detail = matches!(outcome, Outcome::Pending(_)) || member.is_undisclosed_conflict;
+            let is_pending = matches!(outcome, Outcome::Pending(_));
             OutcomeReport {
                 id: member.item.get_id(),
                 portable_receipt: outcome
@@ -223,7 +221,7 @@ impl<'a> Collector<'a> {
                     Vec::new()
                 },
                 group_differs: group_differs || matches!(outcome, Outcome::GroupConflict(_)),
-                detail: has_detail.then(|| {
+                detail: is_pending.then(|| {
                     detail.clone().unwrap_or_else(|| "no request was sent before the timeout".into())
                 }),
                 outcome,

@@ -100,11 +100,10 @@ impl Client {
     }
 }
 
-/// `detail` is the diagnosis of a submission that nothing was proven for.
+/// `detail` is the diagnosis of a submission that stayed pending.
 fn describe_answer(group: &[Operation], outcome: Outcome, detail: Option<String>) -> Vec<OutcomeReport> {
     let detail = match &outcome {
         Outcome::Pending(cause) => detail.or_else(|| Some(cause.to_string())),
-        Outcome::GroupConflict(None) => detail,
         _ => None,
     };
     let describe_member = |member: &Operation| OutcomeReport {

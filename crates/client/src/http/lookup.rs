@@ -123,7 +123,7 @@ impl Client {
                 let request = LookupRequest { is_fresh: true, ..request };
                 failures.extend(request.ask_servers(readers, &mut collector, deadline).await);
             }
-            collector.accept_unproven_claims();
+            collector.accept_pruned_claims();
             failures.insert(0, "no server returned a proof".into());
             collector.detail = Some(failures.join("; "));
             reports.extend(collector.into_reports());

@@ -144,7 +144,10 @@ impl<'a> Submission<'a> {
                 // Nodes hold the outcomes whose reply was lost. Boxed, to keep the future of a healthy call small.
                 let deadline = self.deadline.min(Instant::now() + RECOVERY_TIMEOUT);
                 Box::pin(LookupRequest::default().ask_servers(&self.shared.nodes, collector, deadline)).await;
-                collector.accept_unproven_claims();
+                collector.accept_pruned_claims();
+                if collector.are_open_groups_undisclosed() {
+                    break;
+                }
             }
             if !collector.is_complete() {
                 sleep_until(retry_time.min(self.deadline)).await;

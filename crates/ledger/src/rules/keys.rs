@@ -12,6 +12,8 @@ use crate::store::StateStore;
 
 /// A renewal lasts this much longer than a key period, so the queue gains at most one copy of a key in this time.
 const RENEWAL_MARGIN_MS: u64 = 60_000;
+/// Renewals may exceed `max_keys` by an eighth, and at least by this, since a key that is due lets its retry pay again.
+const MIN_RENEWAL_RESERVE: u64 = 65_536;
 
 impl<S: StateStore> Interpreter<'_, S> {
     /// Checks the key of the group whose member `first` is at `first_index`. Breaks if that decides `results`.
@@ -26,25 +28,25 @@ impl<S: StateStore> Interpreter<'_, S> {
         results: &mut [ResultCode],
     ) -> ControlFlow<(), Option<KeyRecord>> {
         if let Some(key) = self.store.find_key(&fingerprint, self.context.time_ms) {
-            let renewal = self.renew_key(key, first, signer);
+            self.renew_key(key, first, signer);
             for (index, result) in
                 (first_index as u32..).zip(results).filter(|(_, result)| result.is_outcome())
             {
-                *result = renewal.err().unwrap_or(ResultCode::DuplicateKey);
-                if renewal.is_ok() {
-                    self.effects.push((index, Effect::DuplicateKey { first_position: key.position }));
-                }
+                *result = ResultCode::DuplicateKey;
+                self.effects.push((index, Effect::DuplicateKey { first_position: key.position }));
             }
             return ControlFlow::Break(());
         }
         if !results.iter().all(|result| result.is_outcome()) {
             return ControlFlow::Continue(None);
         }
-        if let Err(reason) = self.reserve_key_capacity(signer) {
+        if let Err(reason) = self.reserve_capacity(Resource::Keys, signer) {
             results.fill(ResultCode::LinkedFailed);
             results[0] = reason;
             return ControlFlow::Break(());
         }
+        // The failure of the group does not revert the reservation.
+        self.group_undo.clear();
         let (position, deadline_ms) =
             (self.context.first_position + first_index as u64, self.get_key_deadline_ms());
         ControlFlow::Continue(Some(KeyRecord {
@@ -77,26 +79,17 @@ impl<S: StateStore> Interpreter<'_, S> {
     }
 
     /// Appends a copy of `key` with a later deadline, if `first` begins a key lookup that needs one.
-    fn renew_key(
-        &mut self,
-        key: KeyRecord,
-        first: &Operation,
-        signer: SignerIndex,
-    ) -> Result<(), ResultCode> {
-        let period_end_ms = self.get_key_deadline_ms();
+    fn renew_key(&mut self, key: KeyRecord, first: &Operation, signer: SignerIndex) {
+        let (period_end_ms, max_keys) =
+            (self.get_key_deadline_ms(), self.context.capacity.get_total(Resource::Keys));
         if self.context.protocol_version >= KEY_RENEWAL_VERSION
             && let Some(lookup) = KeyLookup::from_first_member(first)
             && key.deadline_ms <= lookup.retain_until_ms.min(period_end_ms)
+            && self.get_total_usage(Resource::Keys) < max_keys + MIN_RENEWAL_RESERVE.max(max_keys / 8)
         {
-            self.reserve_key_capacity(signer)?;
+            self.apply_usage(Resource::Keys, signer, 1);
             self.store.push_key(KeyRecord { signer, deadline_ms: period_end_ms + RENEWAL_MARGIN_MS, ..key });
         }
-        Ok(())
-    }
-
-    /// The failure of the group does not revert the reservation.
-    fn reserve_key_capacity(&mut self, signer: SignerIndex) -> Result<(), ResultCode> {
-        self.reserve_capacity(Resource::Keys, signer).map(|()| self.group_undo.clear())
     }
 
     fn get_key_deadline_ms(&self) -> u64 {

@@ -52,14 +52,16 @@ fn lookup_renews_a_key_from_version_3_on_and_only_if_it_would_be_due() {
 }
 
 #[test]
-fn only_a_lookup_that_renews_needs_capacity() {
+fn lookup_renews_a_key_while_the_capacity_is_full() {
     let mut fixture = EpochFixture::new();
     fixture.change_config(|config| (config.protocol_version, config.limits.max_keys) = (3, 1));
     let fixture = &mut fixture.base;
     assert_eq!(look_up_key(fixture, 0, 12), LinkedFailed);
     assert_eq!(send_payment(fixture, 0), Committed);
     fixture.time_ms += 20 * HOUR_MS;
-    assert_eq!([3, 12].map(|hours| look_up_key(fixture, 0, hours)), [DuplicateKey, CapacityExceeded]);
+    assert_eq!([3, 12].map(|hours| look_up_key(fixture, 0, hours)), [DuplicateKey; 2]);
+    fixture.time_ms += 5 * HOUR_MS;
+    assert_eq!([0, 1].map(|key_number| send_payment(fixture, key_number)), [DuplicateKey, CapacityExceeded]);
 }
 
 #[test]

@@ -41,8 +41,6 @@ pub(super) enum KeyState {
     Bound(u64),
     /// Bound by the group at this position, until no repeat of the request can pay or for a whole key period.
     Retained(u64),
-    /// Bound, but the capacity for keys leaves no room to renew it.
-    Unrenewable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +69,6 @@ pub(super) fn select_decision(ids: IdState, key: KeyState) -> Decision {
         (_,                       Unread | Bound(_))  => LookUpKey,
         (TooEarly,                _)                  => ReportPending,
         (_,                       Retained(position)) => ReadFirstAttempt(position),
-        (_,                       Unrenewable)        => ReportPending,
         (Refused,                 Unbound)            => ReplaceIds,
         (Signed,                  Unbound)            => ReportPending,
         (Regrouped,               Unbound)            => ReportConflict,

@@ -13,6 +13,8 @@ use crate::http::create_fork_safe_id;
 use crate::submitter::recovery::{Timing, classify_timing};
 use crate::{Outcome, PendingCause, Receipt, UnknownReason};
 
+const MAX_ID_TIME_MS: i64 = (1 << 48) - 1;
+
 /// What the caller of [`KeyedRequest`] does next.
 pub(crate) enum Step {
     /// Submit this group, and pass its outcomes to [`KeyedRequest::handle_attempt`].
@@ -96,19 +98,12 @@ impl<'a> KeyedRequest<'a> {
     }
 
     pub fn handle_lookup(&mut self, outcomes: &[Outcome], now_us: u64) -> Step {
-        let (reason, receipt) = match &outcomes[1] {
-            Outcome::Rejected { reason, receipt } => (*reason, receipt),
-            // The conflict is a gateway's answer for a first attempt that the token may not see.
-            answer @ (Outcome::Pending(_) | Outcome::GroupConflict(None)) => {
-                return Step::Answer(answer.clone());
-            }
+        let receipt = match &outcomes[1] {
+            Outcome::Rejected { receipt, .. } => receipt,
+            pending @ Outcome::Pending(_) => return Step::Answer(pending.clone()),
             _ => return Step::LookUpKey(self.create_lookup(now_us)),
         };
-        let key = match find_first_position(outcomes) {
-            Some(position) => KeyState::Retained(position),
-            None if reason == ResultCode::CapacityExceeded => KeyState::Unrenewable,
-            None => KeyState::Unbound,
-        };
+        let key = find_first_position(outcomes).map_or(KeyState::Unbound, KeyState::Retained);
         // Only the log's own time shows that no attempt is still on its way, and how long the key lasts.
         self.select_step(key, receipt.get_header().timestamp_us)
     }
@@ -142,7 +137,6 @@ impl<'a> KeyedRequest<'a> {
             Decision::ReportUnknown(reason) => Step::Answer(Outcome::Unknown(reason)),
             Decision::ReportPending => Step::Answer(Outcome::Pending(match (ids, key, &self.refusal) {
                 (IdState::TooEarly, ..) => PendingCause::IdTooEarly,
-                (_, KeyState::Unrenewable, _) => PendingCause::KeyCapacityExceeded,
                 (.., Some(PendingCause::MissingPermission)) => PendingCause::MissingPermission,
                 _ => PendingCause::UnusableIds,
             })),
@@ -209,9 +203,12 @@ impl<'a> KeyedRequest<'a> {
     }
 
     fn create_lookup(&self, now_us: u64) -> Vec<Operation> {
+        // The newest id may be all that a repeat carries.
+        let newest = self.group.iter().max_by_key(|member| member.id).expect("a group has a member");
+        let ReplacementTimes { last_block_ms, .. } = ReplacementTimes::new(self.genesis, &[*newest]);
         let lookup = KeyLookup {
             key: self.group[0].idempotency_key.expect("the group has a key"),
-            retain_until_ms: ReplacementTimes::new(self.genesis, self.group).last_block_ms.max(0) as u64,
+            retain_until_ms: last_block_ms.clamp(0, MAX_ID_TIME_MS) as u64,
             origin: self.relay_origin.unwrap_or(self.group[0].origin),
         };
         // A gateway proves as many members of the first attempt as the lookup has.
