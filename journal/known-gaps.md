@@ -11,9 +11,6 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
-| A backup or export from a disk that holds a replaced log succeeds, with the wrong entries. | `leads/backup_of_replaced_history`, `connectors/export_of_replaced_history` |
-| `audit --min-height` passes after a restore has replaced audited blocks. | `leads/audit_min_height_misses_rewritten_log` |
-| With a slow clock and no token, the backup of a lagging node lacks final entries. | `operator/k9_backup_with_slow_clock` |
 | A signed block is replaced if its sequencer and all its signers die. No client had a receipt. | `core/k50_signed_block_replaced` |
 | A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
 
@@ -21,13 +18,13 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
+| A node that was down for longer than its peers' retention hides its older blocks, so their ids are `unknown`. Do not empty it. | `operator/long_outage_hides_only_full_history` |
+| A relayed envelope with a future id can commit up to 10 s after its token's revocation. | `guards/revoked_token_future_envelope_pays` |
+| A transfer without a key, within 500 ms after the gateway loses a permission, stays rejected. | `guards/permission_loss_rejects_unkeyed_id` |
 | One faulty node can make a gateway relay an old balance to a package's default read. | `clients/gateway_relays_stale_balance_of_one_node` |
 | One lying server can answer a package's default read with an old balance. | `clients/k18_stale_default_read` |
 | A node that a command reaches with `--url` can spend with that command's token. | `guards/k26_node_reuses_bearer_token` |
 | In a pruned period, one faulty observer can add entries to an account's history, or hide them while the honest one is slow. | `leads/k11_observer_invents_history_entry`, `leads/k12_paused_observer_hides_history` |
-| An export believes a server that omits an account's currency. | `connectors/export_believes_omitted_currency` |
-| Exports from an archive and from its node both omit the first retained block. | `leads/export_omits_first_retained_block` |
-| `verify receipt` accepts a reply with a repeated result. | `leads/verify_accepts_repeated_results` |
 | If a gateway withholds epoch proofs, `renew_receipt` returns the receipt unrenewed. | `clients/k31_receipt_returned_unrenewed` |
 | A gateway's empty log page can state a height that already has the entry. | `record/empty_log_page_states_later_height` |
 | After `close()`, a Python client's read can fall below its own receipt. | `clients/python_close_loses_verified_height` |
@@ -36,14 +33,14 @@ Each test is marked as expected to fail.
 | A gateway can stay ready while none of its payments commits. | `stress/gateway_ready_while_nothing_pays` |
 | Long polls of a revoked token are still answered. | `guards/revoked_token_long_polls` |
 | A relayed envelope can open an account in any currency. | `guards/k33_unchecked_currency` |
-| `compare` passes although a member of a later epoch is silent. | `connectors/compare_omits_new_members` |
-| Some numbers that could be dates are accepted as the height of a cut-off. | `connectors/cutoff_accepts_date_as_height` |
-| An export's `FILE.json` can describe another version of the file. | `connectors/export_summary_of_other_version` |
 
 ### Hangs and delays
 
 | Trigger and effect | Test |
 | --- | --- |
+| After a restore, a node that returns on its earlier disk can stop the cluster for good. Move that disk aside first. | `operator/replaced_certificate_stops_cluster`, `operator/resumed_node_stops_restored_cluster`, `operator/pruned_cluster_adopts_replaced_certificate` |
+| One start on an empty mount point makes a verifier's intact disk amnesiac. | `operator/late_mount_makes_intact_disk_amnesiac` |
+| A joining node can exit when a second proposal changes its id. A restart repairs it. | `operator/joining_node_exits_after_new_proposal` |
 | With a block interval of 200 ms, three lying sequencers delay a payment by over 5 s. | `crates/simulator/tests/simulator/attacks.rs` |
 | One token's large requests starve another token's payments at the same gateway. | `stress/small_token_starves_behind_bulk_token` |
 | On slow links, repeated reports or block replies stop the log after an overload. | `stress/reports_saturate_sequencer_links`, `stress/k45_repeated_block_replies_stop_slow_network` |
@@ -68,12 +65,9 @@ Each test is marked as expected to fail.
 | Java's `close()` returns before its futures are complete. | `clients/java_close_returns_before_futures` |
 | On 2 processors, one blocked Java continuation stalls other calls. | `clients/java_continuation_stalls_other_calls` |
 | One slow server, or a link of 1 Mbit/s, stalls a package's follower. | `clients/slow_server_stalls_follower`, `clients/follower_never_advances_on_slow_link` |
-| During an outage, one node's refusal or previous key makes the feed exit. | `connectors/follower_exits_on_one_refusal` |
 | One faulty observer can make a pruned history take a page for each position. | `leads/k37_observer_makes_history_endless` |
 | One token's status reads, block reads or statements delay or fail other tokens' reads. | `guards/monitor_token_blocks_balance_reads`, `guards/binary_query_starves_other_tokens`, `guards/statement_slots_not_shared` |
 | Callers without a token can make `/metrics` and `/v1/genesis` answer 503. | `guards/anonymous_replies_exhaust_quota` |
-| A sink with a backlog makes no progress on a slow database. | `reports/sink_repeats_oversized_transaction` |
-| The sink never tries a host name's second address. | `reports/sink_never_tries_second_address` |
 
 ### Documented uses that are refused
 
@@ -81,9 +75,6 @@ Each test is marked as expected to fail.
 | --- | --- |
 | Paging a history out of a pruned period gets 503. | `storage/history_paging_fails_at_pruned_boundary` |
 | A package's follower cannot resume once its cursor's block is pruned. | `connectors/follower_stalls_when_cursor_block_is_pruned` |
-| `export transfers --archive` fails on an archive that starts after the genesis. | `connectors/export_fails_on_later_archive` |
-| A past export can need a third of the stake instead of one node. | `connectors/export_needs_third_of_stake` |
-| Some exported balances are refused as `--accounts-file`. | `connectors/exported_balances_refused` |
 | A remote `export statement` fails if a genesis account has a limit. | `connectors/statement_needs_genesis_accounts` |
 | A finished import is refused when it runs again after pruning. | `connectors/k48_finished_import_after_pruning` |
 | After a verifier's key changes, a retry's reply with `receipts=true` verifies as `unconfirmed`. | `clients/retry_reply_does_not_verify` |
@@ -92,11 +83,16 @@ Each test is marked as expected to fail.
 
 ### Without a test
 
-The later sections have more, on the 5 s bound, time, the intake and stored proofs.
+The tests in `tests/expected_failures.txt` are open failures too. The later sections have more, on the 5 s bound, time, the intake and stored proofs.
 
 - After a restore, a lying node, or one of 0.2.0, that holds the replaced log's higher certificate can stop the cluster and leave that lock on its verifiers.
   Until a returning node reaches a peer, its holdings count.
 - A restore that loses a change of the verifiers gives readers "unreachable", and not `log_changed`. `attestlog renew` does not ask the log about a receipt with current keys.
+- A signing client that answers the new 403 by changing `key_namespace` pays its keys again. A keyed repeat can pay again if the reserve for renewals is exhausted.
+- A wiped node can relay a replaced log's certificate, and stop its peers with a false fork. `accept-loss` may confirm a replaced log's hidden blocks.
+- A node that falsely claims a lasting copy can let the last real keeper leave. Read errors on segments, or a keeper on 0.2.0, may do the same.
+- A 0.1.0 import whose journal is lost and whose blocks are pruned pays again. Moving a running feed's output to another file system can lose lines.
+- Holdings encode a node's retention as an accepted loss above height 2^63. It needs a message of its own.
 - A `pending` id of a pruned period does not name the awaited node.
 - An id that expires between a client's decision and its block leaves its current neighbors `linked_failed`. The request's own answer is right.
 - A sink with `--from now` that restarts after a failover has lost its table starts at the new present. One block that takes the database over 15 s is never split.

@@ -1,0 +1,34 @@
+"""An id that was sent while the gateway's key lacked a permission must work after the repair, also without a key.
+
+The transfer follows the loss of `transfer` at once. `--control` waits 2 s first.
+"""
+
+import time
+
+from case_support import IS_CONTROL, run_case
+from guards_support import create_transfer, start_cluster
+
+IS_EXPECTED_TO_FAIL = True
+
+GATEWAY_SIGNER = 1
+ATTEMPT_COUNT = 5
+
+
+def find_faults():
+    failure_count = 0
+    with start_cluster() as cluster:
+        for _ in range(ATTEMPT_COUNT):
+            body = {"transfers": [create_transfer()]}
+            cluster.run_command("signer", "set-permissions", GATEWAY_SIGNER, "--permissions=freeze")
+            time.sleep(2 if IS_CONTROL else 0)
+            status_code, _ = cluster.send_request("/v1/transfers", body)
+            cluster.run_command("signer", "set-permissions", GATEWAY_SIGNER, "--permissions=transfer,freeze")
+            time.sleep(1.3)
+            result = cluster.send_request("/v1/transfers", body)[1]["results"][0]
+            print(f"first status code {status_code}; after the repair: {result['status']} {result.get('reason', '')}")
+            failure_count += result["status"] != "committed"
+    return [f"{failure_count} of {ATTEMPT_COUNT} ids stay unauthorized after the repair"] if failure_count else []
+
+
+if __name__ == "__main__":
+    run_case(find_faults)
