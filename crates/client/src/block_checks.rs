@@ -40,3 +40,9 @@ pub(crate) fn decode_header(block: &Bytes) -> Result<Header, NodeError> {
 pub(crate) fn decode_blocks(blocks: Vec<Bytes>) -> Result<Vec<Arc<Block>>, DecodeError> {
     blocks.into_iter().map(|bytes| Block::decode(bytes).map(Arc::new)).collect()
 }
+
+/// Returns whether `header` may be the head of a live log at `now_us`. With a wrong clock, none is.
+pub(crate) fn is_recent(header: &Header, now_us: u64) -> bool {
+    const MAX_AGE_US: u64 = 2_000_000;
+    header.timestamp_us.abs_diff(now_us) <= MAX_AGE_US
+}

@@ -44,7 +44,8 @@ pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
 pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
-    AccountRead, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader, VerifiedManifest,
+    AccountRead, AccountsProof, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader,
+    VerifiedManifest,
 };
 pub use renewal::{RenewalError, check_receipt_in_log, renew_receipt};
 pub use stored_operations::{deserialize_operations, serialize_operations};

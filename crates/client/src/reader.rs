@@ -13,6 +13,7 @@ mod failover;
 mod fresh;
 mod history;
 mod lookup;
+mod relay;
 mod renewal;
 mod retention;
 mod state;
@@ -33,6 +34,7 @@ pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
 pub use facts::HoldRead;
 pub use history::HistoryPage;
 pub use lookup::iter_outcomes;
+pub use relay::AccountsProof;
 pub use state::VerifiedManifest;
 
 use crate::clock::ClusterClock;

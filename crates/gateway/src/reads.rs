@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
-use attestlog_client::{LookupResult, Reader, Receipt};
+use attestlog_client::{AccountsProof, LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::{HealthProblem, NodeSummary, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
@@ -89,6 +89,8 @@ impl VerifiedReads {
 
     async fn answer_query(&self, query: Query) -> Result<QueryReply, QueryError> {
         let reader = self.get_reader();
+        // The floor height may rise during the read, and an absence holds only where the nodes were asked.
+        let start_height = reader.get_floor_height();
         let answer = match query {
             Query::Status => return Ok(read_status(reader, self.collect_problems()).await),
             Query::Account { id, with_proof } => return read_account(reader, id, with_proof).await,
@@ -150,8 +152,9 @@ impl VerifiedReads {
             Query::EpochProofs { from_epoch } => {
                 Answer::EpochProofs(reader.get_epochs().get_proof_page(from_epoch))
             }
-            // The caller verifies it.
-            Query::BoundaryLink { .. } => reader.query_any_node(query).await?.answer,
+            Query::BoundaryLink { height } => {
+                Answer::Finality(Box::new(reader.read_boundary_link(height).await?))
+            }
             Query::Traces { .. } => return Err(QueryError::Invalid("only nodes keep traces".into())),
             Query::Renewal { height } => Answer::Renewal(Box::new(renew_header(reader, height).await?)),
             Query::RenewalSignature { .. } | Query::HeaderPath { .. } => {
@@ -162,28 +165,23 @@ impl VerifiedReads {
             Query::CommitHeight => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }
-            Query::Accounts { ids, .. } => return self.relay_account_proof(ids).await,
+            Query::Accounts { ids, .. } => {
+                let AccountsProof { proof, finality, .. } = reader.read_accounts_proof(ids).await?;
+                let height = finality.header.height;
+                let answer = Answer::Accounts { proof, finality: Some(Box::new(finality)) };
+                return Ok(QueryReply { height, answer });
+            }
             Query::StateManifest { .. } | Query::StateChunk { .. } => {
                 return Err(QueryError::Invalid(
                     "the gateway does not serve whole states; ask a node".into(),
                 ));
             }
         };
-        Ok(QueryReply { height: reader.get_floor_height(), answer })
-    }
-
-    /// For a tool that verifies the proof itself, such as `export --url`.
-    async fn relay_account_proof(&self, ids: Vec<u64>) -> Result<QueryReply, QueryError> {
-        let reply = self.get_reader().query_any_node(Query::Accounts { ids, certificate: None }).await?;
-        let is_valid = matches!(&reply.answer, Answer::Accounts { proof, finality: Some(finality) }
-            if finality.header.height == reply.height
-                && self.get_reader().get_epochs().verify_linked_finality(finality).is_ok()
-                && proof.clone().is_none_or(|proof| proof.check_inclusion(&finality.header).is_ok()));
-        if !is_valid {
-            return Err(QueryError::Unavailable("a node answered with an invalid proof of accounts".into()));
-        }
-        self.get_reader().raise_floor_height(reply.height);
-        Ok(reply)
+        let height = match &answer {
+            Answer::Blocks { finality: None, .. } | Answer::Signer(_) => start_height,
+            _ => reader.get_floor_height(),
+        };
+        Ok(QueryReply { height, answer })
     }
 
     /// Returns the read height and the results.

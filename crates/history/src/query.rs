@@ -75,28 +75,24 @@ impl HistoryIndex {
     /// Returns the final heights that the query's times and position select.
     fn resolve_heights(&self, query: &HistoryQuery, head: &Header) -> Result<Range<u64>> {
         let pruned_height = self.log.get_pruned_height();
-        let find_height = |time_us| {
-            if time_us > head.timestamp_us {
-                Ok(head.height + 1)
-            } else {
-                self.log.find_height_by_time(time_us)
-            }
-        };
         if query.times_us.is_empty() || query.from_position >= head.get_end_position() {
             return Ok(0..0);
         }
-        if pruned_height > 0 {
-            let oldest = *self.log.read_block(pruned_height + 1)?.get_header();
-            let is_time_retained = query.times_us.start > oldest.timestamp_us;
-            if !is_time_retained && query.from_position < oldest.first_position {
-                let start_time = SystemTime::UNIX_EPOCH + Duration::from_micros(oldest.timestamp_us);
-                return Err(HistoryError::Pruned {
-                    start_time: humantime::format_rfc3339_micros(start_time),
-                });
-            }
+        // Either bound may lie in the pruned period, if the other one excludes it.
+        let oldest = (pruned_height > 0).then(|| self.log.read_header(pruned_height + 1)).transpose()?;
+        let is_time_pruned = |time_us| oldest.is_some_and(|oldest| time_us <= oldest.timestamp_us);
+        let is_position_pruned = oldest.is_some_and(|oldest| query.from_position < oldest.first_position);
+        if let Some(oldest) = oldest.filter(|_| is_time_pruned(query.times_us.start) && is_position_pruned) {
+            let start_time = SystemTime::UNIX_EPOCH + Duration::from_micros(oldest.timestamp_us);
+            return Err(HistoryError::Pruned { start_time: humantime::format_rfc3339_micros(start_time) });
         }
+        let find_height = |time_us| match time_us {
+            _ if time_us > head.timestamp_us => Ok(head.height + 1),
+            _ if is_time_pruned(time_us) => Ok(pruned_height + 1),
+            _ => self.log.find_height_by_time(time_us),
+        };
         let first_height = match query.from_position {
-            0 => 1,
+            position if position == 0 || is_position_pruned => pruned_height + 1,
             position => self.log.find_height_by_position(position)?,
         };
         Ok(first_height.max(find_height(query.times_us.start)?)..find_height(query.times_us.end)?)

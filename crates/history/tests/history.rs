@@ -62,8 +62,10 @@ impl MemoryLog {
         Self { genesis_header: *cluster.genesis.get_header(), blocks, extent: Mutex::default() }
     }
 
-    fn find_height(&self, is_earlier: impl Fn(&Header) -> bool) -> u64 {
-        self.blocks.partition_point(|block| is_earlier(block.get_header())) as u64 + 1
+    fn find_height(&self, is_earlier: impl Fn(&Header) -> bool) -> Result<u64> {
+        let height = self.blocks.partition_point(|block| is_earlier(block.get_header())) as u64 + 1;
+        let is_retained = height > self.get_pruned_height();
+        is_retained.then_some(height).ok_or_else(|| HistoryError::Log(format!("height {height} is pruned")))
     }
 }
 
@@ -92,11 +94,11 @@ impl FinalLog for MemoryLog {
     }
 
     fn find_height_by_time(&self, time_us: u64) -> Result<u64> {
-        Ok(self.find_height(|header| header.timestamp_us < time_us))
+        self.find_height(|header| header.timestamp_us < time_us)
     }
 
     fn find_height_by_position(&self, position: u64) -> Result<u64> {
-        Ok(self.find_height(|header| header.get_end_position() <= position))
+        self.find_height(|header| header.get_end_position() <= position)
     }
 }
 
@@ -258,6 +260,23 @@ fn retention_removes_runs_and_refuses_pruned_periods() {
     let message = fixture.check_history(12345, ALL_TIMES, 50).unwrap_err().to_string();
     assert!(message.ends_with("history after 2027-01-01T00:00:00.301000Z"), "{message}");
     fixture.check_accounts(get_timestamp_us(301) + 1..u64::MAX).unwrap();
+}
+
+#[test]
+fn one_bound_may_lie_in_the_pruned_period() {
+    let fixture = Fixture::new();
+    fixture.publish_until(BLOCK_COUNT);
+    fixture.index_all_blocks();
+    let logged =
+        fixture.log.blocks[400..].iter().find_map(|block| block.iter_logged_entries().next()).unwrap();
+    let account = logged.entry.operation.debit;
+    let read_entries = |from_us, from_position| {
+        let query = HistoryQuery { account, times_us: from_us..u64::MAX, from_position, limit: 1 };
+        fixture.index.read_page(&query).unwrap().entries
+    };
+    fixture.log.extent.lock().pruned_height = 300;
+    assert_eq!(read_entries(get_timestamp_us(100), logged.position), [logged]);
+    assert_eq!(read_entries(logged.timestamp_us, 1), [logged]);
 }
 
 #[test]

@@ -15,7 +15,6 @@ from case_support import BASE_PORT, IS_CONTROL, run_case
 from client_port_support import ClientPortHandler, MockServer
 from clients_support import create_client, forward_request, read_balance, run_command, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 KEY_PATH = "cluster/nodes/observer-0/node.key"
 ACCOUNTS_QUERY_TAG = 11
 ACCOUNT_ID = 1

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from leads_support import create_pruned_history
 
-IS_EXPECTED_TO_FAIL = True
 AMOUNT_OFFSET, RESULT_OFFSET, DUPLICATE_CODE = 24 + 32, 24 + 62, 1
 
 

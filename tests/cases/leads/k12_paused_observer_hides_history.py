@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from leads_support import create_pruned_history
 
-IS_EXPECTED_TO_FAIL = True
 HISTORY_PATH = "/v1/accounts/1/history"
 
 

@@ -8,7 +8,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from leads_support import create_pruned_history
 
-IS_EXPECTED_TO_FAIL = True
 MAX_PAGE_COUNT = 300
 
 

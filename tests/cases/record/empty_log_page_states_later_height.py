@@ -14,7 +14,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 DURATION_SECONDS = 25
 
 

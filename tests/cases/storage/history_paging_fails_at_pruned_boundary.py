@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ATTEMPT_COUNT = 8
 # A node keeps this many blocks in memory, even if it has pruned them.
 RECENT_BLOCK_COUNT = 512

@@ -27,7 +27,7 @@ const MIN_READ_BYTES: usize = 16 << 10;
 struct LogPage {
     /// The final height at which the server answered.
     height: u64,
-    /// Consecutive entries from `from`. Empty only if the log has no entry at `from` yet.
+    /// Consecutive entries from `from`. Empty only if the log has no entry at `from` up to `height`.
     entries: Vec<LogEntry>,
     /// The `from` of the next page.
     next: u64,
@@ -163,7 +163,9 @@ impl PageReader {
             .zip(currencies)
             .map(|(entry, currency)| entry.with_currency(currency))
             .collect();
-        LogPage { height: self.read_height, entries, next }
+        // The server's height may have passed a block that this page has not seen.
+        let height = if self.blocks.is_empty() { self.next_height - 1 } else { self.read_height };
+        LogPage { height, entries, next }
     }
 }
 

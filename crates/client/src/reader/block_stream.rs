@@ -14,7 +14,7 @@ use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use super::failover::Verdict;
 use super::{Reader, check_match, make_mismatch_error};
-use crate::block_checks::{check_header_chain, decode_blocks, decode_header};
+use crate::block_checks::{check_header_chain, decode_blocks, decode_header, is_recent};
 use crate::{LogChange, NodeError, ReadError};
 
 const BATCH_BYTES: u32 = 4 << 20;
@@ -70,6 +70,8 @@ struct FetchedBatch {
     /// The `parent_hash` of the first block.
     parent_hash: Hash,
     finality: FinalityProof,
+    /// Whether it has at least half of the requested bytes.
+    is_large: bool,
     decoding: JoinHandle<Result<Vec<Arc<Block>>, DecodeError>>,
 }
 
@@ -184,7 +186,9 @@ impl Reader {
             match self.fetch_batch(position, wait_ms, last_node).await {
                 Ok(Some(batch)) => {
                     position = StreamPosition::from_last_header(&batch.finality.header);
-                    last_node = Some(batch.node);
+                    // A node could answer just before each hedge, with less than the log has grown.
+                    let is_current = is_recent(&batch.finality.header, self.get_time_us());
+                    last_node = Some(batch.node).filter(|_| is_current || batch.is_large);
                     permit.send(Ok(batch));
                 }
                 Ok(None) if wait_ms == 0 => {}
@@ -208,6 +212,7 @@ impl Reader {
                 node,
                 parent_hash,
                 finality,
+                is_large: blocks.iter().map(Bytes::len).sum::<usize>() >= BATCH_BYTES as usize / 2,
                 decoding: spawn_blocking(move || decode_blocks(blocks)),
             })
         };

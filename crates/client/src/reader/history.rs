@@ -4,8 +4,8 @@ mod observers;
 
 use std::ops::Range;
 
-use attestlog_types::Role;
 use attestlog_types::wire::{Answer, BlockSelector, LoggedEntry, Query, QueryReply};
+use attestlog_types::{Header, Role};
 
 use super::failover::Candidates;
 use super::{Reader, check_min_height, make_mismatch_error};
@@ -23,7 +23,8 @@ pub struct HistoryPage {
 
 impl Reader {
     /// Returns up to `limit` entries that name `account`, on which verifiers with a third of the stake agree. For a
-    /// period that the verifiers have pruned, none is missing if one of the observers that answer is honest.
+    /// period that the verifiers have pruned, every observer that may hold it must answer, and none is missing if one
+    /// of them is honest.
     pub async fn read_account_history(
         &self,
         account: u64,
@@ -34,20 +35,25 @@ impl Reader {
         let head = self.read_finality(BlockSelector::Latest).await?.header;
         // Honest nodes are at different heights, and agree only on a period that has ended.
         let (from_us, to_us) = (time_range_us.start, time_range_us.end.min(head.timestamp_us + 1));
-        let request = PageRequest { height: head.height, account, from_us, to_us, from_position, limit };
+        let request = PageRequest { head, account, from_us, to_us, from_position, limit };
         if self.pinned_node.is_some() {
             return self.read_observed_page(&request).await;
         }
         match self.read_confirmed_page(&request).await {
-            Err(ReadError::Pruned { .. }) if self.get_committee().get_observers().next().is_some() => {
-                self.read_observed_page(&request).await
+            Err(ReadError::Pruned { is_permanent, .. })
+                if self.get_committee().get_observers().next().is_some() =>
+            {
+                self.read_observed_page(&request).await.map_err(|error| match error {
+                    ReadError::Pruned { message, .. } => ReadError::Pruned { message, is_permanent },
+                    error => error,
+                })
             }
             result => result,
         }
     }
 
     async fn read_confirmed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
-        let height = request.height;
+        let height = request.head.height;
         let parse_page = |reply: QueryReply| {
             let Answer::AccountHistory { entries, next_position } = reply.answer else {
                 return Err(make_mismatch_error());
@@ -61,8 +67,8 @@ impl Reader {
 }
 
 struct PageRequest {
-    /// Of the last block before `to_us`, or of a later one.
-    height: u64,
+    /// The last block before `to_us`, or a later one.
+    head: Header,
     account: u64,
     from_us: u64,
     to_us: u64,

@@ -1,6 +1,10 @@
 //! A blocking set makes a history complete, and one honest observer that of a pruned period.
 
-use attestlog_client::{Reader, generate_id};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use attestlog_client::{ReadError, Reader, generate_id};
 use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryError, QueryReply};
 use attestlog_types::{Action, NodeIndex, Operation, OperationKind, ResultCode};
 
@@ -21,7 +25,7 @@ async fn read_whole_history(reader: &Reader) -> Vec<LoggedEntry> {
     entries
 }
 
-const TAMPERS: [Tamper; 7] = [
+const TAMPERS: [Tamper; 10] = [
     |entries, _, _| entries.retain(|logged| logged.position != 1),
     |entries, next_position, _| (*entries, *next_position) = (Vec::new(), None),
     |_, next_position, _| *next_position = None,
@@ -29,6 +33,13 @@ const TAMPERS: [Tamper; 7] = [
     |entries, _, _| entries[0].entry.operation.amount += 1,
     |entries, _, _| entries[0].entry.result = ResultCode::Duplicate,
     |entries, next_position, height| (*entries, *next_position, *height) = (Vec::new(), None, 0),
+    |entries, next_position, _| (*next_position, *entries) = (Some(entries[0].position + 1), Vec::new()),
+    |entries, next_position, _| *next_position = Some(entries[0].position),
+    |entries, _, _| {
+        let mut invented = *entries.last().unwrap();
+        (invented.position, invented.entry.result) = (invented.position + 1, ResultCode::Duplicate);
+        *entries = vec![invented];
+    },
 ];
 
 /// Logs five transfers. `liars` alter their pages with `tamper`, and `pruned_nodes` have none.
@@ -84,9 +95,26 @@ async fn faulty_observer_cannot_omit_or_alter_an_outcome_of_a_pruned_period() {
 }
 
 #[tokio::test]
-async fn silent_observer_does_not_fail_the_history_of_a_pruned_period() {
-    let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
-    cluster.set_query_handler([OBSERVER], |_, _, _| None);
+async fn history_of_a_pruned_period_waits_for_the_honest_observer() {
+    let cluster = start_cluster(TAMPERS[0], vec![OBSERVER], [&MINORITY[..], &MAJORITY].concat());
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let silence = is_silent.clone();
+    cluster.set_query_handler([OBSERVER + 1], move |chain, node, query| {
+        (!silence.load(Ordering::SeqCst)).then(|| chain.answer_query(node, query))
+    });
+    let reader = cluster.create_reader();
+    let bounded_reader = reader.with_timeout(Duration::from_secs(3));
+    let error = bounded_reader.read_account_history(2, 0..u64::MAX, 0, 10).await.unwrap_err();
+    assert!(matches!(&error, ReadError::Node { node, .. } if node == "observer-1"), "{error}");
+
+    is_silent.store(false, Ordering::SeqCst);
+    let page = reader.read_account_history(2, 0..u64::MAX, 0, 10).await.unwrap();
+    assert_eq!(page.entries, cluster.lock_chain().list_entries());
+}
+
+#[tokio::test]
+async fn observer_that_lacks_a_period_does_not_fail_its_history() {
+    let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY, &[OBSERVER]].concat());
     let expected = cluster.lock_chain().list_entries();
     assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
 }

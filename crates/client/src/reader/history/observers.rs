@@ -1,107 +1,146 @@
 //! Reads of a history that only observers hold. They have no stake, so the pages of all of them are merged.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Answer, LoggedEntry, QueryReply};
-use attestlog_types::{NodeIndex, Role};
-use futures_util::future::join_all;
-use tokio::time::{Instant, timeout};
+use futures_util::future::try_join_all;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::{HistoryPage, PageRequest};
-use crate::reader::failover::{Candidates, Verdict};
+use crate::reader::failover::Verdict;
 use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError};
 
-/// How long the other observers may take once one has answered.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_PROOFS: usize = 32;
 
 impl Reader {
-    /// Every committed or rejected entry is checked against its receipt.
+    /// Every entry is proven. An omission cannot be, so the read fails without the page of an observer that may hold
+    /// the period: it may be the only honest one.
     pub(super) async fn read_observed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
-        let PageRequest { height: min_height, account, from_us, to_us, from_position, limit } = *request;
-        let query = request.to_query();
-        let parse_page = |reply: QueryReply| {
-            let Answer::AccountHistory { entries, next_position } = reply.answer else {
-                return Err(make_mismatch_error());
-            };
-            let is_requested = |logged: &LoggedEntry| {
-                logged.entry.iter_accounts().any(|named| named == account)
-                    && logged.position >= from_position
-                    && (from_us..to_us).contains(&logged.timestamp_us)
-            };
-            check_min_height(reply.height, min_height)?;
-            check_match(entries.len() <= limit as usize && entries.iter().all(is_requested))?;
-            check_match(entries.is_sorted_by(|first, second| first.position < second.position))?;
-            check_match(next_position.is_none_or(|position| position > from_position))?;
-            Ok(HistoryPage { height: min_height, entries, next_position })
+        let nodes = match self.pinned_node {
+            Some(node) => vec![node],
+            None => Vec::from_iter(self.get_committee().get_observers()),
         };
-        let judge = |node, reply| Ok(Verdict::Accept((node, parse_page(reply)?)));
-        let (first_node, first_page) =
-            self.query_nodes(min_height, query.clone(), Candidates::WithRole(Role::Observer), judge).await?;
-
-        let read_other_page = async |node| {
-            let connection = self.get_connection(node);
-            let reply = timeout(
-                COMPARISON_TIMEOUT,
-                self.get_connections().send_query(node, min_height, query.clone()),
-            )
-            .await;
-            let page = parse_page(reply.inspect_err(|_| connection.demote_node()).ok()?.ok()?).ok()?;
-            if page.entries != first_page.entries {
-                self.check_history(node, &page.entries).await.ok()?;
+        let replies = try_join_all(nodes.iter().map(|node| self.query_observer(*node, request))).await?;
+        let (mut pages, mut proven_entries, mut last_error) = (Vec::new(), BTreeMap::new(), None);
+        for (node, reply) in nodes.into_iter().zip(replies) {
+            match reply {
+                Ok(page) => match self.find_false_entry(&page.entries, &mut proven_entries).await? {
+                    None => pages.push(page),
+                    Some(position) => {
+                        let message = format!("the log has another history entry at position {position}");
+                        let error = self.make_node_error(node, NodeError::InvalidReply(message));
+                        tracing::warn!("{error}");
+                        last_error = Some(error);
+                    }
+                },
+                // It is final only if every observer says so.
+                Err(error @ ReadError::Pruned { .. }) => drop(last_error.get_or_insert(error)),
+                Err(error) => last_error = Some(error),
             }
-            Some(page)
+        }
+        match last_error.filter(|_| pages.is_empty()) {
+            Some(error) => Err(error),
+            None => Ok(merge_pages(pages, request.head.height, request.limit as usize)),
+        }
+    }
+
+    /// The inner error shows that `node` has nothing to add: it lacks the period, or it is faulty.
+    async fn query_observer(
+        &self,
+        node: NodeIndex,
+        request: &PageRequest,
+    ) -> Result<Result<HistoryPage, ReadError>, ReadError> {
+        let judge = |_, reply| Ok(Verdict::Accept(parse_page(request, reply)?));
+        let reader = self.with_pinned_node(node);
+        let cause = match reader.query_nodes(request.head.height, request.to_query(), None, judge).await {
+            Ok(page) => return Ok(Ok(page)),
+            Err(
+                error
+                @ (ReadError::Pruned { .. } | ReadError::Node { error: NodeError::InvalidReply(_), .. }),
+            ) => {
+                return Ok(Err(error));
+            }
+            Err(error @ (ReadError::LogChanged(_) | ReadError::CheckpointNotReached(_))) => {
+                return Err(error);
+            }
+            Err(error) if self.is_pinned() => return Err(error),
+            Err(ReadError::Node { error, .. }) => error,
+            // A pinned reader would report the node's word as final.
+            Err(error) => NodeError::Unreachable(error.to_string()),
         };
-        let other_nodes = self.get_committee().get_observers().filter(|node| {
-            self.pinned_node.is_none()
-                && *node != first_node
-                && !self.get_connection(*node).is_demoted(Instant::now())
+        let error = self.make_node_error(node, cause);
+        let begins_later = self.get_cluster().oldest_headers.lock().get(&node).is_some_and(|oldest| {
+            oldest.timestamp_us >= request.from_us && oldest.first_position > request.from_position
         });
-        let (first_check, other_pages) = tokio::join!(
-            self.check_history(first_node, &first_page.entries),
-            join_all(other_nodes.map(read_other_page))
-        );
-        let mut pages: Vec<_> = other_pages.into_iter().flatten().collect();
-        match first_check {
-            Ok(()) => pages.push(first_page),
-            // An equal page has not been checked.
-            Err(error) => {
-                pages.retain(|page| page.entries != first_page.entries);
-                if pages.is_empty() {
-                    return Err(error);
-                }
-            }
-        }
-        Ok(merge_pages(pages, min_height, limit as usize))
+        if begins_later { Ok(Err(error)) } else { Err(error) }
     }
 
-    async fn check_history(&self, node: NodeIndex, entries: &[LoggedEntry]) -> Result<(), ReadError> {
-        let outcomes: Vec<_> = entries.iter().filter(|logged| logged.entry.result.is_outcome()).collect();
-        let Some(last) = outcomes.last() else { return Ok(()) };
-        let ids: Vec<_> = outcomes.iter().map(|logged| logged.entry.operation.id).collect();
-        let results = self.with_min_height(last.height).lookup_ids(&ids).await?;
-        for (logged, result) in outcomes.into_iter().zip(results) {
-            if !matches!(result, LookupResult::Found(receipt) if receipt.to_logged_entry() == *logged) {
-                self.get_connection(node).demote_node();
-                let message =
-                    format!("no receipt confirms the history entry at position {}", logged.position);
-                return Err(self.make_node_error(node, NodeError::InvalidReply(message)));
+    /// Returns the position of one of `entries` that differs from the log's. `proven_entries` gains those that it reads.
+    async fn find_false_entry(
+        &self,
+        entries: &[LoggedEntry],
+        proven_entries: &mut BTreeMap<u64, LoggedEntry>,
+    ) -> Result<Option<u64>, ReadError> {
+        let reader = &self.without_rounds();
+        // A lookup proves many outcomes at once, but no other entries.
+        let outcomes = entries.iter().filter(|logged| {
+            logged.entry.result.is_outcome() && !proven_entries.contains_key(&logged.position)
+        });
+        let ids = Vec::from_iter(outcomes.map(|logged| logged.entry.operation.id));
+        for result in reader.lookup_ids(&ids).await? {
+            if let LookupResult::Found(receipt) = result {
+                proven_entries.insert(receipt.get_position(), receipt.to_logged_entry());
             }
         }
-        Ok(())
+        let mut unproven = Vec::new();
+        for logged in entries {
+            match proven_entries.get(&logged.position) {
+                Some(proven) if proven != logged => return Ok(Some(logged.position)),
+                Some(_) => {}
+                None => unproven.push(*logged),
+            }
+        }
+        let read_entry = |logged: LoggedEntry| async move {
+            let receipts = reader.read_entries(logged.position, 1).await?;
+            Ok::<_, ReadError>((logged, receipts.map(|receipts| receipts[0].to_logged_entry())))
+        };
+        let mut proofs = stream::iter(unproven).map(read_entry).buffer_unordered(MAX_CONCURRENT_PROOFS);
+        while let Some((logged, proven)) = proofs.try_next().await? {
+            if proven != Some(logged) {
+                return Ok(Some(logged.position));
+            }
+            proven_entries.insert(logged.position, logged);
+        }
+        Ok(None)
     }
+}
+
+fn parse_page(request: &PageRequest, reply: QueryReply) -> Result<HistoryPage, NodeError> {
+    let PageRequest { head, account, from_us, to_us, from_position, limit } = *request;
+    let Answer::AccountHistory { entries, next_position } = reply.answer else {
+        return Err(make_mismatch_error());
+    };
+    let is_requested = |logged: &LoggedEntry| {
+        logged.entry.iter_accounts().any(|named| named == account)
+            && (from_position..head.get_end_position()).contains(&logged.position)
+            && (from_us..to_us).contains(&logged.timestamp_us)
+    };
+    check_min_height(reply.height, head.height)?;
+    check_match(entries.len() <= limit as usize && entries.iter().all(is_requested))?;
+    check_match(entries.is_sorted_by(|first, second| first.position < second.position))?;
+    // So each page passes a proven entry, and no observer can make a history endless.
+    check_match(next_position.is_none_or(|next| entries.last().is_some_and(|last| last.position < next)))?;
+    Ok(HistoryPage { height: head.height, entries, next_position })
 }
 
 /// Returns the union of `pages`, up to the position that every one of them covers.
 fn merge_pages(pages: Vec<HistoryPage>, height: u64, limit: usize) -> HistoryPage {
     let end_position = pages.iter().filter_map(|page| page.next_position).min();
-    let mut candidates: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
-    candidates.retain(|logged| end_position.is_none_or(|end| logged.position < end));
-    // Only outcomes have receipts, so they come last and replace other claims about their positions.
-    candidates.sort_by_key(|logged| logged.entry.result.is_outcome());
-    let by_position = BTreeMap::from_iter(candidates.into_iter().map(|logged| (logged.position, logged)));
-    let mut remaining = by_position.into_values();
+    let entries = pages.into_iter().flat_map(|page| page.entries);
+    let covered = entries.filter(|logged| end_position.is_none_or(|end| logged.position < end));
+    let mut remaining = BTreeMap::from_iter(covered.map(|logged| (logged.position, logged))).into_values();
     let entries = remaining.by_ref().take(limit).collect();
     let next_position = remaining.next().map(|logged| logged.position).or(end_position);
     HistoryPage { height, entries, next_position }
