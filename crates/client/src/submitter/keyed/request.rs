@@ -42,7 +42,8 @@ pub(crate) struct KeyedRequest<'a> {
     has_sent_current_ids: bool,
     /// The cause of the last rejection that may have left the key unbound.
     refusal: Option<PendingCause>,
-    /// The time of the oldest block that holds a member of the last attempt with its own content.
+    /// The time of the oldest block that holds a member of the last attempt with its own content. `None` if an id is
+    /// logged with other content, which stays a conflict whatever the key's state.
     logged_time_us: Option<u64>,
 }
 
@@ -77,7 +78,9 @@ impl<'a> KeyedRequest<'a> {
         }
         let key = find_first_position(outcomes).map_or(KeyState::Unread, KeyState::Bound);
         let is_undecided = |outcome: &&Outcome| matches!(outcome, Outcome::Pending(cause) if *cause != PendingCause::FutureId);
-        self.logged_time_us = iter_own_receipts(outcomes).map(|it| it.get_header().timestamp_us).min();
+        let has_foreign_id = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Conflict(_)));
+        let own_receipts = iter_own_receipts(outcomes).filter(|_| !has_foreign_id);
+        self.logged_time_us = own_receipts.map(|it| it.get_header().timestamp_us).min();
         self.ids = if self.has_logged_duplicate(outcomes) {
             IdState::Logged
         } else if let Some(pending) = outcomes.iter().find(is_undecided) {
