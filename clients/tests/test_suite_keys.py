@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from attestlog import Signer, create_set_limits, create_transfer
 from drivers import get_statuses
 
@@ -17,6 +18,17 @@ def test_operations_of_a_keyed_call_look_up_as_committed(driver, connect):
         outcomes = client.submit(*group, key=f"lookup-{driver.language}-{linked}")
         assert [outcome[:4] for outcome in client.look_up(*group)] == [outcome[:4] for outcome in outcomes]
         assert get_statuses(client.look_up(group[0]._replace(amount=6, linked=False))) == ["conflict"]
+
+
+@pytest.mark.parametrize("index", [1, 2, 20])
+def test_member_without_its_link_looks_up_as_committed_only_if_the_call_had_a_key(driver, connect, index):
+    client = connect()
+    for key, expected in [("", "conflict"), (f"member-{driver.language}-{index}", "committed")]:
+        group = [create_transfer(1, 2, 1, linked=member_index < 21) for member_index in range(22)]
+        assert set(get_statuses(client.submit(*group, key=key))) == {"committed"}
+        member = group[index]._replace(linked=False)
+        assert get_statuses(client.look_up(member)) == [expected]
+        assert get_statuses(client.look_up(group[index - 1], member)) == [expected] * 2
 
 
 def test_end_of_a_group_is_committed_for_a_token_that_may_not_see_its_start(driver, connect, cluster):

@@ -28,6 +28,7 @@ mod error;
 mod evidence;
 mod follower;
 mod keyed;
+mod keyed_members;
 mod lookup;
 mod pool;
 mod renewal;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use attestlog_types::{AbsenceStatement, Operation, ResultCode, TransferId};
 use bytes::Bytes;
 
+use super::error::ServerError;
 use super::evidence::{Evidence, ProvenOutcome};
 use super::lookup::LookupItem;
 use super::server::Server;
@@ -38,6 +39,8 @@ impl OutcomeReport {
 /// What is known about one id.
 struct Member {
     item: LookupItem,
+    /// As the caller has set it, whereas a lookup's `item` adopts the link of a keyed call.
+    is_linked: bool,
     proven: Option<ProvenOutcome>,
     /// Each with its epoch.
     statements: Vec<(u64, Arc<AbsenceStatement>)>,
@@ -92,7 +95,7 @@ pub(super) struct Collector<'a> {
     /// The linked groups that have a pending member.
     open_groups: Vec<Range<usize>>,
     /// A lookup may name one member of a group by itself.
-    is_submission: bool,
+    pub is_submission: bool,
     pub detail: Option<String>,
 }
 
@@ -105,6 +108,7 @@ impl<'a> Collector<'a> {
     ) -> Self {
         let create_member = |&item| Member {
             item,
+            is_linked: LookupItem::is_linked(&item),
             proven: None,
             statements: Vec::new(),
             pruned_urls: Vec::new(),
@@ -125,26 +129,34 @@ impl<'a> Collector<'a> {
     }
 
     pub fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
-        if !self.is_submission {
-            self.adopt_logged_keys(evidence);
-        }
         self.update_members(|member| member.add_evidence(server, evidence));
     }
 
     /// A keyed call adds its key and its links to the caller's operations, so a lookup of those need not have them.
-    fn adopt_logged_keys(&mut self, evidence: &Evidence) {
-        for member in &mut self.members {
-            let proven = member.proven.as_ref().or(evidence.outcomes.get(&member.item.get_id()));
-            let (LookupItem::Operation(operation), Some(proven)) = (&mut member.item, proven) else {
-                continue;
-            };
-            let logged = proven.receipt.get_entry().operation;
-            // The receipt of a later member does not show whether its group has a key.
-            if logged.idempotency_key.is_some() || proven.receipt.get_linked_predecessor().is_some() {
-                operation.idempotency_key = operation.idempotency_key.or(logged.idempotency_key);
-                operation.linked |= logged.linked;
+    /// Call this before [`Self::add_evidence`].
+    pub async fn adopt_logged_keys(
+        &mut self,
+        server: &Server,
+        evidence: &Evidence,
+    ) -> Result<(), ServerError> {
+        let mut pairs = Vec::new();
+        for member in self.members.iter_mut().filter(|member| member.proven.is_none()) {
+            if let LookupItem::Operation(operation) = &mut member.item
+                && let Some(proven) = evidence.outcomes.get(&operation.id)
+            {
+                pairs.push((operation, &proven.receipt));
             }
         }
+        let lacking_links =
+            pairs.iter().filter(|(it, logged)| !it.linked && logged.get_entry().operation.linked);
+        let receipts = Vec::from_iter(lacking_links.map(|(_, logged)| Receipt::clone(logged)));
+        let keyed_positions = server.find_keyed_positions(receipts).await?;
+        for (operation, logged) in pairs {
+            operation.idempotency_key =
+                operation.idempotency_key.or(logged.get_entry().operation.idempotency_key);
+            operation.linked |= keyed_positions.contains(&logged.get_position());
+        }
+        Ok(())
     }
 
     /// `evidence` is a gateway's reply to a submission. It withholds no entry from a client that has a signer.
@@ -161,8 +173,8 @@ impl<'a> Collector<'a> {
         self.open_groups.iter().all(|group| self.members[group.start].has_conflict_claim)
     }
 
-    /// No proof can show `HistoryPruned`, so call this only after asking every server. At
-    /// least half must claim the former, among them a gateway, which speaks for all nodes, or else every node.
+    /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must
+    /// claim it, among them a gateway, which speaks for all nodes, or else every node.
     pub fn accept_pruned_claims(&mut self) {
         let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
         // The gateways that make the claim also set `clock`.
@@ -195,7 +207,7 @@ impl<'a> Collector<'a> {
         let Self { members, outcomes, detail, is_submission, .. } = self;
         let (mut is_group_start, mut group_differs) = (true, false);
         members.into_iter().zip(outcomes).map(move |(member, outcome)| {
-            let is_linked = member.item.get_operation().is_some_and(|operation| operation.linked);
+            let is_linked = member.is_linked;
             if is_group_start {
                 let is_suffix = outcome.get_receipt().and_then(Receipt::get_linked_predecessor).is_some();
                 group_differs = (is_submission && is_suffix) || (is_linked && outcome.is_conflict());

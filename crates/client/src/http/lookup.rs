@@ -37,7 +37,7 @@ impl LookupItem {
         if let Self::Operation(operation) = self { Some(operation) } else { None }
     }
 
-    fn is_linked(&self) -> bool {
+    pub(super) fn is_linked(&self) -> bool {
         self.get_operation().is_some_and(|operation| operation.linked)
     }
 }
@@ -81,6 +81,9 @@ impl LookupRequest {
                 0 => send_shared(server, self, ids.to_vec()).await?,
                 _ => Arc::new(self.send_items(server, ids.to_vec()).await?),
             };
+            if !collector.is_submission {
+                collector.adopt_logged_keys(server, &evidence).await?;
+            }
             collector.add_evidence(server, &evidence);
         }
         Ok(())
