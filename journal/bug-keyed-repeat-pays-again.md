@@ -21,5 +21,5 @@ hours: once its key is due, the log holds neither its ids nor a live key.
 request was `committed` and later `conflict`; the key now decides both.
 
 **Failed attempts.** An independent test of the first fix paid twice in two ways. A renewal without capacity answered `pending`, which asked for the
-repeat that paid; renewals now have a reserve (`record/full_key_capacity_retry_pays_again.py`). The key was retained for the oldest id, which a gateway may
+repeat that paid; renewals now ignore the capacity (`record/full_key_capacity_retry_pays_again.py`). The key was retained for the oldest id, which a gateway may
 have generated; it is now the newest (`record/partly_generated_ids_pay_again.py`).

@@ -12,8 +12,10 @@ use crate::store::StateStore;
 
 /// A renewal lasts this much longer than a key period, so the queue gains at most one copy of a key in this time.
 const RENEWAL_MARGIN_MS: u64 = 60_000;
-/// Renewals may exceed `max_keys` by an eighth, and at least by this, since a key that is due lets its retry pay again.
+/// Renewals with that margin may exceed `max_keys` by an eighth, and at least by this.
 const MIN_RENEWAL_RESERVE: u64 = 65_536;
+/// The filter and the manifest hold 2^32 keys. Only a `max_keys` above 1.2 billion lets renewals reach this.
+const MAX_QUEUED_KEYS: u64 = 7 << 29;
 
 impl<S: StateStore> Interpreter<'_, S> {
     /// Checks the key of the group whose member `first` is at `first_index`. Breaks if that decides `results`.
@@ -78,17 +80,22 @@ impl<S: StateStore> Interpreter<'_, S> {
         self.store.push_key(key);
     }
 
-    /// Appends a copy of `key` with a later deadline, if `first` begins a key lookup that needs one.
+    /// Appends a copy of `key` with a later deadline, if `first` begins a key lookup that needs one. It ignores the
+    /// capacity, since a key that is due lets its retry pay again.
     fn renew_key(&mut self, key: KeyRecord, first: &Operation, signer: SignerIndex) {
         let (period_end_ms, max_keys) =
             (self.get_key_deadline_ms(), self.context.capacity.get_total(Resource::Keys));
         if self.context.protocol_version >= KEY_RENEWAL_VERSION
             && let Some(lookup) = KeyLookup::from_first_member(first)
             && key.deadline_ms <= lookup.retain_until_ms.min(period_end_ms)
-            && self.get_total_usage(Resource::Keys) < max_keys + MIN_RENEWAL_RESERVE.max(max_keys / 8)
+            && let key_count @ ..MAX_QUEUED_KEYS = self.get_total_usage(Resource::Keys)
         {
+            // With a margin of a whole period, the queue holds at most two more copies of each key.
+            let is_within_reserve = key_count < max_keys + MIN_RENEWAL_RESERVE.max(max_keys / 8);
+            let margin_ms =
+                if is_within_reserve { RENEWAL_MARGIN_MS } else { period_end_ms - self.context.time_ms };
             self.apply_usage(Resource::Keys, signer, 1);
-            self.store.push_key(KeyRecord { signer, deadline_ms: period_end_ms + RENEWAL_MARGIN_MS, ..key });
+            self.store.push_key(KeyRecord { signer, deadline_ms: period_end_ms + margin_ms, ..key });
         }
     }
 

@@ -65,6 +65,39 @@ fn lookup_renews_a_key_while_the_capacity_is_full() {
 }
 
 #[test]
+fn lookup_renews_a_key_beyond_the_reserve_and_the_queue_stays_bounded() {
+    const KEY_COUNT: u64 = 2048;
+    const RESERVE: u64 = 65_536;
+    let mut fixture = EpochFixture::new();
+    fixture.change_config(|config| {
+        config.protocol_version = 3;
+        (config.limits.max_keys, config.limits.signer_share_percent) = (KEY_COUNT + 1, 100);
+    });
+    let fixture = &mut fixture.base;
+    let payments = (0..=KEY_COUNT).flat_map(|number| add_key(fixture.create_transfer(1, 2, 0), number));
+    let payments = Vec::from_iter(payments);
+    fixture.execute_operations(OPERATOR, &payments);
+    let renew_other_keys = |fixture: &mut Fixture, interval_ms| {
+        fixture.time_ms += interval_ms;
+        let retain_until_ms = fixture.time_ms + 100 * HOUR_MS;
+        let lookups = Vec::from_iter((1..=KEY_COUNT).flat_map(|number| {
+            let lookup = KeyLookup { key: create_key(number), retain_until_ms, origin: 0 };
+            lookup.create_group(&[TransferId::new(0, number.into()), fixture.create_id()])
+        }));
+        assert_eq!(fixture.execute_operations(SUBMITTER, &lookups).last(), Some(&DuplicateKey));
+        assert!(count_keys(fixture) <= 3 * (KEY_COUNT + 1) + RESERVE);
+    };
+    (0..40).for_each(|_| renew_other_keys(fixture, 61_000));
+    assert_eq!(count_keys(fixture), 2 * KEY_COUNT + 1 + RESERVE);
+
+    fixture.time_ms += 20 * HOUR_MS;
+    assert_eq!(look_up_key(fixture, 0, 12), DuplicateKey);
+    fixture.time_ms += 5 * HOUR_MS;
+    assert_eq!(send_payment(fixture, 0), DuplicateKey);
+    (0..40).for_each(|_| renew_other_keys(fixture, 3 * HOUR_MS));
+}
+
+#[test]
 fn permission_that_only_the_signer_lacks_binds_no_key_from_version_3_on() {
     for (protocol_version, mask, expected) in [
         (2, Permissions::FREEZE, DuplicateKey),
