@@ -2,7 +2,9 @@
 
 mod connections;
 mod tls;
+mod unread_body;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,7 +14,6 @@ use std::time::Duration;
 use attestlog_config::HttpConfig;
 use axum::Router;
 use axum::response::IntoResponse;
-use futures_util::TryFutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -30,6 +31,7 @@ use tower::ServiceExt;
 
 pub(crate) use connections::Connection;
 use connections::ConnectionTable;
+use unread_body::SharedBody;
 
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// hyper's default is 408 KiB for each connection, outside every quota.
@@ -194,12 +196,18 @@ impl HttpServer {
         let service = service_fn(|mut request: Request<Incoming>| {
             connection.set_busy(true);
             request.extensions_mut().insert(connection.clone());
-            self.router.clone().oneshot(request).map_ok(|response| {
-                connection.set_busy(false);
+            let request = SharedBody::wrap_request(request);
+            let (body, connection) = (request.body().clone(), connection.clone());
+            let routing = self.router.clone().oneshot(request);
+            async move {
+                let Ok(response) = routing.await;
                 let problem =
                     connection.replace_read_grant(None).and_then(|grant| grant.check_validity().err());
-                problem.map_or(response, IntoResponse::into_response)
-            })
+                let mut response = problem.map_or(response, IntoResponse::into_response);
+                body.finish_request(&mut response).await;
+                connection.set_busy(false);
+                Ok::<_, Infallible>(response)
+            }
         });
         let mut serving = std::pin::pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         let result = match connection.signals.close.run_until_cancelled(serving.as_mut()).await {

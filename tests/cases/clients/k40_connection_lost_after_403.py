@@ -12,7 +12,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_token, generate_id, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ATTEMPT_COUNT = 50
 
 
