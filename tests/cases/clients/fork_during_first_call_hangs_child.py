@@ -10,7 +10,6 @@ import sys
 from case_support import IS_CONTROL, run_case
 from clients_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 MAX_PROCESS_COUNT = 60
 PROGRAM = """
 import os, select, signal, sys, threading, time

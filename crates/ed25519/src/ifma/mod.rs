@@ -4,9 +4,8 @@ mod field;
 mod point;
 mod table;
 
-use std::sync::OnceLock;
-
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+use once_cell::race::OnceBox;
 
 use crate::Equation;
 use field::LANE_COUNT;
@@ -24,9 +23,10 @@ pub type KeyMultiples = Multiples<KEY_DIGIT_BITS>;
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn check_equations(equations: &[Equation]) -> Vec<bool> {
-    static BASE: OnceLock<Multiples<BASE_DIGIT_BITS>> = OnceLock::new();
-    let base =
-        BASE.get_or_init(|| Multiples::new(&ED25519_BASEPOINT_COMPRESSED.0).expect("the base is a point"));
+    // It has no lock, which a child of `fork` could inherit from a thread that the child lacks.
+    static BASE: OnceBox<Multiples<BASE_DIGIT_BITS>> = OnceBox::new();
+    let base = BASE
+        .get_or_init(|| Multiples::new(&ED25519_BASEPOINT_COMPRESSED.0).expect("the base is a point").into());
     let mut verdicts = Vec::with_capacity(equations.len());
     for equations in equations.chunks(MAX_EQUATIONS_PER_INVERSION) {
         let points: Vec<_> = equations.chunks(LANE_COUNT).map(|lanes| evaluate_lanes(base, lanes)).collect();
