@@ -11,5 +11,5 @@
 **Test.** `tests/cases/clients/keyed_lookup_false_conflict.py`. `clients/tests/test_suite_keys.py`.
 
 **Failed attempts.** Following the links from the keyed member missed lookups that were split, partial or reordered (`clients/keyed_member_lookup_false_conflict.py`).
-Giving every later member its logged link reported a shortened group without a key as committed (`tests/test_replies.py`). A lookup now reads
+Giving every later member its logged link reported a shortened group without a key as committed (`clients/lookup_accepts_shortened_group.py`). A lookup now reads
 the entries before such a member, which costs up to three queries, and adopts the link only if the group's first member has a key.

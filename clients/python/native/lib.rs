@@ -30,6 +30,10 @@ mod _native {
             attestlog_binding::Session::open(settings).map(Self).map_err(OpenError::new_err)
         }
 
+        fn reopen(&self) -> PyResult<Self> {
+            self.0.reopen().map(Self).map_err(OpenError::new_err)
+        }
+
         fn call_method(&self, request: &[u8]) -> Vec<u8> {
             self.0.call_method(request)
         }

@@ -13,7 +13,8 @@ const MAX_TEXT_BYTES: usize = 512;
 /// An RFC 9457 problem.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Problem {
-    /// Always `about:blank`: `status` classifies the problem.
+    /// `urn:attestlog:missing-permission` if the gateway's key lacks a permission that an operation needs. Otherwise
+    /// `about:blank`: `status` classifies the problem.
     r#type: &'static str,
     title: &'static str,
     status: u16,
@@ -58,6 +59,10 @@ impl Problem {
     pub fn with_field(self, field: impl Into<String>) -> Self {
         let field = truncate_text(field.into());
         Self { detail: format!("{field}: {}", self.detail), field: Some(field), ..self }
+    }
+
+    pub fn with_type(self, r#type: &'static str) -> Self {
+        Self { r#type, ..self }
     }
 
     pub(crate) fn with_height(self, height: u64) -> Self {

@@ -10,11 +10,11 @@ use attestlog_client::http::Client;
 use futures_util::future::{AbortRegistration, Abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tokio::runtime::Handle;
 
 use crate::CompletionQueue;
 use crate::calls::run_call;
 use crate::message::encode_errors;
+use crate::runtime::SharedRuntime;
 
 /// With this many calls in progress, the next ones wait for `BATCH_INTERVAL`.
 const BUSY_CALL_COUNT: usize = 32;
@@ -33,7 +33,7 @@ pub(crate) type LogRecords = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub(crate) struct Intake {
     pub client: Client,
-    runtime: Handle,
+    runtime: Arc<SharedRuntime>,
     /// Delivered with the next completion.
     log_records: LogRecords,
     /// `Some` while a task is starting them.
@@ -42,7 +42,7 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(client: Client, runtime: Handle, log_records: LogRecords) -> Arc<Self> {
+    pub fn new(client: Client, runtime: Arc<SharedRuntime>, log_records: LogRecords) -> Arc<Self> {
         Arc::new(Self {
             client,
             runtime,
@@ -52,6 +52,10 @@ impl Intake {
         })
     }
 
+    pub fn with_client(&self, client: Client) -> Arc<Self> {
+        Self::new(client, self.runtime.clone(), self.log_records.clone())
+    }
+
     pub fn add_call(self: &Arc<Self>, queue: &CompletionQueue, id: u64, request: Vec<u8>) {
         let call = Call { queue: queue.clone(), id, request, cancellation: queue.register_call(id) };
         let mut waiting_calls = self.waiting_calls.lock().expect("no holder panics");
@@ -59,7 +63,7 @@ impl Intake {
         waiting_calls.get_or_insert_default().push(call);
         drop(waiting_calls);
         if is_idle {
-            self.runtime.spawn(self.clone().start_batches());
+            self.runtime.get_handle().spawn(self.clone().start_batches());
         }
     }
 

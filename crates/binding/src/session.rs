@@ -63,6 +63,7 @@ pub struct Session {
 
 struct Connection {
     intake: Arc<Intake>,
+    config: ClientConfig,
     process_id: u32,
 }
 
@@ -82,6 +83,21 @@ impl Session {
                 connection: Some(connection),
             })
         })
+    }
+
+    /// Returns a session with new connections, which shares what this one's calls verify. A child of `fork` must not
+    /// call it on its parent's session. The error is a response.
+    pub fn reopen(&self) -> Result<Self, Vec<u8>> {
+        catch_errors(|| {
+            let Connection { intake, config, process_id } = self.get_connection()?;
+            let intake = intake.with_client(intake.client.with_new_connections(config.clone())?);
+            let connection = Connection { intake, config: config.clone(), process_id: *process_id };
+            Ok(Self { verifier: self.verifier.clone(), connection: Some(connection) })
+        })
+    }
+
+    fn get_connection(&self) -> Result<&Connection, ClientError> {
+        self.connection.as_ref().ok_or_else(|| create_invalid_error("the session has no servers"))
     }
 
     pub fn open_with_queue(settings: &[u8]) -> Result<(Self, CompletionQueue), Vec<u8>> {
@@ -108,9 +124,7 @@ impl Session {
     /// even if this session is dropped.
     pub fn start_call(&self, queue: &CompletionQueue, call_id: u64, request: Vec<u8>) {
         let result = catch_errors(|| {
-            let connection =
-                self.connection.as_ref().ok_or_else(|| create_invalid_error("the session has no servers"))?;
-            connection.intake.add_call(queue, call_id, request);
+            self.get_connection()?.intake.add_call(queue, call_id, request);
             Ok(())
         });
         result.unwrap_or_else(|response| queue.add_completion(call_id, response));
@@ -156,7 +170,7 @@ impl Connection {
         let runtime = get_runtime().map_err(|error| {
             ClientError::Unavailable(format!("cannot start the client's threads: {error}"))
         })?;
-        let intake = Intake::new(Client::from_epochs(epochs, config)?, runtime, log_records);
-        Ok(Self { intake, process_id: std::process::id() })
+        let intake = Intake::new(Client::from_epochs(epochs, config.clone())?, runtime, log_records);
+        Ok(Self { intake, config, process_id: std::process::id() })
     }
 }

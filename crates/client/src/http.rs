@@ -67,6 +67,9 @@ pub const CLUSTER_HEADER: &str = "attestlog-cluster";
 /// Identifies the namespace of the keys in an envelope that a client signed. A gateway refuses another than its token's.
 pub const KEY_NAMESPACE_HEADER: &str = "attestlog-key-namespace";
 
+/// The `type` of a gateway's 503 for an operation that its key lacks a permission for. Other operations can proceed.
+pub const MISSING_PERMISSION_PROBLEM: &str = "urn:attestlog:missing-permission";
+
 /// Returns the value of [`KEY_NAMESPACE_HEADER`]. It is a hash, since a header cannot hold every text.
 pub fn encode_key_namespace(namespace: &str) -> String {
     KeyHash::new(namespace, KEY_NAMESPACE_HEADER).expect("the header's name is a valid key").to_string()
@@ -119,8 +122,8 @@ struct Shared {
 /// The state that every server's requests use.
 struct Trust {
     verifier: Arc<ProofVerifier>,
-    verified_height: AtomicU64,
-    continuity: continuity::LogContinuity,
+    verified_height: Arc<AtomicU64>,
+    continuity: Arc<continuity::LogContinuity>,
     epoch_confirmer: epochs::EpochConfirmer,
     signer: Option<(SignerIndex, SigningKey)>,
     key_namespace: String,
@@ -150,21 +153,37 @@ impl Client {
 
     /// Starts from the epochs of an earlier client's verifier, or from a chain that requires a checkpoint.
     pub fn from_epochs(epochs: EpochChain, config: ClientConfig) -> Result<Self, ClientError> {
+        Self::from_verified_state(ProofVerifier::new(epochs).into(), Arc::default(), Arc::default(), config)
+    }
+
+    /// Returns a client with connections of its own. It shares everything that this one has verified, or will.
+    pub fn with_new_connections(&self, config: ClientConfig) -> Result<Self, ClientError> {
+        let Trust { verifier, verified_height, continuity, .. } = &*self.shared.trust;
+        Self::from_verified_state(verifier.clone(), verified_height.clone(), continuity.clone(), config)
+    }
+
+    fn from_verified_state(
+        verifier: Arc<ProofVerifier>,
+        verified_height: Arc<AtomicU64>,
+        continuity: Arc<continuity::LogContinuity>,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
         if config.gateway_urls.is_empty() && config.node_urls.is_empty() {
             return Err(ClientError::Invalid("gateway_urls and node_urls need at least one URL".into()));
         }
         let urls = config.gateway_urls.iter().chain(&config.node_urls);
         let tls_config = connector::create_tls_config(&config.authorities, urls)?;
         let trust = Arc::new(Trust {
-            verifier: ProofVerifier::new(epochs).into(),
-            verified_height: config.verified_height.into(),
-            continuity: Default::default(),
+            verifier,
+            verified_height,
+            continuity,
             epoch_confirmer: Default::default(),
             signer: config.signer,
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
             allowed_currencies: config.allowed_currencies,
             failure_logger: config.failure_logger,
         });
+        trust.raise_verified_height(config.verified_height);
         let create_servers = |urls: &[String], token: &str| -> Result<Vec<_>, _> {
             urls.iter().map(|url| Server::new(url, token, &tls_config, trust.clone())).collect()
         };

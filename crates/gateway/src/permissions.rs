@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_api::Problem;
+use attestlog_client::http::MISSING_PERMISSION_PROBLEM;
 use attestlog_client::{ReadError, Reader};
 use attestlog_config::TokenStore;
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::{Action, Operation, Permissions, Signer, SignerIndex};
-use axum::http::StatusCode;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use crate::GatewayHealth;
@@ -60,8 +60,8 @@ pub(crate) async fn check_permissions(
     };
     let defect = find_defect
         .await
-        .unwrap_or_else(|error| Some(format!("cannot check the gateway's permissions: {error}")));
-    defect.map_or(Ok(()), |detail| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)))
+        .map_err(|error| Problem::unavailable(format!("cannot check the gateway's permissions: {error}")))?;
+    defect.map_or(Ok(()), |detail| Err(Problem::unavailable(detail).with_type(MISSING_PERMISSION_PROBLEM)))
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

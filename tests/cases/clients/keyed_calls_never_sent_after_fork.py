@@ -10,7 +10,6 @@ import socket
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from clients_support import create_client, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 CALL_COUNT = 10
 
 

@@ -9,8 +9,6 @@ import asyncio
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, start_cluster, start_proxy
 
-IS_EXPECTED_TO_FAIL = True
-
 
 async def pay_and_read(client, is_control):
     from attestlog import UnavailableError, create_transfer

@@ -11,8 +11,6 @@ import time
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from clients_support import create_client, create_token, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 async def measure_payment(client):
     from attestlog import create_transfer

@@ -9,7 +9,6 @@ import asyncio
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, generate_id, load_signer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ROUND_COUNT = 3
 TRANSFER_COUNT = 100
 TIMEOUT_SECONDS = 8

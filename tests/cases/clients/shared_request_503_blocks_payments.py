@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, create_token, run_command, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 GATEWAY_SIGNER_INDEX = 1
 ROUND_COUNT = 3
 TRANSFER_COUNT = 100

@@ -16,6 +16,7 @@ from ._messages import (
     encode_option,
     encode_text,
     open_session,
+    reopen_session,
 )
 from ._native import Session
 from ._waiting import await_call, run_call
@@ -76,7 +77,7 @@ class ClientCore:
                 encode_option(ssl_context, _encode_authorities),
             ]
         )
-        self._open_session(min_height, epoch_proofs)
+        self._session, self._process_id = self._open_session(min_height, epoch_proofs), os.getpid()
         self._run_request(self._encode_request("synchronize_clock", b""))
 
     @property
@@ -96,17 +97,19 @@ class ClientCore:
 
     def close(self) -> None:
         """Closes the connections once the calls in progress have ended. A later call opens new ones."""
-        self._open_session(self.verified_height, self.epoch_proofs)
+        self._session = reopen_session(self._get_session())
 
-    def _open_session(self, min_height: int, epoch_proofs: bytes | None) -> None:
+    def _open_session(self, min_height: int, epoch_proofs: bytes | None) -> Session:
         settings = encode_integer("min_height", min_height) + self._settings
-        self._session = open_session(encode_trust(self._genesis, epoch_proofs, self._checkpoint) + b"\1" + settings)
-        self._process_id = os.getpid()
+        return open_session(encode_trust(self._genesis, epoch_proofs, self._checkpoint) + b"\1" + settings)
 
     def _get_session(self) -> Session:
         # A child of `fork` has neither the threads nor the right to use the connections of its parent.
-        if self._process_id != os.getpid():
-            self._open_session(self.verified_height, self.epoch_proofs)
+        if self._process_id != (process_id := os.getpid()):
+            session = self._open_session(self.verified_height, self.epoch_proofs)
+            # Another thread may have opened one meanwhile, and verified a height with it.
+            if self._process_id != process_id:
+                self._session, self._process_id = session, process_id
         return self._session
 
     def _run_request(self, request: bytes) -> Reader:

@@ -120,8 +120,16 @@ def call_method(session: _native.Session, method: str, arguments: bytes = b"") -
 
 
 def open_session(settings: bytes) -> _native.Session:
+    return _create_session(lambda: _native.Session(settings))
+
+
+def reopen_session(session: _native.Session) -> _native.Session:
+    return _create_session(session.reopen)
+
+
+def _create_session(create: Callable[[], _native.Session]) -> _native.Session:
     try:
-        return _native.Session(settings)
+        return create()
     except _native.OpenError as error:
         response = error.args[0]
     open_response(response)

@@ -26,6 +26,11 @@ pub(super) trait SharedRequest: Copy + Send + Sync + 'static {
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self>;
 
+    /// Returns whether two calls of one batcher may share a request.
+    fn can_share(self, _other: Self) -> bool {
+        true
+    }
+
     fn send_items(
         self,
         server: &Server,
@@ -34,6 +39,7 @@ pub(super) trait SharedRequest: Copy + Send + Sync + 'static {
 }
 
 struct Call<R: SharedRequest> {
+    request: R,
     items: Vec<R::Item>,
     reply: oneshot::Sender<Result<Arc<R::Reply>, ServerError>>,
 }
@@ -55,13 +61,20 @@ impl<R: SharedRequest> Batcher<R> {
     fn take_calls(&self) -> Option<(Vec<Call<R>>, bool)> {
         let mut guard = self.queue.lock().expect("no holder panics");
         let queue = guard.as_mut()?;
-        let (mut calls, mut item_count) = (Vec::new(), 0);
+        let (mut calls, mut item_count) = (Vec::<Call<R>>::new(), 0);
+        let mut other_calls = Vec::new();
         while let Some(call) = queue.pop_front_if(|call| item_count + call.items.len() <= R::MAX_ITEMS) {
-            if !call.reply.is_closed() {
+            if call.reply.is_closed() {
+                continue;
+            }
+            if calls.first().is_some_and(|first| !first.request.can_share(call.request)) {
+                other_calls.push(call);
+            } else {
                 item_count += call.items.len();
                 calls.push(call);
             }
         }
+        other_calls.into_iter().rev().for_each(|call| queue.push_front(call));
         if calls.is_empty() {
             *guard = None;
             return None;
@@ -84,7 +97,7 @@ pub(super) async fn send_shared<R: SharedRequest>(
             tokio::spawn(send_queue(server.clone(), request));
             VecDeque::new()
         });
-        queue.push_back(Call { items, reply });
+        queue.push_back(Call { request, items, reply });
     }
     receiver.await.unwrap_or_else(|_| Err(ServerError::new_unavailable("the request's task has ended")))
 }
@@ -93,7 +106,7 @@ async fn send_queue<R: SharedRequest>(server: Arc<Server>, request: R) {
     let batcher = request.get_batcher(&server);
     while let Ok(permit) = batcher.in_flight.clone().acquire_owned().await {
         let Some((calls, is_full)) = batcher.take_calls() else { return };
-        let sending = send_calls(server.clone(), request, calls);
+        let sending = send_calls(server.clone(), calls);
         tokio::spawn(async move {
             sending.await;
             drop(permit);
@@ -107,12 +120,10 @@ async fn send_queue<R: SharedRequest>(server: Arc<Server>, request: R) {
     }
 }
 
-fn send_calls<R: SharedRequest>(
-    server: Arc<Server>,
-    request: R,
-    mut calls: Vec<Call<R>>,
-) -> BoxFuture<'static, ()> {
+fn send_calls<R: SharedRequest>(server: Arc<Server>, mut calls: Vec<Call<R>>) -> BoxFuture<'static, ()> {
     Box::pin(async move {
+        calls.retain(|call| !call.reply.is_closed());
+        let Some(&Call { request, .. }) = calls.first() else { return };
         let mut items = Vec::new();
         calls.iter().for_each(|call| items.extend_from_slice(&call.items));
         let wait_until_abandoned = async {
@@ -126,10 +137,12 @@ fn send_calls<R: SharedRequest>(
         };
         match result {
             // One call's items must not cause the refusal of another's. A 401 or 404 does not depend on them.
-            Err(ServerError::Refused { status: 400 | 403 | 413 | 422, .. }) if calls.len() > 1 => {
+            Err(
+                ServerError::Refused { status: 400 | 403 | 413 | 422, .. }
+                | ServerError::MissingPermission(_),
+            ) if calls.len() > 1 => {
                 let second_half = calls.split_off(calls.len() / 2);
-                join(send_calls(server.clone(), request, calls), send_calls(server, request, second_half))
-                    .await;
+                join(send_calls(server.clone(), calls), send_calls(server, second_half)).await;
             }
             result => {
                 let result = result.map(Arc::new);

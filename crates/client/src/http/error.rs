@@ -54,6 +54,9 @@ pub(super) enum ServerError {
     Refused { status: u16, detail: String },
     #[error("{message}")]
     Unavailable { message: String, retry_after: Duration },
+    /// The gateway's key lacks a permission that one of the operations needs. An operator can repair that.
+    #[error("HTTP 503: {0}")]
+    MissingPermission(String),
     /// The server is faulty.
     #[error("invalid reply: {0}")]
     InvalidReply(String),

@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 
 use attestlog_types::{KeyHash, Operation};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::collector::Collector;
 use super::evidence::ProvenOutcome;
 use super::submit::{MIN_RETRY_DELAY, Submission};
 use super::{Client, ClientError, LookupItem, OutcomeReport};
 use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
-use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts};
+use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts, find_first_position};
 use crate::{Outcome, PendingCause, UnknownReason};
 
 impl Client {
@@ -31,7 +31,8 @@ impl Client {
         group[0].idempotency_key = Some(key_hash);
         self.check_submission(&group)?;
         let mut submission = Submission::new(self, Some(key.into()));
-        let _ = timeout_at(submission.deadline, self.synchronize_clock()).await;
+        // A silent gateway delays the first measurement, and must leave time for the others.
+        let _ = timeout(self.timeout / 4, self.synchronize_clock()).await;
         let (mut request, mut step) = KeyedRequest::start(
             self.get_verifier().get_genesis(),
             &group,
@@ -41,6 +42,7 @@ impl Client {
         let (mut attempt_reports, mut last_group, mut detail) =
             (Vec::<OutcomeReport>::new(), Vec::new(), None);
         let (mut omission_count, mut pruned_urls) = (0, HashSet::new());
+        let mut refusal = None;
         for step_index in 0.. {
             let is_attempt = matches!(step, Step::Attempt(_));
             match &mut step {
@@ -82,11 +84,23 @@ impl Client {
             let items = Vec::from_iter(last_group.iter().copied().map(LookupItem::Operation));
             let mut collector =
                 Collector::new(&self.shared, &items, Vec::from_iter(Some(0..items.len())), true);
-            submission.submit_batch(&mut collector).await?;
+            match submission.submit_batch(&mut collector).await {
+                // Gateways once took a signer's keys of any namespace, so a key that they refuse may have paid.
+                Err(error @ ClientError::Refused { status: 403, .. })
+                    if step_index == 0 && is_attempt && self.shared.trust.signer.is_some() =>
+                {
+                    refusal = Some(error);
+                    step = Step::LookUpKey(request.create_lookup(self.shared.clock.get_time_us()));
+                    continue;
+                }
+                result => result.map_err(|error| refusal.clone().unwrap_or(error))?,
+            }
             let reports = Vec::from_iter(collector.into_reports());
             let outcomes = Vec::from_iter(reports.iter().map(|report| report.outcome.clone()));
             detail = reports.iter().find_map(|report| report.detail.clone());
-            if is_attempt {
+            if let Some(refusal) = refusal.take() {
+                step = Step::ReadFirstAttempt(find_first_position(&outcomes).ok_or(refusal)?);
+            } else if is_attempt {
                 step = request.handle_attempt(&outcomes, self.shared.clock.get_time_us());
                 attempt_reports = reports;
             } else if matches!(step, Step::LookUpKey(_)) {

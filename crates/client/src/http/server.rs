@@ -12,6 +12,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, USER_
 use hyper::{Method, Request, Uri};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde_json::Value;
 use tokio::time::Instant;
 
 use super::accounts::AccountRequest;
@@ -20,7 +21,10 @@ use super::connector::{Connector, create_connector};
 use super::error::{ServerError, quote_text};
 use super::lookup::LookupRequest;
 use super::submit::SubmitRequest;
-use super::{CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, Trust, encode_key_namespace};
+use super::{
+    CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, MISSING_PERMISSION_PROBLEM, Trust,
+    encode_key_namespace,
+};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -34,8 +38,9 @@ pub(super) struct Server {
     /// Without a trailing slash.
     pub url: String,
     pub trust: Arc<Trust>,
+    /// One for each variant of the request.
+    pub submissions: [Batcher<SubmitRequest>; 3],
     /// Each has one batcher for either value of the request's flag.
-    pub submissions: [Batcher<SubmitRequest>; 2],
     pub lookups: [Batcher<LookupRequest>; 2],
     pub account_reads: [Batcher<AccountRequest>; 2],
     connections: legacy::Client<Connector, Full<Bytes>>,
@@ -49,10 +54,21 @@ pub(super) struct Server {
 pub(super) struct Health {
     /// No request is sent before this time.
     pub retry_time: Option<Instant>,
-    pub demotion_time: Option<Instant>,
+    demotion_time: Option<Instant>,
+    /// Of the last failure since `success_time` that may have been particular to one call.
+    call_failure_time: Option<Instant>,
+    pub success_time: Option<Instant>,
     /// The calls that shared a request all report its failure. Until this time, those count as one.
     repeat_time: Option<Instant>,
     failure_count: u32,
+}
+
+impl Health {
+    /// A failure that may be particular to one call counts only once another server has succeeded since. Otherwise it
+    /// could put a server that never answers first. `pool_success_time` is the latest success of any server.
+    pub fn get_demotion_time(&self, pool_success_time: Option<Instant>) -> Option<Instant> {
+        self.demotion_time.max(self.call_failure_time.filter(|time| Some(*time) < pool_success_time))
+    }
 }
 
 impl Server {
@@ -140,6 +156,9 @@ impl Server {
         if REFUSAL_CODES.contains(&status) {
             return Err(ServerError::Refused { status, detail });
         }
+        if serde_json::from_slice::<Value>(&body).is_ok_and(|it| it["type"] == MISSING_PERMISSION_PROBLEM) {
+            return Err(ServerError::MissingPermission(detail));
+        }
         let seconds = parts.headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let retry_after = Duration::from_secs(seconds.unwrap_or(0).min(MAX_RETRY_AFTER_SECONDS));
         Err(ServerError::Unavailable { message: format!("HTTP {status}: {detail}"), retry_after })
@@ -169,7 +188,9 @@ impl Server {
     }
 
     pub fn record_success(&self) {
-        self.health.lock().expect("no holder panics").failure_count = 0;
+        let mut health = self.health.lock().expect("no holder panics");
+        (health.failure_count, health.call_failure_time, health.success_time) =
+            (0, None, Some(Instant::now()));
     }
 
     pub fn lower_priority(&self) {
@@ -186,15 +207,21 @@ impl Server {
             health.repeat_time = Some(now + backoff.mul_f64(rand::random_range(0.5..1.0)));
             health.failure_count = health.failure_count.saturating_add(1);
         }
-        health.demotion_time = Some(now);
         let retry_time = match error {
             // These can be particular to one call, which must not delay the others.
-            ServerError::Timeout | ServerError::Inconclusive(_) | ServerError::Refused { .. } => None,
+            ServerError::Timeout
+            | ServerError::Inconclusive(_)
+            | ServerError::Refused { .. }
+            | ServerError::MissingPermission(_) => None,
             ServerError::Unavailable { retry_after, .. } => {
                 health.repeat_time.map(|time| time + *retry_after)
             }
             ServerError::InvalidReply(_) => health.repeat_time,
         };
+        match retry_time {
+            Some(_) => health.demotion_time = Some(now),
+            None => health.call_failure_time = Some(now),
+        }
         health.retry_time = health.retry_time.max(retry_time);
         drop(health);
         if !is_repeated {

@@ -30,11 +30,31 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How far from the current time the ids of a new call are.
 const RECENT_ID_MS: u64 = 2_000;
 
-#[derive(Clone, Copy)]
-pub(super) struct SubmitRequest {
-    /// A gateway answers a request once all of its operations are resolved, which for an old or future id can take
-    /// seconds. So those share requests only with each other.
-    has_recent_ids: bool,
+/// A gateway answers a request once all of its operations are resolved, and sends an envelope only once its newest id
+/// is valid. So calls share a request only if their ids make them wait equally long.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SubmitRequest {
+    Recent,
+    /// Resolving an old id can take seconds.
+    Old,
+    /// With the time of the newest id, in seconds.
+    Future(u64),
+}
+
+impl SubmitRequest {
+    fn for_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
+        let now_ms = get_cluster_time_us() / 1000;
+        let (oldest_ms, newest_ms) = operations
+            .map(|operation| operation.id.get_time_ms())
+            .fold((now_ms, now_ms), |(oldest_ms, newest_ms), it| (oldest_ms.min(it), newest_ms.max(it)));
+        if newest_ms - now_ms >= RECENT_ID_MS {
+            Self::Future(newest_ms / 1000)
+        } else if now_ms - oldest_ms >= RECENT_ID_MS {
+            Self::Old
+        } else {
+            Self::Recent
+        }
+    }
 }
 
 impl SharedRequest for SubmitRequest {
@@ -44,7 +64,16 @@ impl SharedRequest for SubmitRequest {
     const MAX_ITEMS: usize = MAX_ENVELOPE_OPERATIONS;
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
-        &server.submissions[usize::from(self.has_recent_ids)]
+        let [recent, old, future] = &server.submissions;
+        match self {
+            Self::Recent => recent,
+            Self::Old => old,
+            Self::Future(_) => future,
+        }
+    }
+
+    fn can_share(self, other: Self) -> bool {
+        self == other
     }
 
     async fn send_items(self, server: &Server, items: Vec<Self::Item>) -> Result<Evidence, ServerError> {
@@ -58,7 +87,11 @@ impl SharedRequest for SubmitRequest {
             }
             None => ("/v1/submit/operations", encode_frame(&items)),
         };
-        let answer = server.post_request(path, body).await?;
+        // Each call has consented to its currencies.
+        let needs_consent =
+            items.iter().any(|(it, _)| check_currencies(std::slice::from_ref(it), &[], "").is_err());
+        let path = format!("{path}{}", if needs_consent { "?allow_currency=true" } else { "" });
+        let answer = server.post_request(&path, body).await?;
         Evidence::verify_answer(server, answer, items.len()).await.map_err(|error| match error {
             // That refused a query for a proof. The submission itself was accepted.
             ServerError::Refused { .. } => {
@@ -162,10 +195,9 @@ impl<'a> Submission<'a> {
             let operations = collector.iter_open_items().filter_map(LookupItem::get_operation);
             let attach_key =
                 |operation: &Operation| (*operation, operation.idempotency_key.and(self.key.clone()));
-            let (items, now_ms) = (Vec::from_iter(operations.map(attach_key)), get_cluster_time_us() / 1000);
-            let has_recent_ids =
-                items.iter().all(|(operation, _)| operation.id.get_time_ms().abs_diff(now_ms) < RECENT_ID_MS);
-            let reply = send_shared(attempt.server, SubmitRequest { has_recent_ids }, items);
+            let items = Vec::from_iter(operations.map(attach_key));
+            let request = SubmitRequest::for_operations(items.iter().map(|(operation, _)| operation));
+            let reply = send_shared(attempt.server, request, items);
             let error = match attempt.run_request(reply).await {
                 Ok(evidence) => {
                     collector.add_evidence(attempt.server, &evidence);

@@ -10,6 +10,7 @@ use attestlog_types::wire::BlockSelector;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::server::Server;
@@ -34,20 +35,24 @@ struct TimeReply {
 
 impl Client {
     /// Makes [`generate_id`](crate::generate_id) follow the cluster's time while this client or a clone exists. The
-    /// first call waits up to 1 s for the gateways, and 2 s more if the wall clock is over a minute behind. The first submission also starts it.
+    /// first call waits up to 1 s for the gateways, and 2 s more if the wall clock is over a minute behind. The first
+    /// submission also starts it.
     pub async fn synchronize_clock(&self) {
-        let start_following = async || {
-            let is_measured = self.shared.measure_time().await;
-            tokio::spawn(follow_time(Arc::downgrade(&self.shared), is_measured));
-        };
-        self.shared.clock_start.get_or_init(start_following).await;
+        if let Some(task) = self.start_clock_synchronization() {
+            let _ = task.await;
+        }
     }
 
-    pub(super) fn start_clock_synchronization(&self) {
-        if !self.shared.clock_start.initialized() {
-            let client = self.clone();
-            tokio::spawn(async move { client.synchronize_clock().await });
-        }
+    /// The first measurement has a task of its own, so that it outlasts a caller's timeout.
+    pub(super) fn start_clock_synchronization(&self) -> Option<JoinHandle<()>> {
+        let shared = (!self.shared.clock_start.initialized()).then(|| self.shared.clone())?;
+        Some(tokio::spawn(async move {
+            let start_following = async || {
+                let is_measured = shared.measure_time().await;
+                tokio::spawn(follow_time(Arc::downgrade(&shared), is_measured));
+            };
+            shared.clock_start.get_or_init(start_following).await;
+        }))
     }
 }
 

@@ -3,6 +3,7 @@
 use attestlog_api::{ApiState, Problem};
 use attestlog_client::http::{KEY_NAMESPACE_HEADER, encode_key_namespace};
 use attestlog_config::TokenGrant;
+use attestlog_types::key_lookup::is_key_lookup;
 use attestlog_types::{KeyHash, Operation};
 use axum::extract::FromRequestParts;
 use axum::http::HeaderValue;
@@ -85,9 +86,12 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for CompatiblePackage {
 pub(crate) struct NamespaceHeader(Option<HeaderValue>);
 
 impl NamespaceHeader {
-    /// A key of another namespace would pay again what the same token has paid through another interface.
+    /// A key of another namespace would pay again what the same token has paid through another interface. A key
+    /// lookup pays nothing, and finds what an earlier package has paid in its own namespace.
     pub fn check_operations(&self, grant: &TokenGrant, operations: &[Operation]) -> Result<(), Problem> {
-        match self.0.as_ref().zip(operations.iter().find(|operation| operation.idempotency_key.is_some())) {
+        let mut groups = operations.split_inclusive(|operation| !operation.linked);
+        let keyed = groups.find(|group| group[0].idempotency_key.is_some() && !is_key_lookup(group));
+        match self.0.as_ref().zip(keyed.and_then(<[_]>::first)) {
             Some((namespace, keyed)) if *namespace != *encode_key_namespace(&grant.key_namespace) => {
                 Err(super::refuse_namespace(grant, keyed))
             }

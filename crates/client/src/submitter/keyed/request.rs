@@ -205,7 +205,7 @@ impl<'a> KeyedRequest<'a> {
         apply_ids(self.group, ids)
     }
 
-    fn create_lookup(&self, now_us: u64) -> Vec<Operation> {
+    pub fn create_lookup(&self, now_us: u64) -> Vec<Operation> {
         // The newest id may be all that a repeat carries.
         let newest = self.group.iter().max_by_key(|member| member.id).expect("a group has a member");
         let ReplacementTimes { last_block_ms, .. } = ReplacementTimes::new(self.genesis, &[*newest]);

@@ -1,0 +1,11 @@
+# One future id kept a client's other payments pending
+
+**Found by** the independent test of the clients at cf09303.
+
+**How it showed.** Half of the calls with ids 3 s old timed out beside one call with an id an hour ahead.
+
+**Cause.** Old and future ids shared requests. A gateway holds a whole envelope until its newest id is valid.
+
+**Fix.** A call with a future id shares a request only with calls whose newest id has the same second, and those have their own limit of requests in flight.
+
+**Test.** `tests/cases/clients/shared_envelope_future_id_blocks_payments.py`.

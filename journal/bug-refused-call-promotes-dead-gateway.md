@@ -1,0 +1,13 @@
+# One refused call put an unresponsive gateway first
+
+**Found by** the independent test of the clients at cf09303.
+
+**How it showed.** After one call's 403, the next payment waited 12 s for a standby that did not answer.
+
+**Cause.** Every failure moved its server to the end of the list, also one that was particular to a call.
+
+**Fix.** A refusal, a timeout or an inconclusive reply moves a server only once another has succeeded since.
+
+**Cost.** Calls that start between a timeout and that success still try the silent server first.
+
+**Test.** `tests/cases/clients/refused_call_promotes_dead_gateway.py`.
