@@ -2,10 +2,11 @@
 
 import os
 import subprocess
+import zipfile
 
 from attestlog import Kind, Result
 from client_cluster import get_example_variables
-from drivers import SOURCE_DIRECTORY, build_java_command
+from drivers import BUILD_DIRECTORY, SOURCE_DIRECTORY, build_java_command
 
 
 def test_java_cases(cluster):
@@ -14,3 +15,17 @@ def test_java_cases(cluster):
     output = subprocess.check_output(command, cwd=cluster.working_directory, env=environment, text=True)
     # Another test compares those of Python with the native library's.
     assert output.splitlines() == [f"[{', '.join(item.name for item in items)}]" for items in (Kind, Result)]
+
+
+def test_relocated_package_names_the_cause(tmp_path):
+    jar_path, source_path = tmp_path / "shaded.jar", tmp_path / "Main.java"
+    with zipfile.ZipFile(BUILD_DIRECTORY / "attestlog.jar") as jar, zipfile.ZipFile(jar_path, "w") as shaded_jar:
+        # A name of the same length keeps the class files valid.
+        for name in filter(lambda name: name.startswith("io/attestlog/"), jar.namelist()):
+            content = jar.read(name).replace(b"io/attestlog", b"my/attestlog").replace(b"io.attestlog", b"my.attestlog")
+            shaded_jar.writestr(name.replace("io/", "my/", 1), content)
+    source_path.write_text(
+        "class Main { public static void main(String[] a) { my.attestlog.Operation.generateId(); } }"
+    )
+    result = subprocess.run(build_java_command(source_path, jar_path), capture_output=True, text=True)
+    assert "io.attestlog is relocated to my.attestlog" in result.stderr

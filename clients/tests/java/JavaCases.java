@@ -1,10 +1,13 @@
 import static io.attestlog.Operation.*;
 
 import io.attestlog.*;
+import java.io.File;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.*;
@@ -18,6 +21,8 @@ public final class JavaCases {
     public static void main(String[] arguments) throws Exception {
         genesis = Genesis.loadFile(Path.of("cluster/genesis.json"));
         Signer operator = Signer.loadFile(genesis, Path.of("cluster/client/operator.key"));
+        closeOnOwnExecutor();
+        endThreadsAfterClose();
         // Never closed: the JVM must exit beside an open client with a call in progress.
         Client client = createBuilder(System.getenv("GATEWAY_URL")).signer(operator).build();
         submitEveryKind(client);
@@ -32,6 +37,38 @@ public final class JavaCases {
 
     private static ClientBuilder createBuilder(String url) {
         return Client.builder(genesis).gateways(List.of(url), System.getenv("GATEWAY_TOKEN")).timeout(Duration.ofMinutes(2));
+    }
+
+    private static void closeOnOwnExecutor() throws Exception {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        Client client = createBuilder(System.getenv("GATEWAY_URL")).executor(executor).build();
+        Future<Boolean> isComplete = executor.submit(() -> {
+            CompletableFuture<Outcome> payment = client.submitAsync(createTransfer(53, 54, 1));
+            client.close();
+            return payment.isDone();
+        });
+        assertEqual(true, isComplete.get());
+        executor.shutdown();
+    }
+
+    private static void endThreadsAfterClose() throws Exception {
+        try (Client client = createBuilder(System.getenv("GATEWAY_URL")).build()) {
+            client.readHeadAsync().get();
+            assertEqual(true, hasClientThread());
+        }
+        for (long deadline = System.nanoTime() + 60_000_000_000L; hasClientThread(); Thread.sleep(50)) {
+            assertEqual(true, System.nanoTime() < deadline);
+        }
+    }
+
+    private static boolean hasClientThread() {
+        return Arrays.stream(new File("/proc/self/task").listFiles()).anyMatch(directory -> {
+            try {
+                return Files.readString(directory.toPath().resolve("comm")).startsWith("attestlog");
+            } catch (IOException error) {
+                return false; // The thread has ended.
+            }
+        });
     }
 
     private static void submitEveryKind(Client client) throws Exception {
@@ -92,6 +129,8 @@ public final class JavaCases {
     private static void refuseInvalidArguments(Client client) {
         List<Callable<?>> calls = List.of(
                 () -> createTransfer(1, 2, -1),
+                () -> serializeOperations(List.of(
+                        new Operation(generateId(), 1, 2, -5, new UUID(0, 0), 0, Kind.TRANSFER, false, true, new UUID(0, 0)))),
                 () -> createHold(1, 2, -1, Duration.ofSeconds(5)),
                 () -> createHold(1, 2, 1, Duration.ofMillis(1500)),
                 () -> createTransfer(1, 2, 1).withCode(65536),

@@ -10,7 +10,6 @@ import subprocess
 from case_support import IS_CONTROL, run_case
 from clients_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["java"]
 CLIENT_COUNT = 100
 PROGRAM = """

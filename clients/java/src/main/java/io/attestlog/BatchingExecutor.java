@@ -4,6 +4,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,6 +13,10 @@ import java.util.concurrent.TimeUnit;
  * that blocks delays those behind it by about a millisecond, after which another thread takes over.
  */
 final class BatchingExecutor implements Executor {
+    /** Never lacks a thread, unlike the common pool, which has one on two processors. Idle threads end after 1 s. */
+    static final Executor DEFAULT_EXECUTOR = new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), BatchingExecutor::createThread);
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Executor executor;
     private final Executor delayedExecutor;
@@ -34,8 +40,18 @@ final class BatchingExecutor implements Executor {
             executor.execute(this::runTasks);
         } catch (RuntimeException rejection) {
             // An outcome must not be lost to an executor that is full or shut down.
-            CompletableFuture.runAsync(this::runTasks);
+            startTasksOnDefaultExecutor();
         }
+    }
+
+    void startTasksOnDefaultExecutor() {
+        DEFAULT_EXECUTOR.execute(this::runTasks);
+    }
+
+    private static Thread createThread(Runnable task) {
+        Thread thread = new Thread(task, "attestlog-completion");
+        thread.setDaemon(true);
+        return thread;
     }
 
     private void runTasks() {

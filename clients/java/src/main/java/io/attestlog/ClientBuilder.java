@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 
 /** The settings of a {@link Client}. It needs at least one gateway or node. */
 public final class ClientBuilder {
@@ -20,8 +19,7 @@ public final class ClientBuilder {
     private Duration timeout = Duration.ofSeconds(30);
     private long verifiedHeight;
     private String caFile;
-    // `CompletableFuture` would replace the pool itself with a thread for each task on a machine with two cores.
-    private Executor executor = ForkJoinPool.commonPool()::execute;
+    private Executor executor = BatchingExecutor.DEFAULT_EXECUTOR;
 
     ClientBuilder(Genesis genesis) {
         this.genesis = Objects.requireNonNull(genesis, "genesis");
@@ -50,7 +48,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** The namespace of idempotency keys, which must be that of the gateways' token unless there is a signer. */
+    /** The namespace of idempotency keys, which must be that of the gateways' token. */
     public ClientBuilder keyNamespace(String namespace) {
         keyNamespace = Objects.requireNonNull(namespace, "namespace");
         return this;
@@ -80,7 +78,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Completes the futures. The default is the common pool. */
+    /** Completes the futures. The default adds a daemon thread for each continuation that blocks. */
     public ClientBuilder executor(Executor executor) {
         this.executor = Objects.requireNonNull(executor, "executor");
         return this;

@@ -3,6 +3,7 @@ package io.attestlog;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -14,10 +15,14 @@ import java.util.function.Function;
 final class Dispatcher {
     private static final System.Logger LOGGER = System.getLogger("io.attestlog");
     private static final long LOG_RECORD_ID = 0;
+    /** How long `close` waits for an executor, whose only thread may be the one that is closing. */
+    private static final int EXECUTOR_TIMEOUT_MS = 100;
 
     final Session session;
     private final BatchingExecutor executor;
     private final Map<Long, CompletableFuture<ResponseReader>> responses = new ConcurrentHashMap<>();
+    /** The callers' futures, which complete after their responses. */
+    private final Set<CompletableFuture<?>> results = ConcurrentHashMap.newKeySet();
     private final AtomicLong lastCallId = new AtomicLong(LOG_RECORD_ID);
     private final Thread thread = new Thread(this::dispatchResponses, "attestlog-dispatcher");
     private boolean isClosed;
@@ -50,8 +55,15 @@ final class Dispatcher {
         CompletableFuture<ResponseReader> response = new CompletableFuture<>();
         CompletableFuture<T> result =
                 response.thenApplyAsync(reader -> call.readResult().apply(reader.checkStatus()), executor);
-        startCall(callId, call, response);
+        results.add(result);
+        try {
+            startCall(callId, call, response);
+        } catch (RuntimeException | Error failure) {
+            results.remove(result);
+            throw failure;
+        }
         result.whenComplete((value, error) -> {
+            results.remove(result);
             if (error != null) {
                 cancelCall(callId);
             }
@@ -59,7 +71,7 @@ final class Dispatcher {
         return result;
     }
 
-    /** Refuses new calls, and waits for those in progress. */
+    /** Refuses new calls, and waits until the futures of those in progress are complete. */
     void close() {
         synchronized (this) {
             if (!isClosed) {
@@ -70,9 +82,20 @@ final class Dispatcher {
         try {
             if (Thread.currentThread() != thread) {
                 thread.join();
+                waitForResults();
             }
         } catch (InterruptedException interruption) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** It polls, because a thread that waits on a future may have to run that future's continuations. */
+    private void waitForResults() throws InterruptedException {
+        for (int waitedMs = 0; !results.stream().allMatch(CompletableFuture::isDone); waitedMs++) {
+            if (waitedMs >= EXECUTOR_TIMEOUT_MS) {
+                executor.startTasksOnDefaultExecutor();
+            }
+            Thread.sleep(1);
         }
     }
 

@@ -32,6 +32,12 @@ final class Native {
 
     /** The loader needs a file, so the library is copied to one that only this user can access. */
     private static void loadLibrary() {
+        // In parts, since a shading build also rewrites the strings that name a package.
+        String packageName = String.join(".", "io", "attestlog");
+        if (!Native.class.getPackageName().equals(packageName)) {
+            throw new UnsatisfiedLinkError("the package " + packageName + " is relocated to " + Native.class.getPackageName()
+                    + ", but its native library binds the original name; exclude it from the relocation");
+        }
         String architecture = System.getProperty("os.arch").replace("amd64", "x86_64");
         String platform = System.getProperty("os.name").toLowerCase(Locale.ROOT) + "-" + architecture;
         try (InputStream library = Native.class.getResourceAsStream("/native/" + platform + "/libattestlog_java.so")) {

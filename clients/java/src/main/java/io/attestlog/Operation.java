@@ -29,6 +29,11 @@ public record Operation(
         UUID argument) {
 
     private static final UUID ZERO = new UUID(0, 0);
+    /**
+     * This instance is the {@code argument} of a decoded transfer whose amount is 2^63 or more, such as another client's
+     * sweep. It tells that from a caller's negative amount, since a record has no private state.
+     */
+    private static final UUID UNSIGNED_AMOUNT_MARK = new UUID(0, 0);
     private static final Kind[] KINDS = Kind.values();
     private static final byte[] GENERATE_ID_REQUEST = new RequestWriter("generate_id").toBytes();
 
@@ -122,6 +127,7 @@ public record Operation(
 
     /** Returns one line of text with every field of {@code operations}, which must form whole linked groups. */
     public static String serializeOperations(List<Operation> operations) {
+        operations.forEach(Operation::checkAmount);
         RequestWriter request = new RequestWriter("serialize_operations");
         return request.writeList(operations, Operation::writeOperation).callFunction().readText();
     }
@@ -172,9 +178,14 @@ public record Operation(
     }
 
     static Operation readOperation(ResponseReader reader) {
-        return new Operation(reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(),
+        Operation operation = new Operation(reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(),
                 reader.readUuid(), reader.readShort(), KINDS[reader.readByte()], reader.readBoolean(),
                 reader.readBoolean(), reader.readUuid());
+        return operation.amount < 0 && operation.kind == Kind.TRANSFER ? operation.markUnsignedAmount() : operation;
+    }
+
+    private Operation markUnsignedAmount() {
+        return new Operation(id, debit, credit, amount, reference, code, kind, linked, upTo, UNSIGNED_AMOUNT_MARK);
     }
 
     static int checkShort(String name, int value) {
@@ -190,7 +201,8 @@ public record Operation(
 
     /** The ledger would read a negative amount as one above 2^63. The constructor must take those of logged entries. */
     Operation checkAmount() {
-        if (amount < 0 && (kind == Kind.TRANSFER || kind == Kind.HOLD || kind == Kind.CAPTURE)) {
+        boolean hasAmount = kind == Kind.TRANSFER || kind == Kind.HOLD || kind == Kind.CAPTURE;
+        if (amount < 0 && hasAmount && argument != UNSIGNED_AMOUNT_MARK) {
             throw new IllegalArgumentException("amount must not be negative, got " + amount);
         }
         return this;
