@@ -1,4 +1,4 @@
-"""A package's lookup of a linked group that the log holds with a further member must give CONFLICT, as its submission does.
+"""A lookup of a linked group that the log holds with a further member must give CONFLICT, as its submission does.
 
 The log has the unkeyed group A, B, C, and the client looks up the group A, B. With --control, it looks up A alone.
 """
