@@ -139,7 +139,7 @@ async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
 
 /// A proposal that follows a cancelled one can give a joining node another id. Every part of the process holds the id,
 /// so the process starts again, which is as safe as a crash.
-fn restart_if_id_changed(shared: &Shared, directory: &ClusterDirectory, membership: &Membership) {
+pub fn restart_if_id_changed(shared: &Shared, directory: &ClusterDirectory, membership: &Membership) {
     let Membership { epochs, own, .. } = membership;
     if epochs.find_member_by_name(&own.name).is_none()
         && let Ok((member, _)) = loading::find_own_member(directory, epochs, &own.name)

@@ -133,6 +133,8 @@ impl Host for NodeHost {
     }
 
     fn apply_membership(&mut self, membership: &Arc<Membership>) -> anyhow::Result<()> {
+        // The network refuses a roster in which a new proposal gives this node's key another id.
+        crate::epochs::restart_if_id_changed(&self.shared, &self.directory, membership);
         self.network.set_roster(membership.roster.clone(), &membership.key)?;
         self.shared.clock.set_committee(membership.committee.clone());
         self.shared.status.lock().set_committee(&membership.committee);
