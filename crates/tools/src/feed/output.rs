@@ -19,6 +19,8 @@ use super::lines::{parse_position, read_first_position, read_tail, truncate_at_h
 use super::rotation::{RotatedEnd, find_rotated_end};
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel dates files by a clock that advances only every 1 to 10 ms, and later on a busy virtual machine.
+const MAX_FILE_TIME_LAG_US: u64 = 100_000;
 
 pub struct FeedFile {
     path: PathBuf,
@@ -211,6 +213,9 @@ impl FeedFile {
     pub fn close_files(mut self) -> Result<()> {
         // A rotation that the feed has not handled may have dropped lines.
         self.cursor.is_running = self.is_rotated();
+        // Otherwise a file from a rotation after this exit could seem older than the last write.
+        let delay_us = (self.cursor.time_us + MAX_FILE_TIME_LAG_US).saturating_sub(get_unix_time_us());
+        thread::sleep(Duration::from_micros(delay_us.min(MAX_FILE_TIME_LAG_US)));
         self.sync_files()
     }
 

@@ -224,3 +224,18 @@ fn leaves_a_foreign_file_unchanged() {
         assert_eq!(fs::read_to_string(&fixture.path).unwrap(), contents);
     }
 }
+
+#[test]
+fn empty_file_of_a_rotation_directly_after_the_exit_is_no_copy() {
+    for _ in 0..10 {
+        let fixture = Fixture::new();
+        let mut file = fixture.run_feed(3).unwrap();
+        // A second write within one timer tick makes recent kernels use the precise clock.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        assert!(file.append_lines(format_lines(3..4).as_bytes(), 4, BLOCK).unwrap());
+        file.close_files().unwrap();
+        fs::write(fixture.path.with_added_extension("1"), "").unwrap();
+        fs::remove_file(&fixture.path).unwrap();
+        assert_eq!(fixture.finish_feed(), format_lines(4..END_POSITION));
+    }
+}
