@@ -20,9 +20,12 @@ const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
 /// Above `statement_timeout`, whose error says more.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
-async fn count_addresses(config: &Config) -> Option<u32> {
+/// Returns a configuration for each address of the host's name. The driver would give them all one timeout, and libpq
+/// gives each its own.
+async fn split_by_address(config: &Config) -> Option<Vec<Config>> {
     let ([Host::Tcp(name)], []) = (config.get_hosts(), config.get_hostaddrs()) else { return None };
-    Some(tokio::net::lookup_host((name.as_str(), 0)).await.ok()?.count().max(1) as u32)
+    let addresses = tokio::net::lookup_host((name.as_str(), 0)).await.ok()?;
+    Some(addresses.map(|address| config.clone().hostaddr(address.ip()).clone()).collect())
 }
 
 pub struct Session {
@@ -35,23 +38,18 @@ impl Session {
     /// Connects to the first server of `connection_string` that accepts.
     pub async fn connect(connection_string: &str) -> Result<Self> {
         let mut result = Err(anyhow!("the connection string names no host"));
-        for (index, Server { mut config, tls, connect_timeout }) in
-            load_servers(connection_string)?.into_iter().enumerate()
-        {
-            if let Some(error) = result.as_ref().err().filter(|_| index > 0) {
-                tracing::warn!("trying the next host: {error:#}");
-            }
-            // As in libpq, each address of a name has the whole timeout.
-            let address_count =
-                timeout(connect_timeout, count_addresses(&config)).await.ok().flatten().unwrap_or(1);
-            if address_count > 1 {
-                config.connect_timeout(connect_timeout);
-            }
-            let connect = async { Ok(config.connect(tls).await?) };
-            result =
-                run_with_timeout(connect_timeout * address_count, connect).await.context(ConnectionFailure);
-            if result.is_ok() {
-                break;
+        let mut is_first_attempt = true;
+        'servers: for Server { config, tls, connect_timeout } in load_servers(connection_string)? {
+            let configs = timeout(connect_timeout, split_by_address(&config)).await.ok().flatten();
+            for config in configs.unwrap_or_else(|| vec![config]) {
+                if let (Err(error), false) = (&result, std::mem::take(&mut is_first_attempt)) {
+                    tracing::warn!("trying the next host or address: {error:#}");
+                }
+                let connect = async { Ok(config.connect(tls.clone()).await?) };
+                result = run_with_timeout(connect_timeout, connect).await.context(ConnectionFailure);
+                if result.is_ok() {
+                    break 'servers;
+                }
             }
         }
         let ((client, connection), mut task) = (result?, JoinSet::new());
