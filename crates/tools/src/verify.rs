@@ -132,6 +132,12 @@ fn verify_submission(epochs: &EpochChain, mut reply: Fields) -> Result<Value> {
         ensure!(height.get().parse::<u64>().is_ok(), "the field height is {height}, expected an integer");
         facts["unproven_field"] = "height".into();
     }
+    // Only an id without an outcome can be unavailable.
+    let unavailable_ids = reply.take_optional_list("unavailable")?;
+    ensure!(
+        unavailable_ids.is_none_or(|ids| ids.is_empty()),
+        "no proof covers the ids in the field unavailable"
+    );
     reply.check_against(&Default::default())?;
     check_reply_entries(&mut facts)?;
     facts["valid"] = true.into();
