@@ -151,3 +151,19 @@ def test_extreme_ids_and_amounts_are_paid_exactly(start_local_cluster, tmp_path)
     outcomes = export_outcomes(cluster)
     assert [tuple(int(row[name]) for name in ("debit", "credit", "amount")) for row in outcomes] == TRANSFERS
     assert [row["reason"] for row in outcomes] == ["", "", "overflow", ""]
+
+
+def test_rejected_account_is_opened_once_the_cause_is_removed(start_local_cluster, tmp_path):
+    cluster = start_local_cluster("--accounts=10")
+    keygen = [cluster.binary, "keygen", "--dir", tmp_path / "signer", "--name", "operator", "--json"]
+    public_key = json.loads(subprocess.check_output(keygen))["public_key"]
+    cluster.run_command("signer", "add", public_key, "--permissions=transfer")
+    (cluster.working_directory / "new.csv").write_text("id,currency,kind\n50,KES,wallet\n51,KES,issuer\n")
+    command = ["import", "accounts", "new.csv", "--key", tmp_path / "signer/client/operator.key"]
+    assert "1 of 2 rows were rejected" in cluster.run_failing_command(*command)
+
+    cluster.run_command("signer", "set-permissions", public_key, "--permissions=transfer,administer")
+    assert cluster.run_json(*command, "--dry-run")["rejections"] == []
+    for options, expected_sent_count in [([], 1), (["--retry-rejected"], 0)]:
+        report = cluster.run_json(*command, *options)
+        assert (report["statuses"], report["sent_count"]) == ({"committed": 2}, expected_sent_count)

@@ -50,6 +50,7 @@ fn reads_rows_across_buffer_boundaries() {
 
 #[test]
 fn errors_name_the_line_column_and_value() {
+    let workbook = format!("PK\x03\x04{}xl/workbook.xml", "\0".repeat(26));
     let long_row = format!("id,opening_balance\n1,{}\n", "9".repeat(100_000));
     for (text, expected) in [
         (
@@ -77,6 +78,8 @@ fn errors_name_the_line_column_and_value() {
         ("id,opening_balance,ID\n1,2,3\n", "2 columns named id"),
         ("id,amount\n1,2\n", "missing: opening_balance"),
         ("", "found no header"),
+        (&workbook, "format is xlsx"),
+        ("MZ,amount\n1,2\n", "found no header"),
         (&long_row, "line 2: the row exceeds"),
     ] {
         let message = format!("{:#}", read_rows(text).unwrap_err());

@@ -89,7 +89,14 @@ impl CsvReader {
             .take(MAX_RECORD_BYTES as u64)
             .read_to_end(&mut prefix)
             .with_context(|| format!("cannot read {source_name}"))?;
-        let header = find_header(&prefix, required_columns).context(source_name.clone())?;
+        let header = find_header(&prefix, required_columns).map_err(|error| {
+            // Some formats' signatures are also the start of ordinary text.
+            match infer::get(&prefix).filter(|_| prefix.contains(&0)) {
+                Some(format) => anyhow!("the file's format is {}; save its rows as CSV", format.extension()),
+                None => error,
+            }
+        });
+        let header = header.context(source_name.clone())?;
 
         let input = BufReader::with_capacity(256 * 1024, Cursor::new(prefix).chain(decoder));
         let records = RecordReader::new(Box::new(input) as Box<dyn BufRead + Send>, header.separator);

@@ -1,12 +1,25 @@
-//! Opens accounts. The ledger rejects a second `open_account`, so the journal only keeps the first outcome.
+//! Opens accounts. The ledger rejects a second `open_account`, so the journal only keeps the first final outcome.
 
 use anyhow::{Result, ensure};
 use attestlog_client::{Reader, Submitter, generate_id};
+use attestlog_types::{ResultCode, TransferId};
 
 use super::input::ENVELOPE_ROW_COUNT;
 use super::journal::Journal;
 use super::progress::{Group, Progress};
 use super::transfers::MAX_EXPIRY_COUNT;
+
+/// Finds the outcomes of a journal's `ids`. A row whose rejection had a cause that can end becomes unresolved.
+pub async fn resume_accounts(
+    progress: &mut Progress,
+    reader: &Reader,
+    submitter: Option<&Submitter>,
+    ids: &[Option<TransferId>],
+) -> Result<()> {
+    progress.resume_ids(reader, submitter, ids, async |_| Ok(())).await?;
+    progress.reset_rejections(|result| result != ResultCode::AccountExists);
+    Ok(())
+}
 
 pub async fn open_accounts(
     progress: &mut Progress,
@@ -16,7 +29,7 @@ pub async fn open_accounts(
 ) -> Result<()> {
     let journal_ids = journal.ids.clone();
     progress.journal = Some(journal);
-    progress.resume_ids(reader, Some(submitter), &journal_ids, async |_| Ok(())).await?;
+    resume_accounts(progress, reader, Some(submitter), &journal_ids).await?;
     for groups in progress.list_unresolved_groups().chunks(ENVELOPE_ROW_COUNT) {
         let mut groups: Vec<Group> = groups.to_vec();
         for _ in 0..MAX_EXPIRY_COUNT {

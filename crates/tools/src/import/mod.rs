@@ -111,7 +111,8 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     let result = arguments.submit_rows(&reader, paths, checksum, ambiguity, &mut progress).await;
     // After a refusal or a failed lookup the rows' states are unknown, so none is reported.
     let has_states = progress.sent_count > 0
-        || result.as_ref().err().is_none_or(|error| arguments.dry_run && error.is::<Refusal>());
+        || !progress.are_results_pruned
+            && result.as_ref().err().is_none_or(|error| arguments.dry_run && error.is::<Refusal>());
     if arguments.kind == ImportKind::Transfers {
         report["totals"] = totals::describe_totals(&progress, has_states);
         let is_compared = result.as_ref().err().is_none_or(|error| error.is::<Refusal>());
@@ -199,8 +200,8 @@ impl ImportArguments {
             return read_transfers(&self.file, &self.columns, &self.expectations);
         }
         ensure!(
-            self.batch.is_none() && !self.retry_rejected && self.expectations.totals.is_empty(),
-            "--batch, --retry-rejected and --expect-total apply only to transfers"
+            self.batch.is_none() && self.expectations.totals.is_empty(),
+            "--batch and --expect-total apply only to transfers"
         );
         read_accounts(&self.file, &self.columns, &self.currencies).map(|rows| (rows, None))
     }
@@ -228,7 +229,7 @@ impl ImportArguments {
                     .await?;
             } else if paths.journal.try_exists()? {
                 let ids = read_journal(&std::fs::File::open(&paths.journal)?, heading)?.ids;
-                progress.resume_ids(reader, None, &ids, async |_| Ok(())).await?;
+                accounts::resume_accounts(progress, reader, None, &ids).await?;
             }
             return Ok(dry_run_notice);
         }
@@ -246,12 +247,16 @@ impl ImportArguments {
         let mut payment =
             Payment { store, submitter: submitter.as_ref(), batch, evidence, repeats, progress };
         let first_lease = payment.pay_batch(self.retry_rejected).await?;
-        if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {
+        let results = if progress.are_results_pruned {
+            "every row was committed. Its blocks are pruned, so no results are written"
+        } else if progress.sent_count > 0 || !progress.list_unresolved_groups().is_empty() {
             return Ok(dry_run_notice);
-        }
+        } else {
+            "these are its results"
+        };
         let time = first_lease.map_or(String::new(), |lease| format!(" at {lease}"));
         Ok(Some(format!(
-            "nothing was sent: this batch was already imported{time}, and these are its results. {NEW_BATCH_ADVICE}"
+            "nothing was sent: this batch was already imported{time}, and {results}. {NEW_BATCH_ADVICE}"
         )))
     }
 }

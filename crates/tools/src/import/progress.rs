@@ -55,6 +55,8 @@ pub struct Progress {
     pub resumed_count: usize,
     /// The lines that repeat another import's payments. `None` if that is unknown.
     pub repeated_lines: Option<Vec<u64>>,
+    /// The ledger records that every row was committed, but the log no longer has the results.
+    pub are_results_pruned: bool,
     /// Receives each id before it is sent.
     pub journal: Option<Journal>,
 }
@@ -69,6 +71,7 @@ impl Progress {
             sent_count: 0,
             resumed_count: 0,
             repeated_lines: Some(Vec::new()),
+            are_results_pruned: false,
             journal: None,
         }
     }
@@ -103,7 +106,14 @@ impl Progress {
     /// Makes the rejected rows unresolved.
     pub fn start_attempt(&mut self) {
         self.attempt += 1;
-        for state in self.states.iter_mut().filter(|state| state.is_rejected()) {
+        self.reset_rejections(|_| true);
+    }
+
+    /// Makes the rejected rows whose result satisfies `is_retried` unresolved.
+    pub fn reset_rejections(&mut self, is_retried: impl Fn(ResultCode) -> bool) {
+        let is_due =
+            |state: &RowState| state.is_rejected() && state.outcome.is_some_and(|it| is_retried(it.result));
+        for state in self.states.iter_mut().filter(|state| is_due(state)) {
             *state = RowState { id: None, outcome: None, attempt: self.attempt };
             self.resumed_count = self.resumed_count.saturating_sub(1);
         }

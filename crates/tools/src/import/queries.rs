@@ -42,6 +42,14 @@ impl AccountTable {
     }
 }
 
+/// No node has the part of the log that can hold `id`.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot establish whether id {id} of an earlier import was paid: {reason}")]
+pub struct UnknownOutcome {
+    id: TransferId,
+    reason: &'static str,
+}
+
 pub enum IdState {
     Logged(Receipt),
     /// The id has no outcome yet.
@@ -56,7 +64,7 @@ pub async fn look_up_ids(reader: &Reader, ids: &[TransferId]) -> Result<Vec<IdSt
         LookupResult::Pending => Ok(IdState::Open),
         LookupResult::Expired => Ok(IdState::Expired),
         LookupResult::Unknown(reason) => {
-            bail!("cannot establish whether id {id} of an earlier import was paid: {}", reason.get_name())
+            bail!(UnknownOutcome { id: *id, reason: reason.get_name() })
         }
         LookupResult::Unconfirmed => bail!(
             "cannot establish whether id {id} of an earlier import was paid: \

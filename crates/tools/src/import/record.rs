@@ -16,6 +16,8 @@ const NAME_DOMAIN: Domain = Domain::new("attestlog/2/import-name");
 const NAME_BYTES: usize = 12;
 /// The `code` of a record that closes a lease. Any other is a lease's attempt number.
 const FINISHED_CODE: u16 = 0;
+/// The `name` of a closing record if every row is committed. Retention removes the rows' own results.
+const COMMITTED_NAME: [u8; 16] = [0xff; 16];
 /// Only concurrent imports cause a conflict, and a lease that is not closed still expires.
 const MAX_FINISH_ATTEMPTS: usize = 8;
 
@@ -124,23 +126,28 @@ impl BatchStore {
     ) -> Result<Option<Lease>> {
         let code =
             attempt.try_into().ok().with_context(|| format!("a batch has at most {} attempts", u16::MAX))?;
-        let time_ms =
-            self.append_record(submitter, batch, index, truncate_hash(batch.content_hash), code).await?;
+        let (name, content) =
+            (encode_name(&batch.name, batch.journal_hash), truncate_hash(batch.content_hash));
+        let time_ms = self.append_record(submitter, index, name, content, code).await?;
         Ok(time_ms.map(|time_ms| Lease { index, time_ms, attempt }))
     }
 
     /// Records that every row of the batch has an outcome, so that other imports need not wait for `lease` to expire.
-    pub async fn finish_lease(&self, submitter: &Submitter, batch: &Batch, lease: Lease) -> Result<()> {
+    pub async fn finish_lease(
+        &self,
+        submitter: &Submitter,
+        batch: &Batch,
+        lease: Lease,
+        is_committed: bool,
+    ) -> Result<()> {
+        let name = if is_committed { COMMITTED_NAME } else { encode_name(&batch.name, batch.journal_hash) };
         for _ in 0..MAX_FINISH_ATTEMPTS {
             self.refresh_records().await?;
             if self.is_finished(lease) {
                 return Ok(());
             }
             let index = self.records.borrow().len() as u64;
-            if self
-                .append_record(submitter, batch, index, encode_index(lease), FINISHED_CODE)
-                .await?
-                .is_some()
+            if self.append_record(submitter, index, name, encode_index(lease), FINISHED_CODE).await?.is_some()
             {
                 return Ok(());
             }
@@ -150,11 +157,18 @@ impl BatchStore {
 
     /// Answers from the records that have been read.
     pub fn is_finished(&self, lease: Lease) -> bool {
+        self.find_closing_record(lease).is_some()
+    }
+
+    /// Returns whether the records that have been read show that `lease` left every row of its batch committed.
+    pub fn is_committed(&self, lease: Lease) -> bool {
+        self.find_closing_record(lease).is_some_and(|record| record.name == COMMITTED_NAME)
+    }
+
+    fn find_closing_record(&self, lease: Lease) -> Option<BatchRecord> {
         let records = self.records.borrow();
-        records
-            .iter()
-            .skip(lease.index as usize)
-            .any(|record| closes_lease(record.code, record.content, lease))
+        let mut later_records = records.iter().skip(lease.index as usize);
+        later_records.find(|record| closes_lease(record.code, record.content, lease)).copied()
     }
 
     /// Returns whether the last lease under `name` is finished.
@@ -169,14 +183,13 @@ impl BatchStore {
     async fn append_record(
         &self,
         submitter: &Submitter,
-        batch: &Batch,
         index: u64,
+        name: [u8; 16],
         content: [u8; 16],
         code: u16,
     ) -> Result<Option<u64>> {
         // The ledger records the time of this id, so a wrong clock cannot record a lease.
         let id = TransferId::new(self.reader.get_time_us() / 1000, rand::random());
-        let name = encode_name(&batch.name, batch.journal_hash);
         let operation = Operation::new(id, Action::RecordBatch { index, name, content, code });
         match submitter.submit(vec![operation]).await?.swap_remove(0) {
             Outcome::Committed(_) => Ok(Some(id.get_time_ms())),

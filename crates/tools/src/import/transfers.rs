@@ -9,6 +9,7 @@ use super::batch::{Batch, BatchName, Lease};
 use super::correction::apply_correction;
 use super::local_evidence::LocalEvidence;
 use super::progress::{Group, Progress, RowState};
+use super::queries::UnknownOutcome;
 use super::record::{BatchHistory, BatchStore};
 use super::repeats::RepeatCheck;
 
@@ -30,19 +31,15 @@ impl Payment<'_> {
     pub async fn pay_batch(&mut self, retries_rejected: bool) -> Result<Option<Lease>> {
         let mut history = self.store.load_history(self.batch).await?;
         let first_lease = history.superseded_leases.first().or(history.leases.first()).copied();
-        if let Some(ids) = &self.evidence.released_ids {
-            let check = async |progress: &mut Progress| self.repeats.check_unresolved_rows(progress).await;
-            self.progress.resume_ids(&self.store.reader, self.submitter, ids, check).await?;
-        } else if !history.superseded_leases.is_empty() {
-            self.check_correction(&history, retries_rejected)?;
-            apply_correction(&self.store.reader, &history.superseded_leases, self.progress).await?;
-        } else {
-            ensure!(
-                first_lease.is_some() || !retries_rejected,
-                "--retry-rejected needs the file and the --batch name of an earlier import, and there is none"
-            );
+        if let Err(error) = self.resume_batch(&history, retries_rejected).await {
+            let is_committed = history.leases.last().is_some_and(|lease| self.store.is_committed(*lease));
+            if !is_committed || !error.is::<UnknownOutcome>() {
+                return Err(error);
+            }
+            *self.progress = Progress::new(std::mem::take(&mut self.progress.rows));
+            self.progress.are_results_pruned = true;
+            return Ok(first_lease);
         }
-        self.resume_leases(&history.leases).await?;
         // Repeating an interrupted command finishes its attempt, and does not start another.
         let is_retry_due = retries_rejected
             && self.progress.sent_count == 0
@@ -93,12 +90,30 @@ impl Payment<'_> {
             };
             expiry_count = if has_advanced { 0 } else { expiry_count + 1 };
         }
+        let is_committed = !self.progress.states.iter().any(RowState::is_rejected);
         if let (Some(submitter), Some(lease)) = (self.submitter, history.leases.last())
-            && let Err(error) = self.store.finish_lease(submitter, self.batch, *lease).await
+            && let Err(error) = self.store.finish_lease(submitter, self.batch, *lease, is_committed).await
         {
             tracing::warn!("the ledger lacks the end of this batch; run the same command again: {error:#}");
         }
         Ok(first_lease)
+    }
+
+    /// Finds the outcomes that earlier processes caused.
+    async fn resume_batch(&mut self, history: &BatchHistory, retries_rejected: bool) -> Result<()> {
+        if let Some(ids) = &self.evidence.released_ids {
+            let check = async |progress: &mut Progress| self.repeats.check_unresolved_rows(progress).await;
+            self.progress.resume_ids(&self.store.reader, self.submitter, ids, check).await?;
+        } else if !history.superseded_leases.is_empty() {
+            self.check_correction(history, retries_rejected)?;
+            apply_correction(&self.store.reader, &history.superseded_leases, self.progress).await?;
+        } else {
+            ensure!(
+                !history.leases.is_empty() || !retries_rejected,
+                "--retry-rejected needs the file and the --batch name of an earlier import, and there is none"
+            );
+        }
+        self.resume_leases(&history.leases).await
     }
 
     /// Fails unless the batch may continue with rows that differ from those of its earlier leases.
