@@ -10,6 +10,9 @@
 A journal that ends earlier is `Damaged`. File numbers continue across wipes and restores, so every earlier disk of the node stays behind.
 A missing or corrupt watermark proves nothing, or an upgrade would make every verifier amnesiac.
 
+**The first fix caused a hang,** which an independent test of it found. One start on an empty mount point advanced the watermark, so the intact disk
+counted as old. A disk now advances it only once it has signed or its amnesia has ended (`late_mount_makes_intact_disk_amnesiac.py`).
+
 **Rejected on paper.** A start counter misses a copy taken while the node runs. A view misses votes within a view, and views restart after a restore.
 A comparison after the store has opened misses a disk whose first start fails, because each start begins a new file.
 

@@ -44,5 +44,5 @@ pub use message::{
     TrafficClass,
 };
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
-pub use safety_store::{create_recovery_records, read_stored_certificates};
+pub use safety_store::{create_recovery_records, is_unsigned_amnesiac, read_stored_certificates};
 pub use signed::{Dissent, HandshakeReply, Proposal};

@@ -31,9 +31,7 @@ pub(crate) struct StoredSafety {
 impl StoredSafety {
     /// Returns the highest view in which the verifier has signed.
     pub fn get_last_view(&self) -> u64 {
-        let record = &self.votes.record;
-        let attested_view = record.last_attested.map_or(0, |attested| attested.view);
-        attested_view.max(record.last_committed.view).max(record.timeout_view)
+        get_last_signed_view(&self.votes.record)
     }
 
     pub fn decode(values: &BTreeMap<u8, Bytes>) -> std::io::Result<Self> {
@@ -43,6 +41,11 @@ impl StoredSafety {
             handover: decode_value(values, HANDOVER_KEY)?,
         })
     }
+}
+
+fn get_last_signed_view(record: &VoteRecord<Hash>) -> u64 {
+    let attested_view = record.last_attested.map_or(0, |attested| attested.view);
+    attested_view.max(record.last_committed.view).max(record.timeout_view)
 }
 
 fn decode_value<T: BorshDeserialize>(values: &BTreeMap<u8, Bytes>, key: u8) -> std::io::Result<Option<T>> {
@@ -111,6 +114,13 @@ impl Core {
         let is_trusted = state.disk == DiskCondition::Intact && !stored.votes.record.is_amnesiac;
         stored.lock.filter(|_| is_trusted).map(|lock| lock.vote.height)
     }
+}
+
+/// Returns whether `safety`, which is `RecoveredState::safety`, records amnesia and no signature.
+pub fn is_unsigned_amnesiac(safety: &BTreeMap<u8, Bytes>) -> bool {
+    // It runs after each sync, so it skips the tips that follow the record.
+    let record = safety.get(&VOTES_KEY).and_then(|bytes| VoteRecord::deserialize(&mut &bytes[..]).ok());
+    record.is_some_and(|record| record.is_amnesiac && get_last_signed_view(&record) == 0)
 }
 
 /// Returns the lock and the handover certificate among `safety`, which is `RecoveredState::safety`.

@@ -9,6 +9,7 @@ use attestlog_api::{ApiState, HttpListener, create_router};
 use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
 use attestlog_consensus::Input;
+use attestlog_consensus::is_unsigned_amnesiac;
 use attestlog_driver::{Driver, NodeSettings, StateProbe};
 use attestlog_ledger::{Ledger, LedgerConfig, StateError, check_address_space};
 use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
@@ -69,7 +70,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
     let mut store = retry_while_locked(|| {
-        let config = create_storage_config(&config).with_watermark_in(&directory.get_node_directory(name));
+        let config = create_storage_config(&config)
+            .with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
         open_store(file_system.clone(), &data_directory, genesis.clone(), config)
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");

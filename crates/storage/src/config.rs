@@ -1,7 +1,10 @@
 //! Settings of a store. None of them changes the format, so each may differ between starts.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+use bytes::Bytes;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -27,7 +30,16 @@ pub struct StorageConfig {
     /// `None` keeps the whole log.
     pub retention: Option<RetentionConfig>,
     /// A file outside the data directory that records the journal's end, and so exposes an older copy of the directory.
-    pub watermark_path: Option<PathBuf>,
+    pub watermark: Option<WatermarkConfig>,
+}
+
+/// Says of the latest `Record::Safety` values whether they are those of an amnesiac that has not signed.
+pub type UnsignedAmnesiaPredicate = fn(&BTreeMap<u8, Bytes>) -> bool;
+
+#[derive(Clone, Debug)]
+pub struct WatermarkConfig {
+    pub path: PathBuf,
+    pub is_unsigned_amnesiac: UnsignedAmnesiaPredicate,
 }
 
 #[derive(Clone, Debug)]
@@ -52,15 +64,20 @@ impl Default for StorageConfig {
             scrub_interval: Duration::from_secs(60),
             snapshot_count: 2,
             retention: None,
-            watermark_path: None,
+            watermark: None,
         }
     }
 }
 
 impl StorageConfig {
     /// Every writer of a node's journal must use the same `node_directory`.
-    pub fn with_watermark_in(self, node_directory: &Path) -> Self {
-        Self { watermark_path: Some(node_directory.join("journal.watermark")), ..self }
+    pub fn with_watermark_in(
+        self,
+        node_directory: &Path,
+        is_unsigned_amnesiac: UnsignedAmnesiaPredicate,
+    ) -> Self {
+        let path = node_directory.join("journal.watermark");
+        Self { watermark: Some(WatermarkConfig { path, is_unsigned_amnesiac }), ..self }
     }
 
     /// Returns deterministic settings under which a few dozen small blocks roll, seal and merge files.

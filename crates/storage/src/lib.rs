@@ -31,7 +31,7 @@ pub use archive::{open_archive, open_archive_on, read_recovered_state};
 pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
 pub use cache::Cache;
 pub use catalog::HeldRange;
-pub use config::{RetentionConfig, StorageConfig};
+pub use config::{RetentionConfig, StorageConfig, UnsignedAmnesiaPredicate, WatermarkConfig};
 pub use epochs::read_stored_epochs;
 pub use error::{Result, StorageError};
 #[cfg(feature = "fault-injection")]

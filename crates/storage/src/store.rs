@@ -76,7 +76,7 @@ pub fn open_store(
         let entries = replay.chain.list_unfinalized().into_iter().chain([replay.chain.get_tip()]);
         manifest.version = entries.map(|entry| entry.header.version.into()).fold(manifest.version, u32::max);
     }
-    replay.apply_watermark(config.watermark_path.as_deref(), &genesis)?;
+    replay.apply_watermark(config.watermark.as_ref(), &genesis)?;
     let segments = clean_directory(&directory)?;
     let files =
         Arc::new(JournalFiles::new(journal_directory.clone(), config.journal_file_bytes, &mut replay)?);

@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NAME = "verifier-0"
 
 

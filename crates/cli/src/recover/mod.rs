@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
-use attestlog_consensus::create_recovery_records;
+use attestlog_consensus::{create_recovery_records, is_unsigned_amnesiac};
 use attestlog_node::{create_storage_config, remove_contradicted_epochs};
 use attestlog_storage::{RealFileSystem, open_store};
 use attestlog_types::record::Record;
@@ -60,7 +60,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     // The first opening after a restore decides by the node's retention which blocks to backfill.
     let (path, config) =
         (directory.get_data_directory(name)?, create_storage_config(&directory.load_node_config(name)?));
-    let config = config.with_watermark_in(&directory.get_node_directory(name));
+    let config = config.with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
     let mut store = open_store(Arc::new(RealFileSystem), &path, epochs.get_genesis().clone(), config)
         .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
 

@@ -1,7 +1,7 @@
 //! Rebuilds the chain and the voting state from the journal files.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use attestlog_types::Genesis;
 
@@ -11,6 +11,7 @@ use super::record::{CarriedState, FileEnd, StoredRecord};
 use super::scan::{FileScan, ScanMode, ScannedBatch, Scanner};
 use super::watermark::Watermark;
 use crate::chain::Chain;
+use crate::config::WatermarkConfig;
 use crate::error::{Result, StorageError};
 use crate::file_system::{AlignedBuffer, Directory, OpenMode};
 use crate::manifest::{Condition, Manifest};
@@ -137,10 +138,10 @@ fn scan_files(
 }
 
 impl Replay {
-    /// Marks a journal that ends before the watermark at `path` as damaged. The writer then advances that file.
-    pub fn apply_watermark(&mut self, path: Option<&Path>, genesis: &Genesis) -> Result<()> {
-        let Some(path) = path else { return Ok(()) };
-        let watermark = self.watermark.insert(Watermark::new(path, genesis.get_cluster_id()));
+    /// Marks a journal that ends before the watermark as damaged. The writer then advances that file.
+    pub fn apply_watermark(&mut self, config: Option<&WatermarkConfig>, genesis: &Genesis) -> Result<()> {
+        let Some(config) = config else { return Ok(()) };
+        let watermark = self.watermark.insert(Watermark::new(config.clone(), genesis.get_cluster_id()));
         let Some(end) = watermark.read_end()? else { return Ok(()) };
         // The numbers continue across a wipe or restore, so that every earlier disk of the node stays behind.
         self.next_sequence = self.next_sequence.max(end.sequence + 1);
@@ -150,7 +151,7 @@ impl Replay {
                  number {}, which {} records",
                 end.batch_count,
                 end.sequence,
-                path.display()
+                config.path.display()
             );
             self.carried.condition = Condition::Damaged;
         }

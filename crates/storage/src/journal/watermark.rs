@@ -4,17 +4,19 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use attestlog_types::Hash;
 
 use super::MAX_SEQUENCE;
-use super::record::FileEnd;
+use super::record::{CarriedState, FileEnd};
+use crate::config::WatermarkConfig;
 use crate::error::{IoContext, Result};
+use crate::manifest::Condition;
 
 /// It is written after each sync of the journal, so it is never ahead of an intact one.
 pub(super) struct Watermark {
-    path: PathBuf,
+    config: WatermarkConfig,
     cluster_id: Hash,
     /// The open file, and the sequence of the journal file that it durably names.
     file: Option<(File, u32)>,
@@ -22,26 +24,30 @@ pub(super) struct Watermark {
 }
 
 impl Watermark {
-    pub fn new(path: &Path, cluster_id: Hash) -> Self {
-        Self { path: path.to_owned(), cluster_id, file: None, is_failing: false }
+    pub fn new(config: WatermarkConfig, cluster_id: Hash) -> Self {
+        Self { config, cluster_id, file: None, is_failing: false }
     }
 
     /// Returns `None` for a missing, corrupt or foreign file, which proves nothing. An upgrade or a power loss can
     /// leave one on every verifier at once.
     pub fn read_end(&self) -> Result<Option<FileEnd>> {
-        let bytes = match fs::read(&self.path) {
+        let bytes = match fs::read(&self.config.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result.with_path("read", &self.path)?,
+            result => result.with_path("read", &self.config.path)?,
         };
         let end = borsh::from_slice::<(Hash, FileEnd, u32)>(&bytes).ok().map(|(_, end, _)| end);
         Ok(end.filter(|end| end.sequence < MAX_SEQUENCE && self.encode_end(*end) == bytes))
     }
 
     /// A failure leaves an earlier end, which is still a true lower bound, so the node continues.
-    pub fn record_end(&mut self, end: FileEnd) {
+    pub fn record_end(&mut self, end: FileEnd, state: &CarriedState) {
+        // Until such a disk signs, an earlier one lacks no vote. It may be the directory below a late mount.
+        if state.condition != Condition::Intact || (self.config.is_unsigned_amnesiac)(&state.safety) {
+            return;
+        }
         let result = self.write_end(end);
         if let (Err(error), false) = (&result, self.is_failing) {
-            let path = self.path.display();
+            let path = self.config.path.display();
             tracing::warn!("cannot write {path}, which exposes an old copy of the data directory: {error}");
         }
         self.is_failing = result.is_err();
@@ -53,12 +59,12 @@ impl Watermark {
         if let Some((file, _)) = self.file.as_ref().filter(|(_, sequence)| *sequence == end.sequence) {
             return file.write_all_at(&bytes, 0);
         }
-        let is_new = !self.path.exists();
-        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.path)?;
+        let is_new = !self.config.path.exists();
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.config.path)?;
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)?;
         file.sync_data()?;
-        if let Some(directory) = self.path.parent().filter(|_| is_new) {
+        if let Some(directory) = self.config.path.parent().filter(|_| is_new) {
             adopt_directory_owner(&file, directory)?;
             File::open(directory)?.sync_all()?;
         }

@@ -263,11 +263,11 @@ impl JournalWriter {
 
         current.next_sector = batch.get_end_sector();
         current.end.batch_count += 1;
-        if let Some(watermark) = &mut self.watermark {
-            watermark.record_end(current.end);
-        }
         current.max_height = current.max_height.max(pending.max_height);
         pending.safety.into_iter().for_each(|(key, value)| self.carried.set_safety(key, value));
+        if let Some(watermark) = &mut self.watermark {
+            watermark.record_end(current.end, &self.carried);
+        }
         let mut state = self.log.state.write();
         for PendingBlock { height, hash, offset, length } in pending.blocks {
             let location = Location { file: file.clone(), batch, offset: prefix.length + offset, length };

@@ -1,15 +1,21 @@
 //! A disk that lacks synced votes never counts as intact, although nothing on it is corrupt.
 
 use attestlog_storage::{CrashMode, FileSystem};
-use attestlog_types::record::DiskCondition;
+use attestlog_types::record::{DiskCondition, Record};
 use tempfile::TempDir;
 
 use crate::fixture::*;
 
 const PAGE_BYTES: usize = 4096;
+const AMNESIA: &str = "amnesia";
 
 fn add_watermark(disk: Disk, directory: &TempDir) -> Disk {
-    Disk { config: disk.config.with_watermark_in(directory.path()), ..disk }
+    Disk {
+        config: disk
+            .config
+            .with_watermark_in(directory.path(), |safety| safety.values().any(|it| it == AMNESIA)),
+        ..disk
+    }
 }
 
 fn create_disk() -> (Disk, TempDir) {
@@ -46,10 +52,18 @@ fn copy_of_the_first_disk_is_damaged() {
 }
 
 #[test]
-fn disk_from_before_a_wipe_is_damaged() {
+fn disk_from_before_a_wipe_is_damaged_once_the_next_disk_has_signed() {
     let (disk, directory) = create_disk();
     grow_log(&mut disk.open_store().unwrap(), 1..=40).unwrap();
-    assert_eq!(read_condition(&add_watermark(Disk::new_empty(2), &directory)), DiskCondition::Empty);
+    let next_disk = add_watermark(Disk::new_empty(2), &directory);
+    let Record::Safety { key, .. } = create_vote(1) else { unreachable!() };
+    for _ in 0..3 {
+        let mut store = next_disk.open_store().unwrap();
+        store.writer.append(&[Record::Safety { key, value: AMNESIA.into() }]).unwrap();
+        store.writer.sync().unwrap();
+    }
+    assert_eq!(read_condition(&disk), DiskCondition::Intact);
+    append_final_blocks(&mut next_disk.open_store().unwrap(), 1..=1).unwrap();
     assert_eq!(read_condition(&disk), DiskCondition::Damaged);
 }
 
@@ -88,7 +102,7 @@ fn loss_of_any_journal_file_with_the_last_vote_is_damage() {
 #[test]
 fn power_loss_with_a_lost_or_corrupt_watermark_leaves_the_disk_intact() {
     let (disk, _directory) = create_disk();
-    let path = disk.config.watermark_path.clone().unwrap();
+    let path = disk.config.watermark.clone().unwrap().path;
     let mut store = disk.open_store().unwrap();
     for height in 1..=40 {
         grow_log(&mut store, height..=height).unwrap();
