@@ -139,7 +139,7 @@ pub enum Message {
     },
     /// Consecutive proofs. It answers a request, or any message of an ended epoch (E5).
     EpochProofs(Vec<Arc<EpochProof>>),
-    /// The sender's final header if that is old, or one that shows that the recipient's is of a replaced log.
+    /// The sender's final header, which opens each connection, or one that shows that the recipient's is of a replaced log.
     FinalHead(Box<FinalityProof>),
 }
 

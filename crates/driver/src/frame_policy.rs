@@ -65,6 +65,7 @@ impl FrameSummary {
                 (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }
             (_, Some(MessageKind::EpochProofs), Lane::Bulk) => (true, MAX_EPOCH_PROOFS_BYTES),
+            (_, Some(MessageKind::FinalHead), Lane::Bulk) => (true, 0),
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
             (
                 _,

@@ -38,10 +38,17 @@ impl Recent {
         self.find_index(height).map(|index| &self.blocks[index].block)
     }
 
+    fn prove_head(&self) -> FinalityProof {
+        FinalityProof {
+            header: self.head,
+            descendants: Vec::new(),
+            certificate: self.head_certificate.clone(),
+        }
+    }
+
     fn prove_finality(&self, height: u64) -> Option<FinalityProof> {
         if height == self.head.height {
-            let certificate = self.head_certificate.clone();
-            return Some(FinalityProof { header: self.head, descendants: Vec::new(), certificate });
+            return Some(self.prove_head());
         }
         let index = self.find_index(height)?;
         let certified_index =
@@ -82,6 +89,10 @@ impl FinalChain {
 
     pub fn get_head(&self) -> Header {
         self.recent.read().head
+    }
+
+    pub fn get_head_proof(&self) -> FinalityProof {
+        self.recent.read().prove_head()
     }
 
     pub(crate) fn publish_blocks(&self, blocks: &[Arc<Block>], certificate: &Certificate) {

@@ -10,8 +10,6 @@ import subprocess
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from operator_support import start_cluster
 
-# A race remains, so it fails only in some runs.
-IS_EXPECTED_TO_FAIL = True
 ABSENT_NODE, JOINING_NODE = "verifier-4", "verifier-5"
 
 

@@ -9,8 +9,6 @@ from case_support import poll_until, run_case
 from operator_support import start_cluster
 from replaced_log_support import list_problem_kinds, read_balance, restore_without_node
 
-# A race remains, so it fails only in some runs.
-IS_EXPECTED_TO_FAIL = True
 RETURNING_NODE = "verifier-3"
 
 
